@@ -1,0 +1,1 @@
+"""Fault-tolerant coordinator for synchronous cross-device federated training."""

@@ -1,0 +1,1 @@
+"""The device-facing server: check-in, model download, upload and shards."""

@@ -1,0 +1,1 @@
+"""Node configuration, certificates, and supervision of processes and etcd."""

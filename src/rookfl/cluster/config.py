@@ -1,0 +1,124 @@
+"""The configuration files of coordinator and aggregator nodes (docs/configuration.md)."""
+
+import ipaddress
+import ssl
+from pathlib import Path
+from typing import Annotated
+
+from msgspec import Meta
+
+from rookfl.core.config import Settings
+
+# File names in `secrets_directory`.
+CLUSTER_KEY_FILE = "cluster.key"
+DEVICE_KEY_FILE = "device.key"
+OPERATOR_TOKEN_FILE = "operator.token"
+
+NodeName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+Url = Annotated[str, Meta(pattern=r"\Ahttps?://[^/\s]+\Z")]
+
+
+class TlsConfig(Settings, frozen=True):
+    certificate_file: Path
+    key_file: Path
+
+    def create_server_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.load_cert_chain(self.certificate_file, self.key_file)
+        return context
+
+
+class PeerTlsConfig(TlsConfig, frozen=True):
+    """Mutual TLS between nodes, and between nodes and etcd."""
+
+    ca_file: Path
+
+    def create_server_context(self) -> ssl.SSLContext:
+        context = super().create_server_context()
+        context.load_verify_locations(self.ca_file)
+        context.verify_mode = ssl.CERT_REQUIRED
+        return context
+
+    def create_client_context(self) -> ssl.SSLContext:
+        context = ssl.create_default_context(cafile=self.ca_file)
+        context.load_cert_chain(self.certificate_file, self.key_file)
+        return context
+
+
+class ListenerConfig(Settings, frozen=True):
+    """An address to bind, and the `url` at which others reach it."""
+
+    port: Annotated[int, Meta(ge=1, le=65_535)]
+    url: Url
+    host: str = "127.0.0.1"
+    behind_tls_proxy: bool = False
+
+    def check_encryption(self, table_name: str, tls_table_name: str, has_tls: bool) -> None:
+        if has_tls and not self.url.startswith("https://"):
+            raise ValueError(f"{table_name}.url must use https when [{tls_table_name}] is set")
+        if not (has_tls or self.behind_tls_proxy or _is_loopback(self.host)):
+            raise ValueError(
+                f"{table_name}.host ({self.host!r}) is not a loopback address: "
+                f"set [{tls_table_name}], or set {table_name}.behind_tls_proxy = true"
+            )
+
+
+class NodeConfig(Settings, frozen=True, kw_only=True):
+    name: NodeName
+    data_directory: Path
+    secrets_directory: Path
+    etcd_endpoints: Annotated[list[Url], Meta(min_length=1)]
+    # Devices connect to an aggregator's listener, and operators to a coordinator's.
+    listener: ListenerConfig
+    peer_listener: ListenerConfig
+    tls: TlsConfig | None = None
+    peer_tls: PeerTlsConfig | None = None
+    etcd_prefix: str = "rookfl/"
+    node_timeout_seconds: Annotated[float, Meta(ge=0.5, le=600)] = 2.0
+
+    def __post_init__(self) -> None:
+        self.listener.check_encryption("listener", "tls", self.tls is not None)
+        self.peer_listener.check_encryption("peer_listener", "peer_tls", self.peer_tls is not None)
+
+
+class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
+    # Aggregators that can fail together, such as those on one host, share a failure domain.
+    failure_domain: NodeName
+    upload_memory_bytes: Annotated[int, Meta(ge=0)] = 256 * 2**20
+
+
+class EtcdMemberConfig(Settings, frozen=True):
+    """The etcd member that a coordinator runs as a child process."""
+
+    client_listener: ListenerConfig
+    peer_listener: ListenerConfig
+    # Coordinator name to the peer URL of its etcd member, this coordinator included.
+    members: dict[NodeName, Url]
+    binary: Path | None = None
+
+
+class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
+    # Coordinator name to its `peer_listener.url`. A version is stored on a majority of these.
+    coordinators: dict[NodeName, Url]
+    # Unset when `etcd_endpoints` names an etcd cluster that is managed elsewhere.
+    etcd_member: EtcdMemberConfig | None = None
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.name not in self.coordinators:
+            raise ValueError(f"[coordinators] has no entry for name ({self.name!r})")
+        if member := self.etcd_member:
+            if member.members.keys() != self.coordinators.keys():
+                raise ValueError("[etcd_member.members] and [coordinators] must list the same names")
+            has_tls = self.peer_tls is not None
+            member.client_listener.check_encryption(
+                "etcd_member.client_listener", "peer_tls", has_tls
+            )
+            member.peer_listener.check_encryption("etcd_member.peer_listener", "peer_tls", has_tls)
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

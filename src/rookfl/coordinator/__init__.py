@@ -1,0 +1,1 @@
+"""Leader election, the round driver, publication and the operator API."""

@@ -1,0 +1,1 @@
+"""Round, selection and aggregation logic, with no I/O and no clock."""

@@ -1,0 +1,104 @@
+"""The configuration of a training job."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+# The cohort is one etcd value of 17 bytes per device, and etcd accepts 1.5 MiB per request.
+MAX_COHORT_SIZE = 65_536
+# Opening a round writes one etcd key per shard, and etcd accepts 128 operations per transaction.
+MAX_SHARD_COUNT = 64
+MAX_CORRECTION_WEIGHT = 4096
+MAX_FIXED_POINT_BITS = 30
+MIN_FIXED_POINT_BITS = 20
+
+PositiveInt = Annotated[int, Meta(ge=1, le=2**31)]
+Seconds = Annotated[float, Meta(gt=0, le=7 * 86_400)]
+Fraction = Annotated[float, Meta(ge=0, le=1)]
+DecayRate = Annotated[float, Meta(ge=0, lt=1)]
+LearningRate = Annotated[float, Meta(gt=0, le=1e3)]
+TrainingSettings = dict[str, bool | int | float | str]
+
+
+class Settings(Struct, frozen=True, forbid_unknown_fields=True):
+    """Base class of configuration tables. A misspelled key is an error."""
+
+
+class AverageConfig(Settings, frozen=True, tag_field="kind", tag="average"):
+    """Add the weighted mean of the deltas to the model (FedAvg, or FedAvgM with momentum)."""
+
+    learning_rate: LearningRate = 1.0
+    momentum: DecayRate = 0.0
+
+
+class AdamConfig(Settings, frozen=True, tag_field="kind", tag="adam"):
+    """Bias-corrected Adam on the weighted mean of the deltas (FedAdam)."""
+
+    learning_rate: LearningRate = 0.03
+    beta1: DecayRate = 0.7
+    beta2: DecayRate = 0.9
+    epsilon: Annotated[float, Meta(ge=1e-30, le=1)] = 1e-7
+    warmup_rounds: PositiveInt = 5
+    decay_rounds: PositiveInt = 80
+    min_rate_fraction: Fraction = 0.05
+
+
+OptimizerConfig = AverageConfig | AdamConfig
+
+
+class JobConfig(Settings, frozen=True):
+    """The contents of `job.toml`. docs/configuration.md describes each key."""
+
+    cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] = 6000
+    quorum: PositiveInt = 3000
+    deadline_seconds: Seconds = 150.0
+    goal_count: PositiveInt | None = None
+    max_version: PositiveInt | None = None
+
+    check_in_period_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] = 300.0
+    selection_window_seconds: Seconds = 5.0
+    selection_timeout_seconds: Seconds = 30.0
+
+    correct_dropout: bool = True
+    max_example_count: PositiveInt = 32
+    clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = 100.0
+    adaptive_clipping: bool = True
+    optimizer: OptimizerConfig = AdamConfig()
+    averaged_tensors: tuple[str, ...] = (
+        "*running_mean",
+        "*running_var",
+        "*moving_mean",
+        "*moving_variance",
+    )
+    training: TrainingSettings = msgspec.field(default_factory=dict)
+
+    max_shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 16
+    checkpoint_replica_count: Annotated[int, Meta(ge=1, le=4)] = 1
+    verifiable_version_count: PositiveInt = 100
+
+    def __post_init__(self) -> None:
+        if self.quorum > self.cohort_size:
+            raise ValueError(f"quorum ({self.quorum}) exceeds cohort_size ({self.cohort_size})")
+        if self.goal_count is not None and not self.quorum <= self.goal_count <= self.cohort_size:
+            raise ValueError(
+                f"goal_count ({self.goal_count}) must be between quorum ({self.quorum}) "
+                f"and cohort_size ({self.cohort_size})"
+            )
+        if self.fixed_point_bits < MIN_FIXED_POINT_BITS:
+            raise ValueError(
+                f"cohort_size ({self.cohort_size}) and max_example_count "
+                f"({self.max_example_count}) leave {self.fixed_point_bits} fixed-point bits in "
+                f"the int64 sum, and {MIN_FIXED_POINT_BITS} are required; lower one of them"
+            )
+
+    @property
+    def fixed_point_bits(self) -> int:
+        """The largest b for which a round's sum of values with |q| <= 2**b fits in int64.
+
+        The total weight W of a round is below 2**W.bit_length(), so every partial sum is
+        below 2**(W.bit_length() + b) <= 2**63.
+        """
+        max_correction = MAX_CORRECTION_WEIGHT if self.correct_dropout else 1
+        max_total_weight = self.cohort_size * self.max_example_count * max_correction
+        return min(MAX_FIXED_POINT_BITS, 63 - max_total_weight.bit_length())

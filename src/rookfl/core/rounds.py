@@ -1,0 +1,102 @@
+"""The round state machine: its records, legal transitions and timing decisions."""
+
+import enum
+
+from msgspec import Struct, structs
+
+from rookfl.core.config import JobConfig
+
+# Selection of the next cohort starts when this fraction of the closing count has reported.
+_SELECTION_START_FRACTION = 0.95
+
+
+class Phase(enum.StrEnum):
+    SELECTING = "selecting"
+    OPEN = "open"
+    DRAINING = "draining"
+    SEALED = "sealed"
+    PUBLISHED = "published"
+    ABANDONED = "abandoned"
+
+
+NEXT_PHASES: dict[Phase, frozenset[Phase]] = {
+    Phase.SELECTING: frozenset({Phase.OPEN}),
+    Phase.OPEN: frozenset({Phase.DRAINING, Phase.ABANDONED}),
+    Phase.DRAINING: frozenset({Phase.SEALED}),
+    Phase.SEALED: frozenset({Phase.PUBLISHED, Phase.ABANDONED}),
+    Phase.PUBLISHED: frozenset(),
+    Phase.ABANDONED: frozenset(),
+}
+
+
+class IllegalTransitionError(Exception):
+    """`NEXT_PHASES` does not list the requested transition."""
+
+
+class Round(Struct, frozen=True):
+    """One attempt to produce version `base_version + 1`. Times are on the cluster clock."""
+
+    round_id: int
+    phase: Phase
+    phase_started_at: float
+    # The fields below are set when the round opens.
+    base_version: int = 0
+    opened_at: float = 0.0
+    deadline: float = 0.0
+    invited_count: int = 0
+    shard_count: int = 0
+    # The fields below are set when the round ends.
+    update_count: int = 0
+    abandon_reason: str | None = None
+
+
+class Progress(Struct, frozen=True):
+    """The committed reports of a round, over all shards."""
+
+    update_count: int = 0
+    abort_count: int = 0
+
+
+def advance_round(round_: Round, phase: Phase, now: float, **changes: object) -> Round:
+    """Return `round_` in `phase`, with the fields in `changes` replaced."""
+    if phase not in NEXT_PHASES[round_.phase]:
+        raise IllegalTransitionError(
+            f"round {round_.round_id} cannot go from {round_.phase} to {phase}"
+        )
+    return structs.replace(round_, phase=phase, phase_started_at=now, **changes)
+
+
+def is_accepting_updates(round_: Round, now: float) -> bool:
+    return round_.phase is Phase.OPEN and now < round_.deadline
+
+
+def is_round_due(round_: Round, config: JobConfig, progress: Progress, now: float) -> bool:
+    """Return whether the open round should close."""
+    return now >= round_.deadline or _get_closing_fraction(round_, config, progress) >= 1
+
+
+def is_selection_due(round_: Round, config: JobConfig, progress: Progress, now: float) -> bool:
+    """Return whether `round_` is near enough to its end to gather the next round's candidates."""
+    return (
+        round_.phase is not Phase.OPEN
+        or now >= round_.deadline - config.selection_window_seconds
+        or _get_closing_fraction(round_, config, progress) >= _SELECTION_START_FRACTION
+    )
+
+
+def is_selection_complete(
+    round_: Round, config: JobConfig, candidate_count: int, now: float
+) -> bool:
+    """Return whether the selecting round can open with `candidate_count` candidates."""
+    elapsed_seconds = now - round_.phase_started_at
+    if elapsed_seconds < config.selection_window_seconds:
+        return False
+    has_timed_out = elapsed_seconds >= config.selection_timeout_seconds
+    return candidate_count >= (config.quorum if has_timed_out else config.cohort_size)
+
+
+def _get_closing_fraction(round_: Round, config: JobConfig, progress: Progress) -> float:
+    reported_fraction = (progress.update_count + progress.abort_count) / round_.invited_count
+    if config.goal_count is None:
+        return reported_fraction
+    return max(reported_fraction, progress.update_count / config.goal_count)

@@ -1,0 +1,100 @@
+"""Tensor schemas, and conversion between safetensors bytes and flat float32 vectors."""
+
+import hashlib
+import math
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import ml_dtypes
+import numpy as np
+import safetensors
+import safetensors.numpy
+from numpy.typing import NDArray
+
+FloatVector = NDArray[np.float32]
+IntVector = NDArray[np.int64]
+Tensors = dict[str, NDArray[np.float32]]
+# Tensor name to shape. A flat vector holds the tensors in ascending order of name.
+Schema = dict[str, tuple[int, ...]]
+
+MAX_MODEL_BYTES = 256 * 2**20
+
+_FLOAT_DTYPES: dict[str, Any] = {
+    "F64": np.float64,
+    "F32": np.float32,
+    "F16": np.float16,
+    "BF16": ml_dtypes.bfloat16,
+}
+
+
+class InvalidModelError(ValueError):
+    """The bytes are not a model that rookfl can train."""
+
+
+def compute_digest(content: bytes | bytearray | memoryview) -> str:
+    """Return the lowercase hexadecimal SHA-256 digest that addresses `content`."""
+    return hashlib.sha256(content).hexdigest()
+
+
+def get_schema(tensors: Mapping[str, NDArray[Any]]) -> Schema:
+    return {name: tensors[name].shape for name in sorted(tensors)}
+
+
+def count_parameters(schema: Schema) -> int:
+    return sum(math.prod(shape) for shape in schema.values())
+
+
+def iterate_slices(schema: Schema) -> Iterator[tuple[str, slice]]:
+    """Yield each tensor's name and its slice of the flat vector."""
+    start = 0
+    for name in sorted(schema):
+        stop = start + math.prod(schema[name])
+        yield name, slice(start, stop)
+        start = stop
+
+
+def flatten_tensors(tensors: Mapping[str, NDArray[np.float32]]) -> FloatVector:
+    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)])
+
+
+def split_vector(vector: FloatVector, schema: Schema) -> Tensors:
+    """Return views of `vector` with the names and shapes in `schema`."""
+    return {name: vector[span].reshape(schema[name]) for name, span in iterate_slices(schema)}
+
+
+def encode_tensors(tensors: Mapping[str, NDArray[Any]]) -> bytes:
+    # safetensors writes an array's memory as it is, so a transposed view must be copied first.
+    return safetensors.numpy.save(
+        {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+    )
+
+
+def decode_tensors(content: bytes) -> dict[str, NDArray[Any]]:
+    return safetensors.numpy.load(content)
+
+
+def import_model(content: bytes) -> Tensors:
+    """Convert a user's safetensors model to the float32 tensors that a job trains."""
+    try:
+        views = safetensors.deserialize(content)
+    except safetensors.SafetensorError as error:
+        raise InvalidModelError(f"the model is not a safetensors file: {error}") from error
+    tensors: Tensors = {}
+    for name, view in views:
+        if view["dtype"] not in _FLOAT_DTYPES:
+            raise InvalidModelError(
+                f"tensor {name!r} has dtype {view['dtype']}; "
+                f"supported dtypes are {', '.join(_FLOAT_DTYPES)}"
+            )
+        values = np.frombuffer(view["data"], _FLOAT_DTYPES[view["dtype"]])
+        with np.errstate(over="ignore"):
+            tensors[name] = values.astype(np.float32).reshape(view["shape"])
+        if not np.isfinite(tensors[name]).all():
+            raise InvalidModelError(f"tensor {name!r} has a value that is not finite in float32")
+    byte_count = 4 * count_parameters(get_schema(tensors))
+    if not 0 < byte_count <= MAX_MODEL_BYTES:
+        raise InvalidModelError(
+            f"the model has {byte_count} bytes of float32 parameters; "
+            f"the supported range is 4 to {MAX_MODEL_BYTES}"
+        )
+    return tensors

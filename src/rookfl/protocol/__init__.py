@@ -1,0 +1,1 @@
+"""Messages, error codes, credentials and encodings that clients and servers share."""

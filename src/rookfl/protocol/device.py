@@ -1,0 +1,90 @@
+"""Paths, headers and JSON messages of the device protocol (docs/protocol.md)."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from rookfl.core.config import TrainingSettings
+
+CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"
+LATEST_VERSION_PATH = "/v1/jobs/{job_id}/latest"
+MODEL_PATH = "/v1/jobs/{job_id}/models/{digest}"
+UPDATE_PATH = "/v1/jobs/{job_id}/rounds/{round_id}/update"
+
+TICKET_HEADER = "Rookfl-Ticket"
+UPDATE_ID_HEADER = "Rookfl-Update-Id"
+BASE_VERSION_HEADER = "Rookfl-Base-Version"
+BASE_DIGEST_HEADER = "Rookfl-Base-Digest"
+EXAMPLE_COUNT_HEADER = "Rookfl-Example-Count"
+HIGHEST_VERSION_PARAMETER = "highest_version"
+
+# A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.
+MAX_HOLD_SECONDS = 8.0
+
+NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
+
+
+class CheckIn(Struct, frozen=True):
+    locale: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{1,35}\Z")] = "und"
+    link_class: Annotated[int, Meta(ge=0, le=3)] = 0
+    highest_version: NonNegativeInt = 0
+    completed_round_id: NonNegativeInt = 0
+
+
+class RetryWindow(Struct, frozen=True):
+    """The device checks in again after a uniformly random delay within these bounds."""
+
+    min_seconds: float
+    max_seconds: float
+
+
+class ModelVersion(Struct, frozen=True):
+    version: int
+    digest: str
+    size: int
+    url: str
+
+
+class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):
+    job_id: str
+    round_id: int
+    ticket: str
+    model: ModelVersion
+    update_url: str
+    remaining_seconds: float
+    training: TrainingSettings
+    retry: RetryWindow
+
+
+class Pending(Struct, frozen=True, tag_field="status", tag="pending"):
+    """The device is a candidate, and stays one if it checks in again at once."""
+
+
+class Rejection(Struct, frozen=True, tag_field="status", tag="rejected"):
+    retry: RetryWindow
+
+
+CheckInReply = Assignment | Pending | Rejection
+
+
+class Receipt(Struct, frozen=True, tag_field="status", tag="accepted"):
+    """If round `round_id` publishes, its manifest lists this update."""
+
+    job_id: str
+    round_id: int
+    pseudonym: str
+    update_id: str
+    weight: int
+
+
+class Missing(Struct, frozen=True, tag_field="status", tag="missing"):
+    """The shard holds no update for the ticket, and still accepts one."""
+
+    remaining_seconds: float
+
+
+class Aborted(Struct, frozen=True, tag_field="status", tag="aborted"):
+    """The round counts no update for the ticket."""
+
+
+UpdateStatus = Receipt | Missing | Aborted

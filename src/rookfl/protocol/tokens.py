@@ -1,0 +1,31 @@
+"""Device tokens: JWTs signed with the deployment's device key."""
+
+import time
+
+import jwt
+
+from rookfl.protocol.errors import ErrorCode, RefusalError
+
+DEFAULT_LIFETIME_SECONDS = 30 * 86_400
+
+_ALGORITHM = "HS256"
+_AUDIENCE = "rookfl-device"
+
+
+def issue_device_token(
+    device_key: str, device_id: str, lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS
+) -> str:
+    claims = {"sub": device_id, "aud": _AUDIENCE, "exp": int(time.time() + lifetime_seconds)}
+    return jwt.encode(claims, device_key, _ALGORITHM)
+
+
+def verify_device_token(device_key: str, token: str) -> str:
+    """Return the device ID in `token`."""
+    try:
+        claims = jwt.decode(
+            token, device_key, [_ALGORITHM], {"require": ["sub", "exp"]}, audience=_AUDIENCE
+        )
+    except (jwt.InvalidTokenError, UnicodeError) as error:
+        message = f"the device token is invalid: {error}"
+        raise RefusalError(ErrorCode.UNAUTHENTICATED, message) from error
+    return str(claims["sub"])

@@ -1,0 +1,1 @@
+"""Listeners and node start-up that aggregators and coordinators share."""

@@ -1,0 +1,1 @@
+"""Simulated phones that train on synthetic text and use the device SDK."""

@@ -1,0 +1,1 @@
+"""The etcd metadata store, the blob store and the messages between nodes."""
