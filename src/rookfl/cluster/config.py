@@ -109,7 +109,9 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
             raise ValueError(f"[coordinators] has no entry for name ({self.name!r})")
         if member := self.etcd_member:
             if member.members.keys() != self.coordinators.keys():
-                raise ValueError("[etcd_member.members] and [coordinators] must list the same names")
+                raise ValueError(
+                    "[etcd_member.members] and [coordinators] must list the same names"
+                )
             has_tls = self.peer_tls is not None
             member.client_listener.check_encryption(
                 "etcd_member.client_listener", "peer_tls", has_tls
