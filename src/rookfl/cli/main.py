@@ -1,0 +1,25 @@
+"""The `rookfl` command."""
+
+import sys
+
+import typer
+
+from rookfl.cli.options import CommandError
+from rookfl.cluster.errors import ClusterError
+from rookfl.protocol.config_files import ConfigError
+from rookfl.protocol.errors import ProtocolError
+
+app = typer.Typer(
+    help="Fault-tolerant coordinator for synchronous cross-device federated training.",
+    no_args_is_help=True,
+    add_completion=False,
+    rich_markup_mode=None,
+    pretty_exceptions_enable=False,
+)
+
+
+def run_cli() -> None:
+    try:
+        app(prog_name="rookfl")
+    except (ClusterError, CommandError, ConfigError, OSError, ProtocolError) as error:
+        sys.exit(f"error: {error}")
