@@ -1,0 +1,292 @@
+"""The device side of the protocol (docs/protocol.md)."""
+
+import asyncio
+import contextlib
+import enum
+import random
+import secrets
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from http import HTTPStatus
+from typing import cast
+
+import msgspec
+
+from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS, FailoverClient, format_job_path
+from rookfl.client.training import TrainingFunction, compute_update
+from rookfl.client.transport import Transport
+from rookfl.protocol import device as wire
+from rookfl.protocol.device import (
+    Aborted,
+    Assignment,
+    CheckIn,
+    CheckInReply,
+    ModelVersion,
+    Pending,
+    Receipt,
+    UpdateStatus,
+)
+from rookfl.protocol.errors import (
+    HTTP_STATUSES,
+    ErrorCode,
+    ProtocolError,
+    RefusalError,
+    RetryableError,
+    UnavailableError,
+)
+
+# An update that arrived in time can be committed after the deadline, while the round drains.
+_OUTCOME_GRACE_SECONDS = 15.0
+# An abort only lets the round close sooner, so it does not justify a long wait.
+_ABORT_TIMEOUT_SECONDS = 5.0
+# These refusals concern the ticket's round or the delta's values, so they also apply to earlier
+# attempts of an upload. Others, such as an expired token, say nothing about those attempts.
+_CONCLUSIVE_CODES = frozenset(
+    code
+    for code, status in HTTP_STATUSES.items()
+    if status in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY)
+)
+# msgspec accepts unions, which `type[T]` cannot express.
+_CHECK_IN_REPLY_TYPE = cast(type[CheckInReply], CheckInReply)
+_UPDATE_STATUS_TYPE = cast(type[UpdateStatus], UpdateStatus)
+
+
+class Outcome(enum.StrEnum):
+    # If the round publishes, its manifest lists the update.
+    ACCEPTED = "accepted"
+    # The server refused the update, which is certainly not counted.
+    REFUSED = "refused"
+    # No update was sent: the training function declined, or the download failed.
+    DECLINED = "declined"
+    # The update was sent and may be counted.
+    UNKNOWN = "unknown"
+
+
+@dataclass(frozen=True, slots=True)
+class RoundResult:
+    outcome: Outcome
+    assignment: Assignment
+    receipt: Receipt | None = None
+    error: ProtocolError | None = None
+
+
+class AsyncDeviceClient:
+    """One device in one job. Construction does no I/O, and `transport` can be shared.
+
+    An application persists `highest_version` and passes it to the next instance. Methods raise
+    `RefusalError`, or `RetryableError` once their retries have timed out.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        job_id: str,
+        token: str,
+        transport: Transport,
+        *,
+        locale: str = "und",
+        link_class: int = 0,
+        highest_version: int = 0,
+        retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
+    ) -> None:
+        self.job_id = job_id
+        self.locale = locale
+        self.link_class = link_class
+        self.highest_version = highest_version
+        self.completed_round_id = 0
+        self._client = FailoverClient(urls, token, transport)
+        self._retry_timeout_seconds = retry_timeout_seconds
+        self._assigned_at = self._next_check_in_at = time.monotonic()
+
+    async def run_round(self, train: TrainingFunction) -> RoundResult:
+        """Wait for an assignment and complete it."""
+        return await self.complete_assignment(await self.wait_for_assignment(), train)
+
+    async def wait_for_assignment(self) -> Assignment:
+        """Check in at the times that the server asks for, until the reply is an assignment."""
+        while True:
+            await asyncio.sleep(max(0, self._next_check_in_at - time.monotonic()))
+            if isinstance(reply := await self.check_in(), Assignment):
+                return reply
+
+    async def complete_assignment(
+        self, assignment: Assignment, train: TrainingFunction
+    ) -> RoundResult:
+        """Download, train and upload. An exception in `train` aborts and then propagates."""
+        try:
+            model_content = await self.download_model(
+                assignment.model, self._get_remaining_seconds(assignment)
+            )
+        except ProtocolError as error:
+            await self._release_assignment(assignment)
+            return RoundResult(Outcome.DECLINED, assignment, error=error)
+        try:
+            update = await compute_update(train, model_content, assignment.training)
+        except Exception:
+            await self._release_assignment(assignment)
+            raise
+        del model_content
+        if update is None:
+            await self._release_assignment(assignment)
+            return RoundResult(Outcome.DECLINED, assignment)
+        try:
+            receipt = await self.upload_update(assignment, *update)
+        except RefusalError as error:
+            if HTTP_STATUSES.get(cast(ErrorCode, error.code)) != HTTPStatus.CONFLICT:
+                # The ticket is still valid, and the round would wait for it until the deadline.
+                await self._release_assignment(assignment)
+            return RoundResult(Outcome.REFUSED, assignment, error=error)
+        except RetryableError as error:
+            return RoundResult(Outcome.UNKNOWN, assignment, error=error)
+        return RoundResult(Outcome.ACCEPTED, assignment, receipt)
+
+    async def check_in(self) -> CheckInReply:
+        """Check in now, regardless of the last retry window."""
+        body = msgspec.json.encode(
+            CheckIn(self.locale, self.link_class, self.highest_version, self.completed_round_id)
+        )
+
+        async def attempt_check_in(url: str) -> CheckInReply:
+            headers = {"Content-Type": "application/json"}
+            reply = await self._client.send_message(
+                "POST", url, _CHECK_IN_REPLY_TYPE, headers, body
+            )
+            if isinstance(reply, Assignment):
+                self._record_version(reply.model)
+                self._assigned_at = time.monotonic()
+            return reply
+
+        path = format_job_path(wire.CHECK_IN_PATH, self.job_id)
+        reply = await self._client.retry_request(
+            path, attempt_check_in, self._retry_timeout_seconds
+        )
+        self._next_check_in_at = time.monotonic()
+        if not isinstance(reply, Pending):
+            self._next_check_in_at += random.uniform(
+                reply.retry.min_seconds, reply.retry.max_seconds
+            )
+        return reply
+
+    async def get_latest_version(self) -> ModelVersion:
+        async def attempt_read(url: str) -> ModelVersion:
+            model = await self._client.send_message("GET", url, ModelVersion)
+            self._record_version(model)
+            return model
+
+        path = format_job_path(wire.LATEST_VERSION_PATH, self.job_id)
+        target = f"{path}?{wire.HIGHEST_VERSION_PARAMETER}={self.highest_version}"
+        return await self._client.retry_request(target, attempt_read, self._retry_timeout_seconds)
+
+    async def download_model(
+        self, model: ModelVersion, retry_timeout_seconds: float | None = None
+    ) -> bytes:
+        """Return the model's safetensors bytes, after checking their size and digest."""
+        if retry_timeout_seconds is None:
+            retry_timeout_seconds = self._retry_timeout_seconds
+        return await self._client.download_blob(
+            model.url, model.digest, model.size, retry_timeout_seconds
+        )
+
+    async def upload_update(
+        self,
+        assignment: Assignment,
+        delta_content: bytes,
+        example_count: int,
+        update_id: str | None = None,
+    ) -> Receipt:
+        """Upload a safetensors delta. To repeat a call for one delta, pass one `update_id`.
+
+        `RefusalError` means that the update is not counted, and `RetryableError` that it may be.
+        """
+        update_id = update_id or secrets.token_hex(16)
+        ticket_headers = {wire.TICKET_HEADER: assignment.ticket}
+        upload_headers = {
+            **ticket_headers,
+            wire.UPDATE_ID_HEADER: update_id,
+            wire.BASE_VERSION_HEADER: str(assignment.model.version),
+            wire.BASE_DIGEST_HEADER: assignment.model.digest,
+            wire.EXAMPLE_COUNT_HEADER: str(example_count),
+        }
+        has_unknown_attempt = False
+
+        async def attempt_upload(url: str) -> Receipt:
+            nonlocal has_unknown_attempt
+            # A status request costs less than a body that is already counted or too late.
+            if has_unknown_attempt or self._get_remaining_seconds(assignment) == 0:
+                status = await self._client.send_message(
+                    "GET", url, _UPDATE_STATUS_TYPE, ticket_headers
+                )
+                if receipt := _match_receipt(status, update_id):
+                    return receipt
+            try:
+                return await self._client.send_message(
+                    "PUT", url, Receipt, upload_headers, delta_content
+                )
+            except RetryableError:
+                has_unknown_attempt = True
+                raise
+
+        timeout_seconds = self._get_remaining_seconds(assignment) + _OUTCOME_GRACE_SECONDS
+        try:
+            return await self._client.retry_request(
+                assignment.update_url, attempt_upload, timeout_seconds
+            )
+        except RefusalError as error:
+            if has_unknown_attempt and error.code not in _CONCLUSIVE_CODES:
+                raise UnavailableError(
+                    f"an upload has an unknown outcome, and its retry was refused with {error}"
+                ) from error
+            raise
+        finally:
+            self._record_completion(assignment)
+
+    async def get_update_status(self, assignment: Assignment) -> UpdateStatus:
+        return await self._send_ticket("GET", assignment, self._retry_timeout_seconds)
+
+    async def abort_update(self, assignment: Assignment) -> UpdateStatus:
+        """Return `Aborted`, or the receipt of an update that is already counted."""
+        self._record_completion(assignment)
+        return await self._send_ticket("DELETE", assignment, _ABORT_TIMEOUT_SECONDS)
+
+    async def _send_ticket(
+        self, method: str, assignment: Assignment, timeout_seconds: float
+    ) -> UpdateStatus:
+        headers = {wire.TICKET_HEADER: assignment.ticket}
+        return await self._client.fetch_message(
+            method, assignment.update_url, _UPDATE_STATUS_TYPE, timeout_seconds, headers
+        )
+
+    async def _release_assignment(self, assignment: Assignment) -> None:
+        # A failed abort must not replace the outcome, or the training function's exception.
+        with contextlib.suppress(ProtocolError):
+            await self.abort_update(assignment)
+
+    def _get_remaining_seconds(self, assignment: Assignment) -> float:
+        return max(0, self._assigned_at + assignment.remaining_seconds - time.monotonic())
+
+    def _record_completion(self, assignment: Assignment) -> None:
+        self.completed_round_id = max(self.completed_round_id, assignment.round_id)
+
+    def _record_version(self, model: ModelVersion) -> None:
+        if model.version < self.highest_version:
+            raise RetryableError(
+                ErrorCode.VERSION_BEHIND,
+                f"the server has version {model.version}; "
+                f"highest_version is {self.highest_version}",
+            )
+        self.highest_version = model.version
+
+
+def _match_receipt(status: UpdateStatus, update_id: str) -> Receipt | None:
+    """Return the receipt of `update_id`, or None if the ticket still accepts an upload."""
+    if isinstance(status, Aborted):
+        raise RefusalError(ErrorCode.UPDATE_ABORTED, "the device aborted this ticket")
+    if not isinstance(status, Receipt):
+        return None
+    if status.update_id != update_id:
+        raise RefusalError(
+            ErrorCode.ALREADY_SUBMITTED,
+            f"the round counts update {status.update_id} for this ticket, not {update_id}",
+        )
+    return status

@@ -1,0 +1,191 @@
+"""Authenticated requests with retries and failover, for the device and operator clients."""
+
+import asyncio
+import hashlib
+import random
+import re
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import asynccontextmanager
+from http import HTTPStatus
+from typing import TypeVar
+from urllib.parse import urlsplit
+
+import msgspec
+
+from rookfl.client.transport import Request, Response, Transport, TransportError
+from rookfl.protocol.errors import (
+    ErrorCode,
+    ErrorReply,
+    ProtocolError,
+    RefusalError,
+    RetryableError,
+    UnavailableError,
+    parse_error_reply,
+)
+from rookfl.protocol.operator import JOB_ID_PATTERN
+
+T = TypeVar("T")
+
+DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
+
+_MIN_BACKOFF_SECONDS = 0.1
+_MAX_BACKOFF_SECONDS = 8.0
+_ENTRY_URL_PATTERN = re.compile(r"https?://[^/?#\s]+/?")
+
+
+class FailoverClient:
+    """Sends each request to the entry URL that failed least recently."""
+
+    __slots__ = ("_authorization", "_entry_urls", "_failure_times", "_transport")
+
+    def __init__(self, urls: Sequence[str], token: str, transport: Transport) -> None:
+        if not urls or not all(map(_ENTRY_URL_PATTERN.fullmatch, urls)):
+            raise ValueError(f"urls is {urls!r}; expected a list of http(s)://HOST[:PORT] values")
+        # Devices that all started at the first URL would overload that node.
+        self._entry_urls = random.sample([url.rstrip("/") for url in urls], len(urls))
+        self._failure_times: dict[str, float] = {}
+        self._authorization = f"Bearer {token.strip()}"
+        self._transport = transport
+
+    async def retry_request(
+        self, target: str, attempt: Callable[[str], Awaitable[T]], timeout_seconds: float
+    ) -> T:
+        """Call `attempt(url)` until it raises no `RetryableError`. `target` is a path or a URL.
+
+        No backoff starts after `timeout_seconds`; the last error is raised instead. An attempt
+        in progress is never cancelled, so a slow transfer can complete.
+        """
+        deadline = time.monotonic() + timeout_seconds
+        backoff_seconds = _MIN_BACKOFF_SECONDS
+        tried_origins: set[str] = set()
+        url = self._resolve_url(target)
+        while True:
+            try:
+                return await attempt(url)
+            except RetryableError as error:
+                origin, path = _split_url(url)
+                tried_origins.add(origin)
+                if error.url is None:
+                    self._failure_times[origin] = time.monotonic()
+                url = self._resolve_url(error.url or path)
+                is_failover = error.url is not None or isinstance(error, TransportError)
+                if is_failover and _split_url(url)[0] not in tried_origins:
+                    continue
+                remaining_seconds = deadline - time.monotonic()
+                if remaining_seconds <= 0:
+                    raise
+            await asyncio.sleep(min(random.uniform(0.5, 1) * backoff_seconds, remaining_seconds))
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+            tried_origins.clear()
+
+    async def fetch_message(
+        self,
+        method: str,
+        target: str,
+        reply_type: type[T],
+        timeout_seconds: float,
+        headers: Mapping[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> T:
+        """Like `send_message`, with retries."""
+        return await self.retry_request(
+            target,
+            lambda url: self.send_message(method, url, reply_type, headers, body),
+            timeout_seconds,
+        )
+
+    async def send_message(
+        self,
+        method: str,
+        url: str,
+        reply_type: type[T],
+        headers: Mapping[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> T:
+        """Send one request and decode its JSON reply."""
+        async with self._open_response(method, url, headers, body) as response:
+            content = await response.read_body()
+        try:
+            return msgspec.json.decode(content, type=reply_type)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise UnavailableError(f"{url}: the reply is invalid: {error}") from error
+
+    async def download_blob(
+        self, target: str, digest: str, size: int | None, timeout_seconds: float
+    ) -> bytes:
+        """Return the content with SHA-256 `digest`. A known `size` lets a download resume."""
+        chunks: list[bytes] = []
+
+        async def attempt_download(url: str) -> bytes:
+            byte_count = sum(map(len, chunks))
+            is_resumable = size is not None and 0 < byte_count < size
+            headers = {"Range": f"bytes={byte_count}-"} if is_resumable else {}
+            async with self._open_response("GET", url, headers, None) as response:
+                if response.status != HTTPStatus.PARTIAL_CONTENT:
+                    chunks.clear()
+                    byte_count = 0
+                hasher = hashlib.sha256(b"".join(chunks))
+                async for chunk in response.chunks:
+                    chunks.append(chunk)
+                    hasher.update(chunk)
+                    byte_count += len(chunk)
+                    if size is not None and byte_count > size:
+                        raise UnavailableError(f"{url}: the content exceeds its size of {size}")
+            content = b"".join(chunks)
+            chunks.clear()
+            if hasher.hexdigest() != digest:
+                raise UnavailableError(
+                    f"{url}: the content has digest {hasher.hexdigest()}; expected {digest}"
+                )
+            return content
+
+        return await self.retry_request(target, attempt_download, timeout_seconds)
+
+    @asynccontextmanager
+    async def _open_response(
+        self, method: str, url: str, headers: Mapping[str, str] | None, body: bytes | None
+    ) -> AsyncIterator[Response]:
+        headers = {"Authorization": self._authorization, **(headers or {})}
+        if body is not None:
+            # A wrapper that replaces the body with an iterator keeps the request's framing.
+            headers["Content-Length"] = str(len(body))
+        async with self._transport.send_request(Request(method, url, headers, body)) as response:
+            if response.status >= HTTPStatus.MULTIPLE_CHOICES:
+                raise parse_error_response(url, response.status, await response.read_body())
+            yield response
+
+    def _resolve_url(self, target: str) -> str:
+        entry_url = min(self._entry_urls, key=lambda url: self._failure_times.get(url, 0.0))
+        origin, path = _split_url(target)
+        # A misconfigured node must not make the client send its token without TLS.
+        is_downgrade = entry_url.startswith("https:") and not origin.startswith("https:")
+        return target if origin and not is_downgrade else entry_url + path
+
+
+def parse_error_response(url: str, status: int, content: bytes) -> ProtocolError:
+    """Convert an error response, which may come from a proxy instead of a node."""
+    try:
+        return parse_error_reply(msgspec.json.decode(content, type=ErrorReply))
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        message = f"{url}: HTTP status {status} without a rookfl error body"
+    if status >= 500 or status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
+        return UnavailableError(message)
+    return RefusalError(ErrorCode.INVALID_REQUEST, message)
+
+
+def format_job_path(template: str, job_id: str, **parameters: object) -> str:
+    if not re.fullmatch(JOB_ID_PATTERN, job_id):
+        raise RefusalError(
+            ErrorCode.INVALID_REQUEST,
+            f"job ID {job_id!r} is invalid; expected 1 to 63 characters of a-z 0-9 _ -, "
+            "starting with a letter or digit",
+        )
+    return template.format(job_id=job_id, **parameters)
+
+
+def _split_url(url: str) -> tuple[str, str]:
+    """Return the origin, which is empty for a bare path, and the path with its query."""
+    parts = urlsplit(url)
+    origin = f"{parts.scheme}://{parts.netloc}" if parts.netloc else ""
+    return origin, url[len(origin) :]

@@ -1,0 +1,137 @@
+"""The client of the coordinators' operator API (docs/protocol.md)."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable, Sequence
+from typing import TYPE_CHECKING, TypeVar
+
+import aiohttp
+import msgspec
+
+from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS, FailoverClient, format_job_path
+from rookfl.client.transport import Transport
+from rookfl.core.config import JobConfig
+from rookfl.core.manifest import Manifest, VersionRecord, decode_manifest
+from rookfl.protocol import operator as wire
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.operator import ClusterStatus, JobStatus
+
+if TYPE_CHECKING:
+    from rookfl.core.verification import VerificationResult
+
+T = TypeVar("T")
+
+_POLL_INTERVAL_SECONDS = 0.1
+
+
+class OperatorClient:
+    """Methods raise `RefusalError`, or `RetryableError` after `retry_timeout_seconds`."""
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        token: str,
+        transport: Transport,
+        *,
+        retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
+    ) -> None:
+        self._client = FailoverClient(urls, token, transport)
+        self._retry_timeout_seconds = retry_timeout_seconds
+
+    async def create_job(self, job_id: str, config: JobConfig, model_content: bytes) -> JobStatus:
+        """Start training the safetensors model. Repeating the call has no further effect."""
+        path = format_job_path(wire.JOB_PATH, job_id)
+        form = aiohttp.FormData()
+        form.add_field("config", msgspec.json.encode(config), filename="config.json")
+        form.add_field("model", model_content, filename="model.safetensors")
+        payload = form()
+        headers = {"Content-Type": payload.content_type}
+        return await self._client.fetch_message(
+            "PUT", path, JobStatus, self._retry_timeout_seconds, headers, await payload.as_bytes()
+        )
+
+    async def get_job(self, job_id: str) -> JobStatus:
+        return await self._get_message(format_job_path(wire.JOB_PATH, job_id), JobStatus)
+
+    async def list_jobs(self) -> list[JobStatus]:
+        return await self._get_message(wire.JOBS_PATH, list[JobStatus])
+
+    async def get_cluster(self) -> ClusterStatus:
+        return await self._get_message(wire.CLUSTER_PATH, ClusterStatus)
+
+    async def get_version(self, job_id: str, version: int) -> VersionRecord:
+        path = format_job_path(wire.VERSION_PATH, job_id, version=version)
+        return await self._get_message(path, VersionRecord)
+
+    async def get_blob(
+        self, job_id: str, version: int, digest: str, size: int | None = None
+    ) -> bytes:
+        """Return a blob of `version`, after checking its digest."""
+        path = format_job_path(wire.BLOB_PATH, job_id, version=version, digest=digest)
+        return await self._client.download_blob(path, digest, size, self._retry_timeout_seconds)
+
+    async def get_manifest(self, job_id: str, version: int) -> Manifest:
+        record = await self.get_version(job_id, version)
+        return decode_manifest(await self.get_blob(job_id, version, record.manifest_digest))
+
+    async def get_model(self, job_id: str, version: int) -> bytes:
+        """Return the safetensors bytes of `version`."""
+        record = await self.get_version(job_id, version)
+        return await self.get_blob(job_id, version, record.model_digest, record.model_size)
+
+    async def wait_for_version(
+        self, job_id: str, version: int, timeout_seconds: float | None = None
+    ) -> VersionRecord:
+        """Return the record of `version` once it is published, or raise `TimeoutError`."""
+        async with asyncio.timeout(timeout_seconds):
+            while (job := await self.get_job(job_id)).latest.version < version:
+                if job.is_finished:
+                    raise RefusalError(
+                        ErrorCode.JOB_FINISHED,
+                        f"job {job_id!r} finished at version {job.latest.version}, "
+                        f"before version {version}",
+                    )
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        if job.latest.version == version:
+            return job.latest
+        return await self.get_version(job_id, version)
+
+    async def verify_version(self, job_id: str, version: int) -> "VerificationResult":
+        """Check `version` against its parent on this machine. Raises `VerificationError`."""
+        [result] = [result async for result in self.verify_versions(job_id, [version])]
+        return result
+
+    async def verify_versions(
+        self, job_id: str, versions: Iterable[int]
+    ) -> AsyncIterator["VerificationResult"]:
+        """Like `verify_version`, but downloads each blob of consecutive versions once."""
+        # The import loads numba, which devices do not need.
+        from rookfl.core.verification import verify_version
+
+        blobs: dict[str, bytes] = {}
+        for version in versions:
+            record = await self.get_version(job_id, version)
+            parent = await self.get_version(job_id, version - 1) if version else None
+            parent_blobs = await self._get_blobs(job_id, parent, blobs) if parent else {}
+            blobs = await self._get_blobs(job_id, record, parent_blobs)
+            yield await asyncio.to_thread(verify_version, record, parent, parent_blobs | blobs)
+
+    async def _get_blobs(
+        self, job_id: str, record: VersionRecord, cached_blobs: dict[str, bytes]
+    ) -> dict[str, bytes]:
+        """Return the blobs of `record` by digest, without a pruned sum or optimizer state."""
+        blobs = {}
+        for digest in record.digests:
+            try:
+                blobs[digest] = cached_blobs.get(digest) or await self.get_blob(
+                    job_id, record.version, digest
+                )
+            except RefusalError as error:
+                is_prunable = digest in (record.sum_digest, record.optimizer_digest)
+                if not (is_prunable and error.code == ErrorCode.NOT_FOUND):
+                    raise
+        return blobs
+
+    async def _get_message(self, path: str, reply_type: type[T]) -> T:
+        return await self._client.fetch_message(
+            "GET", path, reply_type, self._retry_timeout_seconds
+        )
