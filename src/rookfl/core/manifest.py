@@ -60,6 +60,15 @@ class VersionRecord(Struct, frozen=True):
     sum_digest: str | None
     optimizer_digest: str | None
 
+    @property
+    def permanent_digests(self) -> list[str]:
+        """The blobs that are kept for every version; the others are kept for recent versions."""
+        return [self.manifest_digest, self.model_digest]
+
+    @property
+    def digests(self) -> list[str]:
+        return [*self.permanent_digests, *filter(None, [self.sum_digest, self.optimizer_digest])]
+
 
 class Manifest(Struct, frozen=True, kw_only=True):
     """Holds no wall-clock time, so that a repeated publication gives the same bytes."""

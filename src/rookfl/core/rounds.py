@@ -84,14 +84,13 @@ def is_selection_due(round_: Round, config: JobConfig, progress: Progress, now: 
     )
 
 
-def is_selection_complete(
-    round_: Round, config: JobConfig, candidate_count: int, now: float
-) -> bool:
-    """Return whether the selecting round can open with `candidate_count` candidates."""
-    elapsed_seconds = now - round_.phase_started_at
-    if elapsed_seconds < config.selection_window_seconds:
-        return False
-    has_timed_out = elapsed_seconds >= config.selection_timeout_seconds
+def is_selection_complete(config: JobConfig, candidate_count: int, quorum_seconds: float) -> bool:
+    """Return whether to open a round whose candidates have filled a quorum for `quorum_seconds`.
+
+    The timeout starts at the quorum and not with the selection. Otherwise the first round after
+    an outage would open with a bare quorum, and any dropout would abandon it.
+    """
+    has_timed_out = quorum_seconds >= config.selection_timeout_seconds
     return candidate_count >= (config.quorum if has_timed_out else config.cohort_size)
 
 

@@ -76,7 +76,7 @@ def decode_tensors(content: bytes) -> dict[str, NDArray[Any]]:
 def import_model(content: bytes) -> Tensors:
     """Convert a user's safetensors model to the float32 tensors that a job trains."""
     try:
-        views = safetensors.deserialize(content)
+        views = safetensors.deserialize(content)  # type: ignore[no-untyped-call]
     except safetensors.SafetensorError as error:
         raise InvalidModelError(f"the model is not a safetensors file: {error}") from error
     tensors: Tensors = {}

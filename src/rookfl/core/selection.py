@@ -1,0 +1,88 @@
+"""Pace steering and cohort selection by keyed hashes of the device ID."""
+
+import hashlib
+from collections import Counter
+from collections.abc import Mapping
+
+from msgspec import Struct
+
+PSEUDONYM_SIZE = 16
+# A cohort stores each member's stratum as one byte.
+MAX_STRATUM_COUNT = 256
+LINK_CLASS_COUNT = 4
+
+_OTHER_LOCALE = "*"
+_MEMBER_SIZE = PSEUDONYM_SIZE + 1
+
+
+class Cohort(Struct, frozen=True):
+    """The invited devices: each member is a pseudonym, then an index into `strata`."""
+
+    strata: list[str]
+    members: bytes
+
+    def decode_members(self) -> dict[bytes, str]:
+        """Return each member's stratum by pseudonym."""
+        return {
+            self.members[end - PSEUDONYM_SIZE : end]: self.strata[self.members[end]]
+            for end in range(PSEUDONYM_SIZE, len(self.members), _MEMBER_SIZE)
+        }
+
+
+def format_stratum(locale: str, link_class: int) -> str:
+    return f"{locale.lower().replace('_', '-')}/{link_class}"
+
+
+def get_link_class(stratum: str) -> int:
+    return int(stratum.rpartition("/")[2])
+
+
+def compute_pseudonym(job_key: bytes, round_id: int, device_id: str) -> bytes:
+    """Return the device's name and rank in one round. Rounds cannot be linked without the key."""
+    return _hash_device(job_key, b"pseudonym", round_id, device_id)
+
+
+def get_shard_index(pseudonym: bytes, shard_count: int) -> int:
+    # Selection favours low leading bytes, so the shard comes from the trailing ones.
+    return int.from_bytes(pseudonym[-8:]) % shard_count
+
+
+def get_adjacent_slots(
+    job_key: bytes, device_id: str, period_seconds: float, now: float
+) -> tuple[float, float]:
+    """Return the device's last slot time at or before `now`, and its next one after `now`.
+
+    A device has one slot in every period, at an offset that is drawn anew for each period. It is
+    a candidate only if a slot falls within the selection, however often it checks in.
+    """
+
+    def get_slot(period_index: int) -> float:
+        digest = _hash_device(job_key, b"slot", period_index, device_id)
+        return (period_index + int.from_bytes(digest[:4]) / 2**32) * period_seconds
+
+    period_index = int(now // period_seconds)
+    slot = get_slot(period_index)
+    if slot <= now:
+        return slot, get_slot(period_index + 1)
+    return get_slot(period_index - 1), slot
+
+
+def select_cohort(candidates: Mapping[bytes, str], cohort_size: int) -> Cohort:
+    """Invite the `cohort_size` lowest pseudonyms. Rare locales share one stratum per link class."""
+    members = {pseudonym: candidates[pseudonym] for pseudonym in sorted(candidates)[:cohort_size]}
+    counts = Counter(members.values())
+    common = dict(counts.most_common(MAX_STRATUM_COUNT - LINK_CLASS_COUNT))
+    merged = {
+        name: name if name in common else format_stratum(_OTHER_LOCALE, get_link_class(name))
+        for name in counts
+    }
+    indices = {name: index for index, name in enumerate(sorted(set(merged.values())))}
+    encoded = (pseudonym + bytes([indices[merged[name]]]) for pseudonym, name in members.items())
+    return Cohort(list(indices), b"".join(encoded))
+
+
+def _hash_device(job_key: bytes, purpose: bytes, number: int, device_id: str) -> bytes:
+    content = f"{number}:{device_id}".encode(errors="surrogatepass")
+    return hashlib.blake2b(
+        content, key=job_key, person=purpose, digest_size=PSEUDONYM_SIZE
+    ).digest()

@@ -1,0 +1,52 @@
+"""Hedged requests: an unresponsive server costs a short delay and not a full timeout."""
+
+import asyncio
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVar
+
+from rookfl.protocol.errors import UnavailableError
+
+Target = TypeVar("Target")
+Result = TypeVar("Result")
+
+
+async def call_hedged(
+    call: Callable[[Target], Coroutine[Any, Any, Result]],
+    targets: Sequence[Target],
+    *,
+    hedge_seconds: float,
+    success_count: int = 1,
+) -> list[Result]:
+    """Return the first `success_count` results of `call` over `targets`, tried in order.
+
+    A further target is started after each `UnavailableError`, and whenever `hedge_seconds` pass
+    without a result. Calls that are still running at the end are cancelled.
+    """
+    tasks: list[asyncio.Task[Result]] = []
+    running: list[asyncio.Task[Result]] = []
+    results: list[Result] = []
+    errors: list[str] = []
+    hedge_count = 0
+    try:
+        while len(results) < success_count:
+            if len(targets) - len(errors) < success_count:
+                raise UnavailableError(
+                    f"{success_count} of {len(targets)} servers must answer; errors: {errors}"
+                )
+            for target in targets[len(tasks) : success_count + len(errors) + hedge_count]:
+                tasks.append(asyncio.create_task(call(target)))
+                running.append(tasks[-1])
+            timeout = hedge_seconds if len(tasks) < len(targets) else None
+            done, _ = await asyncio.wait(running, timeout=timeout, return_when="FIRST_COMPLETED")
+            hedge_count += not done
+            for task in [task for task in running if task in done]:
+                running.remove(task)
+                try:
+                    results.append(task.result())
+                except UnavailableError as error:
+                    errors.append(error.message)
+        return results
+    finally:
+        for task in running:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # Marks the exception as retrieved, so asyncio does not log it.

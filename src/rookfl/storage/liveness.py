@@ -1,0 +1,69 @@
+"""The cluster clock and the failure detector. Both use only heartbeats and a monotonic clock."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from rookfl.storage.records import Heartbeat
+
+
+class ClusterClock:
+    """Seconds for which the cluster has run, independent of every wall clock.
+
+    A heartbeat's time is a lower bound of the present, so the clock follows the highest one.
+    """
+
+    def __init__(self, local_time: float) -> None:
+        self._offset = -local_time
+
+    def get_time(self, local_time: float) -> float:
+        return local_time + self._offset
+
+    def observe(self, heartbeats: Iterable[Heartbeat], local_time: float) -> None:
+        for heartbeat in heartbeats:
+            self._offset = max(self._offset, heartbeat.cluster_time - local_time)
+
+
+@dataclass
+class _Observation:
+    heartbeat: Heartbeat
+    has_changed: bool
+    silent_seconds: float = 0.0
+
+
+class FailureDetector:
+    """A node is live if its heartbeat changed within `timeout_seconds` of observation.
+
+    Time in which this node could not read does not count. Otherwise the first node to recover
+    from an etcd outage or a pause would declare all others dead.
+    """
+
+    def __init__(self, timeout_seconds: float, max_gap_seconds: float) -> None:
+        self._timeout_seconds = timeout_seconds
+        self._max_gap_seconds = max_gap_seconds
+        self._observations: dict[str, _Observation] = {}
+        self._observed_at: float | None = None
+
+    def observe(self, heartbeats: Mapping[str, Heartbeat], local_time: float) -> None:
+        is_first_read = self._observed_at is None
+        gap_seconds = min(local_time - (self._observed_at or 0.0), self._max_gap_seconds)
+        self._observed_at = local_time
+        for name, heartbeat in heartbeats.items():
+            observation = self._observations.get(name)
+            if observation is not None and observation.heartbeat == heartbeat:
+                observation.silent_seconds += gap_seconds
+            else:
+                self._observations[name] = _Observation(heartbeat, has_changed=not is_first_read)
+
+    def get_live_instances(self) -> set[str]:
+        return {
+            observation.heartbeat.instance
+            for observation in self._observations.values()
+            if observation.has_changed and observation.silent_seconds < self._timeout_seconds
+        }
+
+    def has_classified_all(self) -> bool:
+        """Return whether every heartbeat of the first read has since changed or timed out."""
+        return self._observed_at is not None and all(
+            observation.has_changed or observation.silent_seconds >= self._timeout_seconds
+            for observation in self._observations.values()
+        )

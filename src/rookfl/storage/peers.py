@@ -1,0 +1,106 @@
+"""Requests between nodes. Each is one MessagePack POST, and each reply is bytes."""
+
+import asyncio
+import io
+from collections.abc import Sequence
+from typing import Protocol
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.tensors import compute_digest
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.hedging import call_hedged
+from rookfl.storage.records import Node
+
+PEER_PATH = "/v1/peer"
+HEDGE_SECONDS = 0.5
+
+
+class GetBlob(Struct, frozen=True, tag=True):
+    """To a coordinator. The reply is empty if it has no intact copy."""
+
+    blob_id: BlobId
+
+
+class PutBlob(Struct, frozen=True, tag=True):
+    """To a coordinator. The reply is its instance, sent after the fsync."""
+
+    blob_id: BlobId
+    content: bytes
+
+
+class GetCheckpoint(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is empty if it has no copy."""
+
+    job_id: str
+    round_id: int
+    index: int
+    digest: str
+
+
+class PutCheckpoint(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is its instance."""
+
+    job_id: str
+    round_id: int
+    index: int
+    epoch: int
+    sequence: int
+    digest: str
+    content: bytes
+
+
+class GetCandidates(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is a MessagePack map from pseudonym to stratum."""
+
+    job_id: str
+    round_id: int
+
+
+class ReadState(Struct, frozen=True, tag=True):
+    """To an aggregator: etcd has changed. This only saves it the wait for its next poll."""
+
+
+PeerRequest = GetBlob | PutBlob | GetCheckpoint | PutCheckpoint | GetCandidates | ReadState
+
+
+class PeerTransport(Protocol):
+    async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        """Return the reply, or raise `UnavailableError`."""
+
+
+class HttpPeerTransport:
+    def __init__(self, session: aiohttp.ClientSession, peer_token: str) -> None:
+        self._session = session
+        self._headers = {"Authorization": f"Bearer {peer_token}"}
+
+    async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        body = io.BytesIO(msgspec.msgpack.encode(request))
+        try:
+            async with self._session.post(
+                peer_url + PEER_PATH, data=body, headers=self._headers
+            ) as response:
+                content = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"{peer_url}: {error!r}") from error
+        if response.status != 200:
+            raise UnavailableError(f"{peer_url}: {content[:200]!r}")
+        return content
+
+
+async def fetch_content(
+    transport: PeerTransport, nodes: Sequence[Node], request: GetBlob | GetCheckpoint
+) -> bytes:
+    """Return the content from the first of `nodes` that has an intact copy."""
+    digest = request.blob_id.digest if isinstance(request, GetBlob) else request.digest
+
+    async def fetch_from(node: Node) -> bytes:
+        content = await transport.call(node.peer_url, request)
+        if await asyncio.to_thread(compute_digest, content) != digest:
+            raise UnavailableError(f"{node.name} has no intact copy of {digest}")
+        return content
+
+    return (await call_hedged(fetch_from, nodes, hedge_seconds=HEDGE_SECONDS))[0]

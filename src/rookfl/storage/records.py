@@ -1,0 +1,132 @@
+"""The keys and values that the cluster keeps in etcd. Values are MessagePack.
+
+Every node reads all keys under `STATE_PREFIX` several times a second, so large or numerous
+values live outside it.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.config import JobConfig
+from rookfl.core.manifest import RoundPlan, VersionRecord
+from rookfl.core.rounds import Round
+from rookfl.core.selection import Cohort
+from rookfl.protocol.operator import Role
+
+FORMAT_VERSION = 1
+
+STATE_PREFIX = "state/"
+LEADER_KEY = "state/leader"
+NODE_PREFIX = "state/nodes/"
+HEARTBEAT_PREFIX = "state/heartbeats/"
+JOB_PREFIX = "state/jobs/"
+SHARD_PREFIX = "state/shards/"
+
+
+class Leader(Struct, frozen=True):
+    """Every write by a leader compares this record, so a deposed leader changes nothing."""
+
+    term: int = 0
+    instance: str | None = None
+
+
+class Node(Struct, frozen=True):
+    """`instance` names one run of a process: a restarted node has lost its memory."""
+
+    name: str
+    instance: str
+    role: Role
+    failure_domain: str
+    url: str
+    peer_url: str
+
+
+class Heartbeat(Struct, frozen=True):
+    instance: str
+    cluster_time: float
+    is_ready: bool
+    jobs_with_candidates: list[str]
+
+
+class Job(Struct, frozen=True, kw_only=True):
+    format_version: int
+    job_id: str
+    # Makes the job's keys differ from those of an earlier job with the same ID and cluster key.
+    salt: str
+    config: JobConfig
+    # The versions that aggregators serve, oldest first.
+    recent_versions: list[VersionRecord]
+    selecting_round: Round | None
+    active_round: Round | None = None
+    ended_rounds: list[Round] = msgspec.field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        if self.format_version != FORMAT_VERSION:
+            raise ValueError(
+                f"job {self.job_id} has format_version {self.format_version}; "
+                f"this release reads {FORMAT_VERSION}"
+            )
+
+    @property
+    def latest(self) -> VersionRecord:
+        return self.recent_versions[-1]
+
+    @property
+    def is_finished(self) -> bool:
+        return self.selecting_round is None and self.active_round is None
+
+    def has_round_ended(self, round_id: int) -> bool:
+        return bool(self.ended_rounds) and round_id <= self.ended_rounds[-1].round_id
+
+
+class Invitation(Struct, frozen=True):
+    """The active round's cohort and plan. They are written by the transaction that opens it."""
+
+    cohort: Cohort
+    plan: RoundPlan
+
+
+class ShardHead(Struct, frozen=True, kw_only=True):
+    """A shard's owner and its last committed checkpoint."""
+
+    job_id: str
+    round_id: int
+    index: int
+    epoch: int = 0
+    owner: str
+    sequence: int = 0
+    digest: str | None = None
+    # The instances that hold the checkpoint. Before the first one: those alive at the opening.
+    holders: list[str]
+    update_count: int = 0
+    abort_count: int = 0
+    is_drained: bool = False
+
+    @property
+    def key(self) -> str:
+        return f"{format_shard_prefix(self.job_id)}{self.index:02}"
+
+
+def encode_record(record: object) -> bytes:
+    return msgspec.msgpack.encode(record)
+
+
+def format_shard_prefix(job_id: str) -> str:
+    return f"{SHARD_PREFIX}{job_id}/"
+
+
+def format_gate_key(job_id: str) -> str:
+    """This key holds the active round's ID until the seal. Every shard commit compares it."""
+    return f"gates/{job_id}/"
+
+
+def format_invitation_key(job_id: str, round_id: int) -> str:
+    return f"invitations/{job_id}/{round_id}/"
+
+
+def format_version_prefix(job_id: str) -> str:
+    return f"versions/{job_id}/"
+
+
+def format_version_key(job_id: str, version: int) -> str:
+    return f"{format_version_prefix(job_id)}{version:016}"

@@ -1,0 +1,80 @@
+"""One consistent read of the cluster's state."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import TypeVar
+
+import msgspec
+
+from rookfl.core.rounds import Progress
+from rookfl.protocol.operator import Role
+from rookfl.storage import records
+from rookfl.storage.records import Heartbeat, Job, Leader, Node, ShardHead
+
+Record = TypeVar("Record")
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    # The stored bytes by key, for use as the expected values of a transaction.
+    values: Mapping[str, bytes] = field(default_factory=dict)
+    leader: Leader = field(default_factory=Leader)
+    nodes: Mapping[str, Node] = field(default_factory=dict)
+    heartbeats: Mapping[str, Heartbeat] = field(default_factory=dict)
+    jobs: Mapping[str, Job] = field(default_factory=dict)
+    # The heads of each job's active round, in order of index.
+    shard_heads: Mapping[str, list[ShardHead]] = field(default_factory=dict)
+    # The nodes whose heartbeat has changed recently, by instance.
+    live_nodes: Mapping[str, Node] = field(default_factory=dict)
+
+    def get_ready_nodes(self, role: Role) -> dict[str, Node]:
+        """Return the live nodes with `role` that accept work, by instance."""
+        return {
+            instance: node
+            for instance, node in self.live_nodes.items()
+            if node.role == role and self.heartbeats[node.name].is_ready
+        }
+
+    def get_progress(self, job_id: str) -> Progress:
+        heads = self.shard_heads.get(job_id, [])
+        return Progress(
+            update_count=sum(head.update_count for head in heads),
+            abort_count=sum(head.abort_count for head in heads),
+        )
+
+    def get_holders(self, head: ShardHead) -> list[Node]:
+        """Return the holders of the checkpoint that have not restarted, live ones first."""
+        holders = [node for node in self.nodes.values() if node.instance in head.holders]
+        return sorted(holders, key=lambda node: node.instance not in self.live_nodes)
+
+    def get_expected(self, *keys: str) -> dict[str, bytes | None]:
+        return {key: self.values.get(key) for key in keys}
+
+
+def decode_snapshot(values: Mapping[str, bytes]) -> Snapshot:
+    """Decode the values under `STATE_PREFIX`. `live_nodes` is left empty."""
+
+    def decode_prefix(prefix: str, record_type: type[Record]) -> dict[str, Record]:
+        return {
+            key.removeprefix(prefix): _decode_record(value, record_type)  # type: ignore[misc,arg-type]
+            for key, value in values.items()
+            if key.startswith(prefix)
+        }
+
+    shard_heads: dict[str, list[ShardHead]] = {}
+    for head in decode_prefix(records.SHARD_PREFIX, ShardHead).values():
+        shard_heads.setdefault(head.job_id, []).append(head)
+    return Snapshot(
+        values=values,
+        leader=decode_prefix(records.LEADER_KEY, Leader).get("", Leader()),
+        nodes=decode_prefix(records.NODE_PREFIX, Node),
+        heartbeats=decode_prefix(records.HEARTBEAT_PREFIX, Heartbeat),
+        jobs=decode_prefix(records.JOB_PREFIX, Job),
+        shard_heads=shard_heads,
+    )
+
+
+@lru_cache(maxsize=1024)
+def _decode_record(value: bytes, record_type: type) -> object:
+    return msgspec.msgpack.decode(value, type=record_type)

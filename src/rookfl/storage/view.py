@@ -1,0 +1,172 @@
+"""A node's connection to the cluster's state: heartbeats, linearizable reads and fenced writes."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+from collections.abc import Callable, Mapping, Sequence
+
+import msgspec
+
+from rookfl.core.manifest import VersionRecord
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage import records
+from rookfl.storage.etcd import MetadataStore, Transaction
+from rookfl.storage.liveness import ClusterClock, FailureDetector
+from rookfl.storage.records import Heartbeat, Invitation, Job, Node, encode_record
+from rookfl.storage.signals import Signal
+from rookfl.storage.snapshot import Snapshot, decode_snapshot
+
+logger = logging.getLogger(__name__)
+
+_MAX_POLL_SECONDS = 0.25
+_RETRY_SECONDS = 0.05
+
+
+class ClusterView:
+    """Runs one transaction at a time, so `snapshot` never moves backward."""
+
+    def __init__(self, store: MetadataStore, node: Node, timeout_seconds: float) -> None:
+        self.node = node
+        self.timeout_seconds = timeout_seconds
+        self.snapshot = Snapshot()
+        self.changed = Signal()
+        # Called synchronously with each new snapshot, before any waiter resumes.
+        self.listeners: list[Callable[[Snapshot], None]] = []
+        # The node sets these two, and the next heartbeat reports them.
+        self.accepts_work = False
+        self.jobs_with_candidates: list[str] = []
+
+        self._store = store
+        self._loop = asyncio.get_running_loop()
+        self._poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
+        self._clock = ClusterClock(self._loop.time())
+        self._detector = FailureDetector(timeout_seconds, 1.5 * self._poll_seconds)
+        self._lock = asyncio.Lock()
+        self._read_requested = asyncio.Event()
+        self._started_count = 0
+        self._snapshot_number = 0
+        self._error: UnavailableError | None = None
+
+    @property
+    def is_ready(self) -> bool:
+        return self.accepts_work and self._error is None and self._detector.has_classified_all()
+
+    def get_time(self) -> float:
+        """Return the cluster time."""
+        return self._clock.get_time(self._loop.time())
+
+    async def run(self) -> None:
+        while True:
+            self._read_requested.clear()
+            try:
+                await self.commit({}, self._create_heartbeat())
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(self._poll_seconds):
+                    await self._read_requested.wait()
+
+    def request_read(self) -> None:
+        self._read_requested.set()
+
+    def check_connection(self) -> None:
+        """Raise `UnavailableError` unless the last transaction succeeded."""
+        if self._error is not None or self._snapshot_number == 0:
+            raise UnavailableError(f"{self.node.name} cannot reach an etcd majority")
+
+    async def read(self) -> Snapshot:
+        """Return a snapshot from a transaction that starts after this call. Callers share it."""
+        started_count = self._started_count
+        self.request_read()
+        while self._snapshot_number <= started_count:
+            self.check_connection()
+            await self.changed.wait()
+        return self.snapshot
+
+    async def read_job(self, job_id: str) -> Job:
+        """Return the job, linearizably."""
+        job = (await self.read()).jobs.get(job_id)
+        if job is None:
+            raise RefusalError(ErrorCode.UNKNOWN_JOB, f"there is no job {job_id!r}")
+        return job
+
+    async def get_job(self, job_id: str) -> Job:
+        """Return the job from the last snapshot, which may be stale."""
+        return self.snapshot.jobs.get(job_id) or await self.read_job(job_id)
+
+    async def commit(
+        self,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, object],
+        delete_prefixes: Sequence[str] = (),
+    ) -> Snapshot:
+        """Run a `Transaction`, and return the snapshot that shows its outcome."""
+        encoded = {key: encode_record(record) for key, record in puts.items()}
+        transaction = Transaction(records.STATE_PREFIX, expected, encoded, delete_prefixes)
+        async with self._lock:
+            self._started_count += 1
+            try:
+                values = await self._store.transact(transaction)
+            except UnavailableError as error:
+                if self._error is None:
+                    logger.warning("lost the connection to etcd: %s", error.message)
+                self._error = error
+                self.changed.notify()
+                raise
+            self._adopt_values(values)
+            return self.snapshot
+
+    async def read_version(self, job: Job, version: int) -> VersionRecord:
+        if not 0 <= version <= job.latest.version:
+            raise RefusalError(
+                ErrorCode.NOT_FOUND,
+                f"job {job.job_id!r} has no version {version}; the latest is {job.latest.version}",
+            )
+        if version >= job.recent_versions[0].version:
+            return job.recent_versions[version - job.recent_versions[0].version]
+        key = records.format_version_key(job.job_id, version)
+        values = await self._store.transact(Transaction(key))
+        return msgspec.msgpack.decode(values[key], type=VersionRecord)
+
+    async def read_all_versions(self, job_id: str) -> list[VersionRecord]:
+        values = await self._store.transact(Transaction(records.format_version_prefix(job_id)))
+        return [msgspec.msgpack.decode(value, type=VersionRecord) for value in values.values()]
+
+    async def read_invitation(self, job_id: str, round_id: int) -> Invitation:
+        key = records.format_invitation_key(job_id, round_id)
+        values = await self._store.transact(Transaction(key))
+        if key not in values:
+            raise UnavailableError(f"round {round_id} of job {job_id!r} has ended")
+        return msgspec.msgpack.decode(values[key], type=Invitation)
+
+    def _create_heartbeat(self) -> dict[str, object]:
+        # Before the first read the cluster time is unknown, and writing it would overwrite this
+        # node's last heartbeat, which may hold the highest time.
+        if self._snapshot_number == 0:
+            return {}
+        node = self.node
+        is_ready = self.accepts_work and self._detector.has_classified_all()
+        heartbeat = Heartbeat(node.instance, self.get_time(), is_ready, self.jobs_with_candidates)
+        puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
+        if self.snapshot.nodes.get(node.name) != node:
+            puts[records.NODE_PREFIX + node.name] = node
+        return puts
+
+    def _adopt_values(self, values: Mapping[str, bytes]) -> None:
+        if self._error is not None:
+            logger.info("connected to etcd")
+            self._error = None
+        snapshot = decode_snapshot(values)
+        self._clock.observe(snapshot.heartbeats.values(), self._loop.time())
+        self._detector.observe(snapshot.heartbeats, self._loop.time())
+        live_instances = self._detector.get_live_instances()
+        live_nodes = {
+            n.instance: n for n in snapshot.nodes.values() if n.instance in live_instances
+        }
+        self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
+        self._snapshot_number = self._started_count
+        for listener in self.listeners:
+            listener(self.snapshot)
+        self.changed.notify()
