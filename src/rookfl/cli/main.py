@@ -4,6 +4,8 @@ import sys
 
 import typer
 
+from rookfl.cli.cluster import cluster_app
+from rookfl.cli.node import start_aggregator, start_coordinator
 from rookfl.cli.options import CommandError
 from rookfl.cluster.errors import ClusterError
 from rookfl.protocol.config_files import ConfigError
@@ -16,6 +18,9 @@ app = typer.Typer(
     rich_markup_mode=None,
     pretty_exceptions_enable=False,
 )
+app.add_typer(cluster_app, name="cluster")
+app.command("coordinator")(start_coordinator)
+app.command("aggregator")(start_aggregator)
 
 
 def run_cli() -> None:

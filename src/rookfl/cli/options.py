@@ -90,7 +90,7 @@ def resolve_operator_connection(
 ) -> Connection:
     if urls:
         return _create_connection(urls, token_file, "--operator-token-file", ca_file)
-    cluster = _open_cluster(cluster_directory)
+    cluster = open_cluster(cluster_directory)
     token = read_secret(token_file) if token_file else cluster.operator_token
     return Connection(cluster.operator_urls, token, ca_file or cluster.ca_file)
 
@@ -100,13 +100,13 @@ def resolve_device_connection(
 ) -> Connection:
     if urls:
         return _create_connection(urls, key_file, "--device-key-file", ca_file)
-    cluster = _open_cluster(cluster_directory)
+    cluster = open_cluster(cluster_directory)
     device_key = resolve_device_key(cluster_directory, key_file)
     return Connection(cluster.device_urls, device_key, ca_file or cluster.ca_file)
 
 
 def resolve_device_key(cluster_directory: Path, key_file: Path | None) -> str:
-    return read_secret(key_file) if key_file else _open_cluster(cluster_directory).device_key
+    return read_secret(key_file) if key_file else open_cluster(cluster_directory).device_key
 
 
 def _create_connection(
@@ -121,7 +121,7 @@ def _create_connection(
     return Connection([url.rstrip("/") for url in urls], read_secret(secret_file), ca_file)
 
 
-def _open_cluster(directory: Path) -> "LocalCluster":
+def open_cluster(directory: Path) -> "LocalCluster":
     from rookfl.cluster.local import LocalCluster
 
     return LocalCluster(directory)

@@ -1,4 +1,4 @@
-"""The configuration files of coordinator and aggregator nodes (docs/configuration.md)."""
+"""The configuration files of coordinator and aggregator nodes (docs/operations.md)."""
 
 import ipaddress
 import ssl
@@ -6,8 +6,10 @@ from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta
+from msgspec.structs import astuple
 
 from rookfl.core.config import Settings
+from rookfl.protocol.config_files import ConfigError
 
 # File names in `secrets_directory`.
 CLUSTER_KEY_FILE = "cluster.key"
@@ -56,7 +58,7 @@ class ListenerConfig(Settings, frozen=True):
     def check_encryption(self, table_name: str, tls_table_name: str, has_tls: bool) -> None:
         if has_tls and not self.url.startswith("https://"):
             raise ValueError(f"{table_name}.url must use https when [{tls_table_name}] is set")
-        if not (has_tls or self.behind_tls_proxy or _is_loopback(self.host)):
+        if not (has_tls or self.behind_tls_proxy or is_loopback(self.host)):
             raise ValueError(
                 f"{table_name}.host ({self.host!r}) is not a loopback address: "
                 f"set [{tls_table_name}], or set {table_name}.behind_tls_proxy = true"
@@ -79,6 +81,17 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         self.listener.check_encryption("listener", "tls", self.tls is not None)
         self.peer_listener.check_encryption("peer_listener", "peer_tls", self.peer_tls is not None)
+
+    def check_tls_files(self) -> None:
+        """Load the certificates, because the errors of the ssl module do not name the file."""
+        for table_name, tls in (("tls", self.tls), ("peer_tls", self.peer_tls)):
+            if tls is None:
+                continue
+            try:
+                tls.create_server_context()
+            except OSError as error:
+                paths = ", ".join(str(path) for path in astuple(tls))
+                raise ConfigError(f"cannot load [{table_name}] ({paths}): {error}") from error
 
 
 class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
@@ -112,6 +125,10 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
                 raise ValueError(
                     "[etcd_member.members] and [coordinators] must list the same names"
                 )
+            if member.members[self.name] != member.peer_listener.url:
+                raise ValueError(
+                    f"etcd_member.members.{self.name} must equal etcd_member.peer_listener.url"
+                )
             has_tls = self.peer_tls is not None
             member.client_listener.check_encryption(
                 "etcd_member.client_listener", "peer_tls", has_tls
@@ -119,7 +136,12 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
             member.peer_listener.check_encryption("etcd_member.peer_listener", "peer_tls", has_tls)
 
 
-def _is_loopback(host: str) -> bool:
+def format_url(host: str, port: int, has_tls: bool) -> str:
+    authority = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+    return f"{'https' if has_tls else 'http'}://{authority}"
+
+
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

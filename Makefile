@@ -1,0 +1,35 @@
+# Needs Linux and Python 3.11 or later. Select another interpreter with `make PYTHON=python3.13`.
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALLED := .venv/.installed
+# A test worker runs whole clusters, so it gets several cores.
+TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores >= 32 ? 8 : cores >= 8 ? cores / 4 : 2)))
+
+.PHONY: install demo test lint lock
+
+install: $(INSTALLED)
+	@$(BIN)/python -c 'from rookfl.cluster.etcd_binary import resolve_etcd_binary as r; r()'
+
+demo: install
+	$(BIN)/rookfl demo
+
+test: lint
+	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal
+
+lint: install
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+# Pins the newest dependencies. Run it with Python 3.11, the oldest supported version.
+lock:
+	$(PYTHON) -m venv --clear build/lock
+	build/lock/bin/pip install --quiet --editable '.[dev]'
+	build/lock/bin/pip freeze --exclude-editable > requirements.lock
+
+$(INSTALLED): pyproject.toml requirements.lock
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("rookfl needs Python 3.11 or later; set PYTHON")'
+	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
+	$(BIN)/pip install --quiet --constraint requirements.lock --editable '.[dev]'
+	touch $@

@@ -1,0 +1,97 @@
+"""`rookfl cluster`: create, start, stop and inspect a cluster on this machine."""
+
+import json
+from typing import Annotated
+
+import typer
+
+from rookfl.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    ClusterOption,
+    JsonOption,
+    open_cluster,
+)
+
+cluster_app = typer.Typer(help="Manage a cluster on this machine.", no_args_is_help=True)
+
+
+@cluster_app.command("init")
+def create_cluster(
+    directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+    coordinator_count: Annotated[
+        int, typer.Option("--coordinators", min=1, max=7, help="3 survive one failure, 5 two.")
+    ] = 3,
+    aggregator_count: Annotated[
+        int, typer.Option("--aggregators", min=1, max=256, help="Number of aggregators.")
+    ] = 3,
+    domain_count: Annotated[
+        int, typer.Option("--domains", min=1, help="Failure domains of the aggregators.")
+    ] = 3,
+    use_tls: Annotated[
+        bool, typer.Option("--tls", help="Use TLS on every listener, with a new private CA.")
+    ] = False,
+) -> None:
+    """Write the node files and secrets of a new cluster."""
+    from rookfl.cluster.local import LocalCluster
+
+    cluster = LocalCluster.create(
+        directory,
+        coordinator_count=coordinator_count,
+        aggregator_count=aggregator_count,
+        domain_count=domain_count,
+        use_tls=use_tls,
+    )
+    typer.echo(f"Created {len(cluster.node_names)} nodes in {cluster.directory}")
+
+
+@cluster_app.command("up")
+def start_cluster(directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
+    """Start the stopped nodes in the background, and wait until all are ready."""
+    open_cluster(directory).start()
+    print_status(directory)
+
+
+@cluster_app.command("down")
+def stop_cluster(directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
+    """Stop all nodes. Their data is kept."""
+    cluster = open_cluster(directory)
+    running_count = len(cluster.get_process_ids())
+    cluster.stop()
+    typer.echo(f"Stopped {running_count} nodes")
+
+
+@cluster_app.command("status")
+def print_status(
+    directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False
+) -> None:
+    """Show each node's state: ready, not_ready or stopped."""
+    from rich import print as print_rich
+    from rich.table import Table
+    from rich.text import Text
+
+    cluster = open_cluster(directory)
+    process_ids = cluster.get_process_ids()
+
+    def get_state(name: str) -> str:
+        if name not in process_ids:
+            return "stopped"
+        return "ready" if cluster.is_node_ready(name) else "not_ready"
+
+    nodes = [
+        {
+            "name": name,
+            "role": cluster.get_role(name),
+            "state": get_state(name),
+            "process_id": process_ids.get(name),
+            "url": cluster.read_node_config(name).listener.url,
+        }
+        for name in cluster.node_names
+    ]
+    if as_json:
+        is_ready = all(node["state"] == "ready" for node in nodes)
+        typer.echo(json.dumps({"is_ready": is_ready, "nodes": nodes}))
+        return
+    table = Table("NAME", "ROLE", "STATE", "PID", "URL", box=None, pad_edge=False)
+    for node in nodes:
+        table.add_row(*(Text(str(value or "-")) for value in node.values()))
+    print_rich(table)

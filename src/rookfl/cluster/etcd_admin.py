@@ -1,0 +1,77 @@
+"""The membership calls of etcd's JSON gateway."""
+
+from collections.abc import Iterable
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+from msgspec import Struct, field
+
+T = TypeVar("T")
+
+
+class MembershipError(Exception):
+    """A membership call was refused or has an unknown outcome. The caller retries."""
+
+
+class Member(Struct, frozen=True):
+    member_id: str = field(name="ID")
+    peer_urls: list[str] = field(name="peerURLs")
+    is_learner: bool = field(name="isLearner", default=False)
+
+
+class _MemberList(Struct, frozen=True):
+    members: list[Member]
+
+
+class _Header(Struct, frozen=True):
+    member_id: str
+
+
+class MemberStatus(Struct, frozen=True):
+    header: _Header
+    is_learner: bool = field(name="isLearner", default=False)
+
+
+class EtcdAdmin:
+    """Sends each call to the first of `urls` that accepts it."""
+
+    def __init__(
+        self, session: aiohttp.ClientSession, urls: Iterable[str], timeout_seconds: float
+    ) -> None:
+        self._session = session
+        self._urls = list(urls)
+        self._timeout = aiohttp.ClientTimeout(timeout_seconds)
+
+    async def get_status(self) -> MemberStatus:
+        return await self._call_gateway("maintenance/status", {}, MemberStatus)
+
+    async def list_members(self) -> list[Member]:
+        """The reply comes from one member's local state, and can be out of date."""
+        return (await self._call_gateway("cluster/member/list", {}, _MemberList)).members
+
+    async def remove_member(self, member_id: str) -> None:
+        await self._call_gateway("cluster/member/remove", {"ID": member_id}, object)
+
+    async def add_learner(self, peer_url: str) -> list[Member]:
+        """Return the members after the addition. Fails while a member has `peer_url`."""
+        request = {"peerURLs": [peer_url], "isLearner": True}
+        return (await self._call_gateway("cluster/member/add", request, _MemberList)).members
+
+    async def promote_learner(self, member_id: str) -> None:
+        await self._call_gateway("cluster/member/promote", {"ID": member_id}, object)
+
+    async def _call_gateway(self, path: str, request: object, reply_type: type[T]) -> T:
+        failures = []
+        for url in self._urls:
+            try:
+                async with self._session.post(
+                    f"{url}/v3/{path}", json=request, timeout=self._timeout
+                ) as response:
+                    body = await response.read()
+                if response.ok:
+                    return msgspec.json.decode(body, type=reply_type)
+                failures.append(f"{url}: {body[:200].decode(errors='replace')}")
+            except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                failures.append(f"{url}: {type(error).__name__} {error}")
+        raise MembershipError(f"{path} failed: {'; '.join(failures) or 'no peer answered'}")

@@ -1,0 +1,192 @@
+"""Supervision of a coordinator's etcd member (journal/etcd-membership.md).
+
+etcd starts on existing data only after a majority of the coordinators has failed to show that the
+disk is old. Otherwise the member is removed, added again as a learner under a new ID, and promoted
+once it has caught up. A rejoin keeps no progress record: after a crash it starts from the top.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from rookfl.cluster.config import CoordinatorConfig
+from rookfl.cluster.etcd_admin import EtcdAdmin, Member, MembershipError
+from rookfl.cluster.etcd_binary import resolve_etcd_binary
+from rookfl.cluster.etcd_process import ExitCause, create_etcd_arguments, run_etcd
+from rookfl.cluster.member_state import MemberDirectory
+from rookfl.cluster.witness import WITNESS_PATH, Witness
+
+_RETRY_INTERVAL_SECONDS = 0.2
+_MAX_RESTART_DELAY_SECONDS = 10.0
+_LOG_INTERVAL_SECONDS = 5.0
+# One panic can be transient. Data is replaced only if a restart on it fails too.
+_CORRUPT_EXIT_COUNT = 2
+
+_logger = logging.getLogger(__name__)
+
+
+class EtcdMember:
+    """`routes` must be served while `run` runs: members start only after asking each other."""
+
+    def __init__(self, config: CoordinatorConfig, peer_token: str) -> None:
+        assert config.etcd_member is not None
+        self._config = config
+        self._member = config.etcd_member
+        self._directory = MemberDirectory(config)
+        self._witness = Witness(
+            config, self._directory, self._member.client_listener.url, peer_token
+        )
+        self._corrupt_exit_count = 0
+        self._is_removed = False
+        self._next_log_time = 0.0
+        self.routes = [web.post(WITNESS_PATH, self._witness.handle_exchange)]
+        # True while etcd runs as a voter that has caught up with the cluster since its start.
+        self.is_voting = False
+
+    async def run(self) -> None:
+        """Keep the member running until cancelled."""
+        binary = await asyncio.to_thread(resolve_etcd_binary, self._member.binary)
+        tls = self._config.peer_tls
+        connector = aiohttp.TCPConnector(ssl=tls.create_client_context() if tls else True)
+        async with aiohttp.ClientSession(connector=connector) as self._session:  # noqa: SIM117
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._witness.run(self._session))
+                await self._supervise_etcd(binary)
+
+    async def _supervise_etcd(self, binary: Path) -> None:
+        restart_delay = _RETRY_INTERVAL_SECONDS
+        while True:
+            try:
+                arguments = await self._prepare_start()
+                start_time = time.monotonic()
+                await self._record_exit(await self._run_member(binary, arguments))
+            except (MembershipError, OSError) as error:
+                self._log_retry(f"etcd member is not started: {error}")
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+                continue
+            if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
+                restart_delay = _RETRY_INTERVAL_SECONDS
+            await asyncio.sleep(restart_delay)
+            restart_delay = min(2 * restart_delay, _MAX_RESTART_DELAY_SECONDS)
+
+    async def _prepare_start(self) -> list[str]:
+        """Return etcd's arguments once a start is safe."""
+        witness = self._witness
+        peers = await self._consult_majority()
+        initial_members, is_bootstrap = self._member.members, False
+        has_data = self._directory.has_etcd_data()
+        if witness.is_disk_behind:
+            initial_members = await self._rejoin_cluster(peers, "the disk is empty or old")
+        elif self._is_removed:
+            initial_members = await self._rejoin_cluster(peers, "the member was removed")
+        elif not has_data and witness.is_bootstrap_requested:
+            # Any absent coordinator could be the only one that knows of an existing cluster.
+            absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
+            if absent_names and not witness.has_started_before:
+                raise MembershipError(f"bootstrap needs an answer from {sorted(absent_names)}")
+            is_bootstrap = True
+        elif not has_data:
+            reason = "there is no etcd data (a new cluster needs --bootstrap)"
+            initial_members = await self._rejoin_cluster(peers, reason)
+        elif self._corrupt_exit_count >= _CORRUPT_EXIT_COUNT:
+            # If the other members fail too, this data may be needed for a quorum: try it again.
+            with contextlib.suppress(MembershipError):
+                initial_members = await self._rejoin_cluster(peers, "the etcd data is corrupt")
+        # Any copy of the disk from before this start must be recognized as old afterwards.
+        await witness.advance_counter()
+        await self._consult_majority()
+        if witness.is_disk_behind:
+            raise MembershipError("a late answer showed that the disk is old")
+        return create_etcd_arguments(
+            self._config,
+            self._member,
+            self._directory.etcd_data_directory,
+            initial_members,
+            is_bootstrap=is_bootstrap,
+        )
+
+    async def _consult_majority(self) -> dict[str, str]:
+        peers = await self._witness.exchange_counters(self._session)
+        if 1 + len(peers) <= len(self._config.coordinators) // 2:
+            raise MembershipError(f"no majority of coordinators; answers from {sorted(peers)}")
+        return peers
+
+    async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
+        """Replace this member by a learner with no data. Return the members' peer URLs."""
+        admin = self._create_admin(list(peers.values()))
+        try:
+            for member in await admin.list_members():
+                name = self._get_member_name(member)
+                # etcd allows one learner, so that of a dead coordinator would block every rejoin.
+                if name == self._config.name or (member.is_learner and name not in peers):
+                    await admin.remove_member(member.member_id)
+            members = await admin.add_learner(self._member.peer_listener.url)
+        except MembershipError as error:
+            raise MembershipError(f"{reason}, and the rejoin must wait: {error}") from error
+        # Peer URLs are unique, so the addition proves that a quorum has committed the removal.
+        await asyncio.to_thread(self._directory.delete_etcd_data)
+        await self._witness.mark_disk_replaced()
+        self._is_removed, self._corrupt_exit_count = False, 0
+        _logger.warning("etcd member rejoins as a learner because %s", reason)
+        return {self._get_member_name(member): member.peer_urls[0] for member in members}
+
+    async def _run_member(self, binary: Path, arguments: list[str]) -> ExitCause:
+        self._witness.is_counting = True
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                process = tasks.create_task(run_etcd(binary, arguments))
+                promotion = tasks.create_task(self._promote_member())
+                # A witness that was unreachable at the start can still show that the disk is old.
+                while not (process.done() or self._witness.is_disk_behind):
+                    await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
+                promotion.cancel()
+                process.cancel()
+        finally:
+            self._witness.is_counting = self.is_voting = False
+        return ExitCause.UNKNOWN if process.cancelled() else process.result()
+
+    async def _promote_member(self) -> None:
+        """Return once the member is a voter."""
+        local_admin = self._create_admin([self._member.client_listener.url])
+        while True:
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+            try:
+                # etcd answers only after it has applied an entry that it proposed at its start.
+                # etcd before 3.4.24 would also promote a learner that has never started.
+                status = await local_admin.get_status()
+                if not status.is_learner:
+                    break
+                peers = await self._witness.exchange_counters(self._session)
+                admin = self._create_admin(list(peers.values()))
+                await admin.promote_learner(status.header.member_id)
+            except MembershipError as error:
+                self._log_retry(f"etcd member is not a voter yet: {error}")
+        self.is_voting = True
+        _logger.info("etcd member is a voter")
+
+    async def _record_exit(self, cause: ExitCause) -> None:
+        self._is_removed = cause is ExitCause.REMOVED
+        is_corrupt = cause is ExitCause.CORRUPT_DATA
+        self._corrupt_exit_count = self._corrupt_exit_count + 1 if is_corrupt else 0
+        if cause is ExitCause.LOST_ENTRIES:
+            await self._witness.mark_disk_behind()
+
+    def _create_admin(self, urls: list[str]) -> EtcdAdmin:
+        # In a fixed order, an isolated member's outdated member list would be read every time.
+        shuffled_urls = random.sample(urls, len(urls))
+        return EtcdAdmin(self._session, shuffled_urls, self._config.node_timeout_seconds)
+
+    def _get_member_name(self, member: Member) -> str:
+        names = (name for name, url in self._member.members.items() if url in member.peer_urls)
+        return next(names, member.member_id)
+
+    def _log_retry(self, message: str) -> None:
+        if time.monotonic() >= self._next_log_time:
+            self._next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
+            _logger.info("%s", message)

@@ -1,0 +1,121 @@
+"""One run of the etcd executable, and the diagnosis of its exit."""
+
+import asyncio
+import contextlib
+import enum
+import logging
+import os
+import platform
+import re
+from pathlib import Path
+
+from rookfl.cluster.config import CoordinatorConfig, EtcdMemberConfig, format_url
+from rookfl.cluster.parent_death import bind_to_parent
+
+_MAX_ELECTION_TIMEOUT_MS = 50_000
+# etcd waits up to 7 s for a leadership transfer, which cannot succeed when all members stop.
+_STOP_TIMEOUT_SECONDS = 1.0
+_MAX_LINE_BYTES = 2**24
+
+_logger = logging.getLogger("etcd")
+
+
+class ExitCause(enum.IntEnum):
+    """Why etcd exited. When the output has evidence of several causes, the highest applies."""
+
+    UNKNOWN = 0
+    CORRUPT_DATA = 1
+    # A full or failing disk also makes etcd panic, and a new copy of the data would not help.
+    RESOURCE_FAILURE = 2
+    REMOVED = 3
+    LOST_ENTRIES = 4
+
+
+_EXIT_PATTERNS = {
+    ExitCause.LOST_ENTRIES: r"tocommit\(\d+\) is out of range",
+    ExitCause.REMOVED: r"permanently removed from the cluster",
+    ExitCause.RESOURCE_FAILURE: (
+        r"no space left|quota exceeded|file too large|input/output error|read-only file system"
+        r"|permission denied|too many open files|out of memory|cannot allocate memory"
+    ),
+    ExitCause.CORRUPT_DATA: r'^panic: |^fatal error: |"level":"(panic|fatal)".*(WAL|wal|snap|db)',
+}
+
+
+def classify_output_line(line: str) -> ExitCause:
+    causes = (cause for cause, pattern in _EXIT_PATTERNS.items() if re.search(pattern, line))
+    return max(causes, default=ExitCause.UNKNOWN)
+
+
+def create_etcd_arguments(
+    config: CoordinatorConfig,
+    member: EtcdMemberConfig,
+    data_directory: Path,
+    initial_members: dict[str, str],
+    *,
+    is_bootstrap: bool,
+) -> list[str]:
+    election_timeout_ms = min(round(config.node_timeout_seconds * 250), _MAX_ELECTION_TIMEOUT_MS)
+    has_tls = config.peer_tls is not None
+    client, peer = member.client_listener, member.peer_listener
+    flags: dict[str, object] = {
+        "name": config.name,
+        "data-dir": data_directory,
+        "listen-client-urls": format_url(client.host, client.port, has_tls),
+        "advertise-client-urls": client.url,
+        "listen-peer-urls": format_url(peer.host, peer.port, has_tls),
+        "initial-advertise-peer-urls": peer.url,
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in initial_members.items()),
+        "initial-cluster-state": "new" if is_bootstrap else "existing",
+        "heartbeat-interval": election_timeout_ms // 10,
+        "election-timeout": election_timeout_ms,
+        "pre-vote": "true",
+        # The check refuses to add a learner while any voter is down, although a learner cannot
+        # reduce availability. With it, a wiped member of five waits for an unrelated failure.
+        "strict-reconfig-check": "false",
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "1m",
+        # etcd keeps this many log entries in memory. The default of 3.4 is 100,000.
+        "snapshot-count": 10_000,
+        "logger": "zap",
+        "log-level": "warn",
+    }
+    if tls := config.peer_tls:
+        for prefix in ("", "peer-"):
+            flags[f"{prefix}cert-file"] = tls.certificate_file
+            flags[f"{prefix}key-file"] = tls.key_file
+            flags[f"{prefix}trusted-ca-file"] = tls.ca_file
+            flags[f"{prefix}client-cert-auth"] = "true"
+    return [f"--{name}={value}" for name, value in flags.items()]
+
+
+async def run_etcd(binary: Path, arguments: list[str]) -> ExitCause:
+    """Run etcd and log its output until it exits. Cancellation stops it."""
+    environment = {"GOMAXPROCS": "2", **os.environ}
+    if platform.machine() == "aarch64":
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # etcd 3.4 refuses to start without it.
+    process = await asyncio.create_subprocess_exec(
+        *bind_to_parent([str(binary), *arguments]),
+        stdin=asyncio.subprocess.DEVNULL,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.STDOUT,
+        env=environment,
+        limit=_MAX_LINE_BYTES,
+    )
+    assert process.stdout is not None
+    cause = ExitCause.UNKNOWN
+    try:
+        async for raw_line in process.stdout:
+            line = raw_line.decode(errors="replace").rstrip()
+            _logger.info("%s", line)
+            cause = max(cause, classify_output_line(line))
+        _logger.warning("exited with code %d, cause %s", await process.wait(), cause.name)
+        return cause
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()
+            try:
+                await asyncio.wait_for(process.wait(), _STOP_TIMEOUT_SECONDS)
+            except TimeoutError:
+                process.kill()
+                await process.wait()

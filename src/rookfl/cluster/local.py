@@ -1,0 +1,280 @@
+"""A cluster whose nodes are processes on this machine."""
+
+import contextlib
+import http.client
+import ipaddress
+import secrets
+import signal as signals
+import socket
+import ssl
+import sys
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Self
+
+import msgspec
+import psutil
+
+from rookfl.cluster.config import (
+    DEVICE_KEY_FILE,
+    OPERATOR_TOKEN_FILE,
+    AggregatorConfig,
+    CoordinatorConfig,
+    NodeConfig,
+)
+from rookfl.cluster.errors import ClusterError
+from rookfl.cluster.etcd_binary import resolve_etcd_binary
+from rookfl.cluster.file_lock import lock_file
+from rookfl.cluster.node_files import (
+    CA_FILE,
+    CLUSTER_FILE,
+    NODE_FILE,
+    PORTS_PER_NODE,
+    SECRETS_DIRECTORY,
+    ClusterFile,
+    NodeAddress,
+    write_cluster_files,
+)
+from rookfl.cluster.processes import ProcessIdentity, identify_process, start_process
+from rookfl.protocol.config_files import read_config, read_secret
+
+LOG_FILE = "node.log"
+
+_PROCESS_FILE = "process.json"
+# Below Linux's default range of ephemeral ports, which starts at 32768.
+_PORT_RANGE = range(21_000, 32_000)
+_READY_TIMEOUT_SECONDS = 120.0
+_STOP_TIMEOUT_SECONDS = 10.0
+_HEALTH_TIMEOUT_SECONDS = 2.0
+_POLL_INTERVAL_SECONDS = 0.05
+_LOG_TAIL_BYTES = 3000
+
+
+class LocalCluster:
+    """Starts and stops the nodes in a cluster directory.
+
+    Inside a `with` block, the kernel kills the nodes if this process dies. Otherwise they keep
+    running until `stop` is called, from any process.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.absolute()
+        if not (directory / CLUSTER_FILE).is_file():
+            raise ClusterError(
+                f"{directory} has no {CLUSTER_FILE}; create a cluster with `rookfl cluster init`"
+            )
+        cluster_file = read_config(directory / CLUSTER_FILE, ClusterFile)
+        self.coordinator_names = cluster_file.coordinators
+        self.aggregator_names = cluster_file.aggregators
+        self.node_names = self.coordinator_names + self.aggregator_names
+        self.ca_file = self.directory / CA_FILE if (directory / CA_FILE).exists() else None
+        # Node name to a command that execs its arguments, such as `ip netns exec NAME`.
+        self.command_prefixes: dict[str, list[str]] = {}
+        self._exit_with_parent = False
+
+    @classmethod
+    def create(
+        cls,
+        directory: Path,
+        *,
+        coordinator_count: int = 3,
+        aggregator_count: int = 3,
+        domain_count: int = 3,
+        use_tls: bool = False,
+        node_timeout_seconds: float = 2.0,
+    ) -> Self:
+        # A stopped node holds no port, so probing cannot keep two clusters apart. Each cluster
+        # therefore has its own random address among the 16 million in 127.0.0.0/8.
+        host = str(ipaddress.IPv4Address("127.1.0.0") + secrets.randbelow(254 << 16))
+        ports = _find_free_ports(host)
+        coordinators = [
+            NodeAddress(f"coordinator-{index}", host, next(ports))
+            for index in range(coordinator_count)
+        ]
+        aggregators = [
+            NodeAddress(f"aggregator-{index}", host, next(ports), f"domain-{index % domain_count}")
+            for index in range(aggregator_count)
+        ]
+        write_cluster_files(
+            directory,
+            coordinators,
+            aggregators,
+            use_tls=use_tls,
+            node_timeout_seconds=node_timeout_seconds,
+        )
+        return cls(directory)
+
+    def __enter__(self) -> Self:
+        self._exit_with_parent = True
+        self.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.stop()
+        self._exit_with_parent = False
+
+    @property
+    def device_urls(self) -> list[str]:
+        return [self.read_node_config(name).listener.url for name in self.aggregator_names]
+
+    @property
+    def operator_urls(self) -> list[str]:
+        return [self.read_node_config(name).listener.url for name in self.coordinator_names]
+
+    @property
+    def device_key(self) -> str:
+        return read_secret(self.directory / SECRETS_DIRECTORY / DEVICE_KEY_FILE)
+
+    @property
+    def operator_token(self) -> str:
+        return read_secret(self.directory / SECRETS_DIRECTORY / OPERATOR_TOKEN_FILE)
+
+    def get_role(self, name: str) -> str:
+        if name not in self.node_names:
+            raise ClusterError(f"{self.directory} has no node named {name!r}")
+        return "coordinator" if name in self.coordinator_names else "aggregator"
+
+    def read_node_config(self, name: str) -> NodeConfig:
+        is_coordinator = self.get_role(name) == "coordinator"
+        config_type = CoordinatorConfig if is_coordinator else AggregatorConfig
+        return read_config(self.directory / name / NODE_FILE, config_type)
+
+    def get_process_ids(self) -> dict[str, int]:
+        """Return the running nodes. Each process ID is also the ID of the node's process group."""
+        processes = {name: self._find_process(name) for name in self.node_names}
+        return {name: process.process_id for name, process in processes.items() if process}
+
+    def start(self) -> None:
+        """Start the stopped nodes and wait until all are ready. A failure stops them again."""
+        for config in [self.read_node_config(name) for name in self.node_names]:
+            if isinstance(config, CoordinatorConfig) and config.etcd_member:
+                resolve_etcd_binary(config.etcd_member.binary)
+        stopped_names = [name for name in self.node_names if not self._find_process(name)]
+        try:
+            for name in stopped_names:
+                self.start_node(name)
+            self.wait_until_ready()
+        except BaseException:
+            self._stop_nodes(stopped_names, signals.SIGTERM)
+            raise
+
+    def stop(self) -> None:
+        # Aggregators need etcd to release their leases.
+        self._stop_nodes(self.aggregator_names, signals.SIGTERM)
+        self._stop_nodes(self.coordinator_names, signals.SIGTERM)
+
+    def start_node(self, name: str) -> None:
+        """Start a node unless it is running. Does not wait: readiness may need other nodes."""
+        node_directory = self.directory / name
+        command = [
+            *self.command_prefixes.get(name, []),
+            *(sys.executable, "-P", "-m", "rookfl"),
+            *(self.get_role(name), str(node_directory / NODE_FILE)),
+        ]
+        # A second copy of the node would overwrite the process file of the first.
+        with lock_file(self.directory / "cluster.lock"):
+            if self._find_process(name):
+                return
+            process_id = start_process(
+                command, node_directory / LOG_FILE, exit_with_parent=self._exit_with_parent
+            )
+            identity = identify_process(process_id)
+            (node_directory / _PROCESS_FILE).write_bytes(msgspec.json.encode(identity))
+
+    def stop_node(self, name: str, signal: int = signals.SIGTERM) -> None:
+        """Return once the node and its etcd member have exited. SIGKILL follows after 10 s."""
+        self.get_role(name)
+        self._stop_nodes([name], signal)
+
+    def is_node_ready(self, name: str) -> bool:
+        scheme, _, authority = self.read_node_config(name).listener.url.partition("://")
+        connection = (
+            http.client.HTTPSConnection(
+                authority,
+                timeout=_HEALTH_TIMEOUT_SECONDS,
+                context=ssl.create_default_context(cafile=self.ca_file),
+            )
+            if scheme == "https"
+            else http.client.HTTPConnection(authority, timeout=_HEALTH_TIMEOUT_SECONDS)
+        )
+        try:
+            with contextlib.closing(connection):
+                connection.request("GET", "/health/ready")
+                return connection.getresponse().status == http.HTTPStatus.OK
+        except (OSError, http.client.HTTPException):
+            return False
+
+    def wait_until_ready(
+        self, names: Sequence[str] | None = None, timeout_seconds: float = _READY_TIMEOUT_SECONDS
+    ) -> None:
+        """Wait for the nodes in `names`, by default all. Raises `ClusterError` with a log tail."""
+        deadline = time.monotonic() + timeout_seconds
+        pending_names = list(self.node_names if names is None else names)
+        while pending_names := [name for name in pending_names if not self.is_node_ready(name)]:
+            for name in pending_names:
+                if not self._find_process(name):
+                    raise self._create_node_error(name, "exited before it was ready")
+            if time.monotonic() > deadline:
+                problem = f"was not ready after {timeout_seconds:g} s"
+                raise self._create_node_error(pending_names[0], problem)
+            time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _create_node_error(self, name: str, problem: str) -> ClusterError:
+        log_file = self.directory / name / LOG_FILE
+        with log_file.open("a+b") as log:
+            log.seek(max(0, log.tell() - _LOG_TAIL_BYTES))
+            tail = log.read().decode(errors="replace").rstrip()
+        return ClusterError(f"{name} {problem}. The end of {log_file}:\n{tail}")
+
+    def _find_process(self, name: str) -> ProcessIdentity | None:
+        try:
+            content = (self.directory / name / _PROCESS_FILE).read_bytes()
+            process = msgspec.json.decode(content, type=ProcessIdentity)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None
+        return process if process.is_running else None
+
+    def _stop_nodes(self, names: Iterable[str], signal: int) -> None:
+        nodes = [process for name in names if (process := self._find_process(name))]
+        processes = nodes + [child for node in nodes for child in _list_descendants(node)]
+        for node in nodes:
+            # A coordinator that shuts down still needs its etcd member, and stops it last.
+            node.send_signal(signal, to_group=signal == signals.SIGKILL)
+            node.send_signal(signals.SIGCONT, to_group=True)
+        if _wait_for_exit(processes):
+            return
+        for process in processes:
+            process.send_signal(signals.SIGKILL, to_group=False)
+        if not _wait_for_exit(processes):
+            process_ids = [process.process_id for process in processes if process.is_running]
+            raise ClusterError(f"processes {process_ids} did not exit after SIGKILL")
+
+
+def _list_descendants(process: ProcessIdentity) -> list[ProcessIdentity]:
+    try:
+        children = psutil.Process(process.process_id).children(recursive=True)
+    except psutil.NoSuchProcess:
+        return []
+    return [identity for child in children if (identity := identify_process(child.pid))]
+
+
+def _wait_for_exit(processes: list[ProcessIdentity]) -> bool:
+    deadline = time.monotonic() + _STOP_TIMEOUT_SECONDS
+    while any(process.is_running for process in processes):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    return True
+
+
+def _find_free_ports(host: str) -> Iterator[int]:
+    """Yield the first port of each block that no wildcard listener occupies."""
+    for first_port in _PORT_RANGE[::PORTS_PER_NODE]:
+        try:
+            for port in range(first_port, first_port + PORTS_PER_NODE):
+                socket.create_server((host, port)).close()
+        except OSError:
+            continue
+        yield first_port
+    raise ClusterError(f"too few free ports on {host} in {_PORT_RANGE}")
