@@ -4,6 +4,7 @@ import sys
 
 import typer
 
+from rookfl.cli import job, token, verify
 from rookfl.cli.cluster import cluster_app
 from rookfl.cli.node import start_aggregator, start_coordinator
 from rookfl.cli.options import CommandError
@@ -21,6 +22,9 @@ app = typer.Typer(
 app.add_typer(cluster_app, name="cluster")
 app.command("coordinator")(start_coordinator)
 app.command("aggregator")(start_aggregator)
+app.add_typer(job.app, name="job")
+app.command("verify")(verify.verify_job)
+app.command("token")(token.print_token)
 
 
 def run_cli() -> None:

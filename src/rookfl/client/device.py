@@ -13,7 +13,12 @@ from typing import cast
 
 import msgspec
 
-from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS, FailoverClient, format_job_path
+from rookfl.client.failover import (
+    DEFAULT_RETRY_TIMEOUT_SECONDS,
+    Content,
+    FailoverClient,
+    format_job_path,
+)
 from rookfl.client.training import TrainingFunction, compute_update
 from rookfl.client.transport import Transport
 from rookfl.protocol import device as wire
@@ -191,7 +196,7 @@ class AsyncDeviceClient:
     async def upload_update(
         self,
         assignment: Assignment,
-        delta_content: bytes,
+        delta_content: Content,
         example_count: int,
         update_id: str | None = None,
     ) -> Receipt:

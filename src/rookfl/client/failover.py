@@ -26,6 +26,8 @@ from rookfl.protocol.errors import (
 from rookfl.protocol.operator import JOB_ID_PATTERN
 
 T = TypeVar("T")
+# A sequence of buffers is sent as their concatenation, without building it in memory.
+Content = bytes | Sequence[bytes | memoryview]
 
 DEFAULT_RETRY_TIMEOUT_SECONDS = 60.0
 
@@ -86,7 +88,7 @@ class FailoverClient:
         reply_type: type[T],
         timeout_seconds: float,
         headers: Mapping[str, str] | None = None,
-        body: bytes | None = None,
+        body: Content | None = None,
     ) -> T:
         """Like `send_message`, with retries."""
         return await self.retry_request(
@@ -101,7 +103,7 @@ class FailoverClient:
         url: str,
         reply_type: type[T],
         headers: Mapping[str, str] | None = None,
-        body: bytes | None = None,
+        body: Content | None = None,
     ) -> T:
         """Send one request and decode its JSON reply."""
         async with self._open_response(method, url, headers, body) as response:
@@ -144,13 +146,15 @@ class FailoverClient:
 
     @asynccontextmanager
     async def _open_response(
-        self, method: str, url: str, headers: Mapping[str, str] | None, body: bytes | None
+        self, method: str, url: str, headers: Mapping[str, str] | None, body: Content | None
     ) -> AsyncIterator[Response]:
         headers = {"Authorization": self._authorization, **(headers or {})}
         if body is not None:
+            buffers = [body] if isinstance(body, bytes) else body
             # A wrapper that replaces the body with an iterator keeps the request's framing.
-            headers["Content-Length"] = str(len(body))
-        async with self._transport.send_request(Request(method, url, headers, body)) as response:
+            headers["Content-Length"] = str(sum(memoryview(buffer).nbytes for buffer in buffers))
+        source = body if body is None or isinstance(body, bytes) else _iterate_buffers(body)
+        async with self._transport.send_request(Request(method, url, headers, source)) as response:
             if response.status >= HTTPStatus.MULTIPLE_CHOICES:
                 raise parse_error_response(url, response.status, await response.read_body())
             yield response
@@ -182,6 +186,11 @@ def format_job_path(template: str, job_id: str, **parameters: object) -> str:
             "starting with a letter or digit",
         )
     return template.format(job_id=job_id, **parameters)
+
+
+async def _iterate_buffers(buffers: Sequence[bytes | memoryview]) -> AsyncIterator[memoryview]:
+    for buffer in buffers:
+        yield memoryview(buffer).cast("B")
 
 
 def _split_url(url: str) -> tuple[str, str]:

@@ -1,7 +1,7 @@
 """The client of the coordinators' operator API (docs/protocol.md)."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, TypeVar
 
 import aiohttp
@@ -95,41 +95,34 @@ class OperatorClient:
             return job.latest
         return await self.get_version(job_id, version)
 
-    async def verify_version(self, job_id: str, version: int) -> "VerificationResult":
-        """Check `version` against its parent on this machine. Raises `VerificationError`."""
-        [result] = [result async for result in self.verify_versions(job_id, [version])]
-        return result
+    async def verify_version(
+        self, job_id: str, version: int, blob_cache: dict[str, bytes] | None = None
+    ) -> "VerificationResult":
+        """Check `version` against its parent on this machine. Raises `VerificationError`.
 
-    async def verify_versions(
-        self, job_id: str, versions: Iterable[int]
-    ) -> AsyncIterator["VerificationResult"]:
-        """Like `verify_version`, but downloads each blob of consecutive versions once."""
+        Calls for consecutive versions that share a `blob_cache` download each blob once.
+        """
         # The import loads numba, which devices do not need.
         from rookfl.core.verification import verify_version
 
-        blobs: dict[str, bytes] = {}
-        for version in versions:
-            record = await self.get_version(job_id, version)
-            parent = await self.get_version(job_id, version - 1) if version else None
-            parent_blobs = await self._get_blobs(job_id, parent, blobs) if parent else {}
-            blobs = await self._get_blobs(job_id, record, parent_blobs)
-            yield await asyncio.to_thread(verify_version, record, parent, parent_blobs | blobs)
+        record = await self.get_version(job_id, version)
+        parent = await self.get_version(job_id, version - 1) if version else None
+        blobs = {} if blob_cache is None else blob_cache
+        for digest in blobs.keys() - set(parent.digests if parent else ()):
+            del blobs[digest]
+        for source in filter(None, (parent, record)):
+            await self._add_blobs(job_id, source, blobs)
+        return await asyncio.to_thread(verify_version, record, parent, blobs)
 
-    async def _get_blobs(
-        self, job_id: str, record: VersionRecord, cached_blobs: dict[str, bytes]
-    ) -> dict[str, bytes]:
-        """Return the blobs of `record` by digest, without a pruned sum or optimizer state."""
-        blobs = {}
-        for digest in record.digests:
+    async def _add_blobs(self, job_id: str, record: VersionRecord, blobs: dict[str, bytes]) -> None:
+        """Add the blobs of `record` to `blobs`, except for a pruned sum or optimizer state."""
+        for digest in set(record.digests) - blobs.keys():
             try:
-                blobs[digest] = cached_blobs.get(digest) or await self.get_blob(
-                    job_id, record.version, digest
-                )
+                blobs[digest] = await self.get_blob(job_id, record.version, digest)
             except RefusalError as error:
                 is_prunable = digest in (record.sum_digest, record.optimizer_digest)
                 if not (is_prunable and error.code == ErrorCode.NOT_FOUND):
                     raise
-        return blobs
 
     async def _get_message(self, path: str, reply_type: type[T]) -> T:
         return await self._client.fetch_message(

@@ -33,6 +33,7 @@ async def compute_update(
 ) -> tuple[bytes, int] | None:
     """Return the encoded delta and the example count, or None if `train` declines."""
     arguments = decode_tensors(model_content), dict(settings)
+    returned: object
     if inspect.iscoroutinefunction(train):
         returned = train(*arguments)
     else:

@@ -1,0 +1,65 @@
+"""What the commands that call the operator API share."""
+
+from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import msgspec
+import typer
+
+from rookfl.cli.options import CommandError, Connection
+
+if TYPE_CHECKING:
+    from rookfl.client.operator import OperatorClient
+
+T = TypeVar("T")
+
+JobIdArgument = Annotated[
+    str | None, typer.Argument(help="The job. Optional if the cluster has exactly one.")
+]
+
+# Longer than a leader election, and short enough to report a stopped cluster promptly.
+_RETRY_TIMEOUT_SECONDS = 10.0
+
+
+def run_operation(
+    connection: Connection, operation: Callable[["OperatorClient"], Awaitable[T]]
+) -> T:
+    import asyncio
+
+    from rookfl.client import HttpTransport, OperatorClient, TransportError
+
+    async def run_with_client() -> T:
+        async with HttpTransport(connection.ca_file) as transport:
+            try:
+                client = OperatorClient(
+                    connection.urls,
+                    connection.secret,
+                    transport,
+                    retry_timeout_seconds=_RETRY_TIMEOUT_SECONDS,
+                )
+            except ValueError as error:
+                raise CommandError(str(error)) from error
+            return await operation(client)
+
+    try:
+        return asyncio.run(run_with_client())
+    except TransportError as error:
+        raise CommandError(
+            f"no coordinator answered within {_RETRY_TIMEOUT_SECONDS:g} s; "
+            f"check that the cluster is running. Last error: {error.message}"
+        ) from error
+
+
+async def resolve_job_id(client: "OperatorClient", job_id: str | None) -> str:
+    if job_id is not None:
+        return job_id
+    job_ids = [job.job_id for job in await client.list_jobs()]
+    if not job_ids:
+        raise CommandError("the cluster has no job; create one with `rookfl job create`")
+    if len(job_ids) > 1:
+        raise CommandError(f"JOB_ID is required; the cluster has the jobs {', '.join(job_ids)}")
+    return job_ids[0]
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.encode(value).decode())

@@ -1,0 +1,111 @@
+"""`rookfl verify`: re-derive published versions on this machine."""
+
+import re
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+from msgspec import Struct
+
+from rookfl.cli.operator_session import JobIdArgument, print_json, resolve_job_id, run_operation
+from rookfl.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    CaFileOption,
+    ClusterOption,
+    CommandError,
+    JsonOption,
+    OperatorTokenFileOption,
+    OperatorUrlsOption,
+    resolve_operator_connection,
+)
+
+if TYPE_CHECKING:
+    from rookfl.client.operator import OperatorClient
+
+
+class VerificationReport(Struct):
+    job_id: str
+    rederived_versions: list[int] = []
+    # Version 0 has no parent, and old versions have no stored sum.
+    chain_checked_versions: list[int] = []
+    failed_versions: dict[int, str] = {}
+
+
+def verify_job(
+    job_id: JobIdArgument = None,
+    version_range: Annotated[
+        str | None,
+        typer.Option(
+            "--version", metavar="N|FIRST-LAST", help="One version or a range. Default: all."
+        ),
+    ] = None,
+    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+    urls: OperatorUrlsOption = None,
+    token_file: OperatorTokenFileOption = None,
+    ca_file: CaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Re-derive each version from its parent, its stored sum and its manifest."""
+    selected_versions = None if version_range is None else parse_version_range(version_range)
+
+    async def verify_selection(client: "OperatorClient") -> VerificationReport:
+        job = await client.get_job(await resolve_job_id(client, job_id))
+        versions = selected_versions or range(job.latest.version + 1)
+        if versions[-1] > job.latest.version:
+            raise CommandError(
+                f"version {versions[-1]} is not published; "
+                f"the latest version of job {job.job_id!r} is {job.latest.version}"
+            )
+        return await _verify_versions(client, job.job_id, versions, is_quiet=as_json)
+
+    connection = resolve_operator_connection(cluster_directory, urls, token_file, ca_file)
+    report = run_operation(connection, verify_selection)
+    if as_json:
+        print_json(report)
+    else:
+        print(
+            f"{len(report.rederived_versions)} re-derived, "
+            f"{len(report.chain_checked_versions)} only chain-checked, "
+            f"{len(report.failed_versions)} failed"
+        )
+    if report.failed_versions:
+        raise typer.Exit(1)
+
+
+def parse_version_range(text: str) -> range:
+    match = re.fullmatch(r"([0-9]{1,15})(?:-([0-9]{1,15}))?", text)
+    if not match or not (versions := range(int(match[1]), int(match[2] or match[1]) + 1)):
+        raise typer.BadParameter(
+            f"{text!r} is not N or FIRST-LAST with FIRST <= LAST", param_hint="--version"
+        )
+    return versions
+
+
+async def _verify_versions(
+    client: "OperatorClient", job_id: str, versions: range, is_quiet: bool
+) -> VerificationReport:
+    from rookfl.client.transport import TransportError
+    from rookfl.core.verification import VerificationError
+    from rookfl.protocol.errors import ProtocolError
+
+    report = VerificationReport(job_id)
+    blob_cache: dict[str, bytes] = {}
+    for version in versions:
+        try:
+            result = await client.verify_version(job_id, version, blob_cache)
+        except TransportError:
+            # An unreachable cluster says nothing about the version.
+            raise
+        except (VerificationError, ProtocolError) as error:
+            report.failed_versions[version] = str(error)
+            summary = f"FAILED: {error}"
+        else:
+            if result.is_rederived and version > 0:
+                report.rederived_versions.append(version)
+                summary = f"re-derived from {result.update_count} updates"
+            else:
+                report.chain_checked_versions.append(version)
+                reason = "its sum or optimizer state is pruned" if version else "initial model"
+                summary = f"only chain-checked ({reason})"
+        if not is_quiet:
+            print(f"Version {version}: {summary}", flush=True)
+    return report
