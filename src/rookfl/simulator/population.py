@@ -1,0 +1,187 @@
+"""Phones derived on demand from (seed, device index), and their behavior in a round."""
+
+import enum
+import math
+from bisect import bisect
+from random import Random
+from statistics import NormalDist
+
+import numpy as np
+from msgspec import Struct
+
+from rookfl.simulator.language import (
+    DIALECT_COUNT,
+    Categorical,
+    Examples,
+    Language,
+    get_dialect_position,
+)
+from rookfl.simulator.scenario import MAX_EXAMPLE_COUNT, Distribution, Group, Scenario
+
+_LINK_CLASS_BOUNDS_MBIT_PER_SECOND = (2, 5, 12)
+# A phone derives its link class from a noisy measurement of its link quality.
+_MEASURED_QUALITY_SIGMA = 0.5
+# With no ceiling, the worst-connected dialects would send no update that weights could scale up.
+_DROPOUT_PROBABILITY_CEILING = 0.9
+_BYTES_PER_MBIT = 125_000
+_SECONDS_PER_DAY = 86_400
+
+
+class DropoutPhase(enum.StrEnum):
+    DOWNLOAD = "download"
+    TRAINING = "training"
+    UPLOAD = "upload"
+
+
+class Phone(Struct, frozen=True):
+    """Servers see `device_id`, `locale` and `link_class`, but not `dialect` or `quality`."""
+
+    device_id: str
+    group_index: int
+    dialect: int
+    quality: float
+    locale: str
+    link_class: int
+    example_count: int
+    examples_per_second: float
+    dropout_probability: float
+
+
+class Dropout(Struct, frozen=True):
+    """The phone vanishes after `fraction` of `phase`. If `is_silent`, its socket stays open."""
+
+    phase: DropoutPhase
+    fraction: float
+    is_silent: bool
+
+
+class Behavior(Struct, frozen=True):
+    """What one phone does in one round. Speeds are per simulated second."""
+
+    download_bytes_per_second: float
+    upload_bytes_per_second: float
+    training_seed: int
+    dropout: Dropout | None
+    cut_upload_fraction: float | None
+    loses_reply: bool
+    duplicates_upload: bool
+    uploads_late: bool
+
+
+class Population:
+    def __init__(self, scenario: Scenario) -> None:
+        self.scenario = scenario
+        self.language = Language(scenario.language_seed)
+        self._group_mix = Categorical([group.share for group in scenario.groups])
+        self._dialect_mixes = [
+            Categorical(list(group.dialect_weights or self.language.dialect_weights))
+            for group in scenario.groups
+        ]
+        self._dropout_intercepts = list(
+            map(_solve_dropout_intercept, scenario.groups, self._dialect_mixes)
+        )
+
+    def derive_phone(self, device_index: int) -> Phone:
+        device_id = f"phone-{device_index}"
+        random = Random(f"phone/{self.scenario.seed}/{device_id}")
+        group_index = self._group_mix.draw_index(random)
+        group = self.scenario.groups[group_index]
+        dialect = self._dialect_mixes[group_index].draw_index(random)
+        quality = _get_mean_quality(group, dialect) + random.gauss(0, group.quality_sigma)
+        locale = random.choice(group.locales)
+        if random.random() < group.locale_match_probability:
+            locale = group.locales[dialect * len(group.locales) // DIALECT_COUNT]
+        measured_quality = random.gauss(quality, _MEASURED_QUALITY_SIGMA)
+        measured_speed = _compute_value(group.upload_mbit_per_second, measured_quality, 0)
+        example_count = round(_compute_value(group.example_count, quality, random.gauss()))
+        return Phone(
+            device_id=device_id,
+            group_index=group_index,
+            dialect=dialect,
+            quality=quality,
+            locale=locale,
+            link_class=bisect(_LINK_CLASS_BOUNDS_MBIT_PER_SECOND, measured_speed),
+            example_count=min(max(example_count, 1), MAX_EXAMPLE_COUNT),
+            examples_per_second=_compute_value(group.examples_per_second, quality, random.gauss()),
+            dropout_probability=_compute_dropout_probability(
+                group, self._dropout_intercepts[group_index], quality
+            ),
+        )
+
+    def generate_examples(self, phone: Phone) -> Examples:
+        user = f"{self.scenario.seed}/{phone.device_id}"
+        return self.language.generate_examples(user, phone.dialect, phone.example_count)
+
+    def draw_behavior(self, phone: Phone, round_id: int) -> Behavior:
+        random = Random(f"behavior/{self.scenario.seed}/{phone.device_id}/{round_id}")
+        group = self.scenario.groups[phone.group_index]
+        # Congestion slows both directions of a link, so they share one normal draw.
+        link_deviate = random.gauss()
+        download_speed, upload_speed = (
+            _BYTES_PER_MBIT * _compute_value(distribution, phone.quality, link_deviate)
+            for distribution in (group.download_mbit_per_second, group.upload_mbit_per_second)
+        )
+        training_seed = random.getrandbits(64)
+        dropout = None
+        if random.random() < phone.dropout_probability:
+            config = group.dropout
+            weights = [config.download_weight, config.training_weight, config.upload_weight]
+            phase = random.choices(list(DropoutPhase), weights)[0]
+            dropout = Dropout(phase, random.random(), random.random() < config.silent_fraction)
+
+        def draw_fault(probability: float) -> bool:
+            return dropout is None and random.random() < probability
+
+        return Behavior(
+            download_bytes_per_second=download_speed,
+            upload_bytes_per_second=upload_speed,
+            training_seed=training_seed,
+            dropout=dropout,
+            cut_upload_fraction=random.random() if draw_fault(group.faults.cut_upload) else None,
+            loses_reply=draw_fault(group.faults.lost_reply),
+            duplicates_upload=draw_fault(group.faults.duplicate_upload),
+            uploads_late=draw_fault(group.faults.late_upload),
+        )
+
+    def get_availability(self, phone: Phone, simulated_seconds: float) -> float:
+        """Return the probability that `phone` is available, `simulated_seconds` into the run."""
+        values = self.scenario.groups[phone.group_index].availability
+        day = self.scenario.start_hour / 24 + simulated_seconds / _SECONDS_PER_DAY
+        fraction, index = math.modf(day * len(values))
+        previous, following = (values[(int(index) + step) % len(values)] for step in (0, 1))
+        return previous + fraction * (following - previous)
+
+
+def _compute_value(distribution: Distribution, quality: float, normal_deviate: float) -> float:
+    exponent = distribution.quality_exponent * quality + distribution.sigma * normal_deviate
+    return min(max(distribution.median * math.exp(exponent), distribution.min), distribution.max)
+
+
+def _get_mean_quality(group: Group, dialect: int) -> float:
+    return group.quality_mean + group.quality_spread * (1 - 2 * get_dialect_position(dialect))
+
+
+def _compute_dropout_probability(group: Group, intercept: float, quality: float) -> float:
+    # This form of the logistic function cannot overflow.
+    logistic = (1 + math.tanh((intercept - group.dropout.quality_slope * quality) / 2)) / 2
+    return max(_DROPOUT_PROBABILITY_CEILING, group.dropout.rate) * logistic
+
+
+def _solve_dropout_intercept(group: Group, dialect_mix: Categorical) -> float:
+    """Bisect for the intercept at which the group's mean dropout probability is `dropout.rate`."""
+    deviates = [NormalDist().inv_cdf((index + 0.5) / 32) for index in range(32)]
+    qualities = [
+        _get_mean_quality(group, dialect) + group.quality_sigma * deviate
+        for dialect in range(DIALECT_COUNT)
+        for deviate in deviates
+    ]
+    weights = np.repeat(dialect_mix.probabilities, len(deviates))
+    low, high = -256.0, 256.0
+    while high - low > 1e-3:
+        middle = (low + high) / 2
+        probabilities = [_compute_dropout_probability(group, middle, value) for value in qualities]
+        if np.average(probabilities, weights=weights) < group.dropout.rate:
+            low = middle
+        else:
+            high = middle
+    return high

@@ -1,0 +1,122 @@
+"""The contents of a scenario file. docs/simulator.md describes each key."""
+
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from rookfl.core.config import Fraction, PositiveInt, Seconds, Settings
+from rookfl.protocol.device import CheckIn
+from rookfl.simulator.language import DIALECT_COUNT
+
+MAX_PROCESS_COUNT = 1000
+MAX_EXAMPLE_COUNT = 100_000
+
+Seed = Annotated[int, Meta(ge=0)]
+Weight = Annotated[float, Meta(ge=0, le=1e9)]
+Magnitude = Annotated[float, Meta(ge=1e-3, le=1e9)]
+Sigma = Annotated[float, Meta(ge=0, le=5)]
+Coefficient = Annotated[float, Meta(ge=-5, le=5)]
+
+
+def _check_weights(name: str, weights: list[float]) -> None:
+    if not any(weights):
+        raise ValueError(f"{name} are all 0; at least one must be positive")
+
+
+class Distribution(Settings, frozen=True):
+    """`median * exp(quality_exponent * quality + sigma * z)`, clipped; z is standard normal."""
+
+    median: Magnitude
+    sigma: Sigma = 0.0
+    quality_exponent: Coefficient = 0.0
+    min: Magnitude = 1e-3
+    max: Magnitude = 1e9
+
+    def __post_init__(self) -> None:
+        if not self.min <= self.median <= self.max:
+            raise ValueError(
+                f"median ({self.median}) must be between min ({self.min}) and max ({self.max})"
+            )
+
+
+class DropoutConfig(Settings, frozen=True):
+    """How often an assigned phone vanishes, and in which phase."""
+
+    rate: Fraction = 0.4
+    quality_slope: Coefficient = 2.5
+    download_weight: Weight = 1.0
+    training_weight: Weight = 1.0
+    upload_weight: Weight = 1.0
+    silent_fraction: Fraction = 0.5
+
+    def __post_init__(self) -> None:
+        _check_weights(
+            "download_weight, training_weight and upload_weight",
+            [self.download_weight, self.training_weight, self.upload_weight],
+        )
+
+
+class FaultConfig(Settings, frozen=True):
+    """The probability of each fault for a phone that does not vanish."""
+
+    cut_upload: Fraction = 0.0
+    lost_reply: Fraction = 0.0
+    duplicate_upload: Fraction = 0.0
+    late_upload: Fraction = 0.0
+
+
+class Group(Settings, frozen=True):
+    share: Weight = 1.0
+    dialect_weights: (
+        Annotated[tuple[Weight, ...], Meta(min_length=DIALECT_COUNT, max_length=DIALECT_COUNT)]
+        | None
+    ) = None
+    locales: Annotated[tuple[str, ...], Meta(min_length=1)] = tuple(
+        f"region-{index}" for index in range(8)
+    )
+    locale_match_probability: Fraction = 0.8
+
+    quality_mean: Coefficient = 0.0
+    quality_spread: Coefficient = 2.0
+    quality_sigma: Sigma = 0.4
+
+    example_count: Distribution = Distribution(32, sigma=1, min=4, max=512)
+    # The exponent 1.12 maps the qualities -0.8, 0 and 0.8 to the link class bounds.
+    upload_mbit_per_second: Distribution = Distribution(5, 0.3, 1.12, min=1, max=100)
+    download_mbit_per_second: Distribution = Distribution(10, 0.3, 1.12, min=1, max=200)
+    examples_per_second: Distribution = Distribution(10, 0.5, 0.25, min=5, max=20)
+
+    availability: Annotated[tuple[Fraction, ...], Meta(min_length=1)] = (1.0,)
+    dropout: DropoutConfig = DropoutConfig()
+    faults: FaultConfig = FaultConfig()
+
+    def __post_init__(self) -> None:
+        if self.dialect_weights is not None:
+            _check_weights("dialect_weights", list(self.dialect_weights))
+        for locale in self.locales:
+            try:
+                msgspec.convert({"locale": locale}, CheckIn)
+            except msgspec.ValidationError as error:
+                raise ValueError(f"locale {locale!r} is invalid: {error}") from error
+
+
+class Scenario(Settings, frozen=True):
+    seed: Seed = 1
+    language_seed: Seed = 1
+    population_size: PositiveInt = 40_000_000
+    available_count: Annotated[int, Meta(ge=1, le=10_000_000)] = 800_000
+    session_seconds: Seconds = 3600.0
+    start_hour: Annotated[float, Meta(ge=0, lt=24)] = 0.0
+    time_scale: Magnitude = 1.0
+    deltas: Literal["trained", "synthetic"] = "trained"
+    emulated_model_size: PositiveInt | None = None
+    groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = (Group(),)
+
+    def __post_init__(self) -> None:
+        if self.available_count > self.population_size:
+            raise ValueError(
+                f"available_count ({self.available_count}) exceeds "
+                f"population_size ({self.population_size})"
+            )
+        _check_weights("the groups' shares", [group.share for group in self.groups])
