@@ -62,14 +62,15 @@ class EtcdMember:
     async def _supervise_etcd(self, binary: Path) -> None:
         restart_delay = _RETRY_INTERVAL_SECONDS
         while True:
+            start_time = time.monotonic()
             try:
-                arguments = await self._prepare_start()
-                start_time = time.monotonic()
-                await self._record_exit(await self._run_member(binary, arguments))
-            except (MembershipError, OSError) as error:
+                await self._record_exit(await self._run_member(binary, await self._prepare_start()))
+            except MembershipError as error:
                 self._log_retry(f"etcd member is not started: {error}")
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
                 continue
+            except OSError as error:
+                _logger.error("etcd member is not started: %s", error)
             if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
                 restart_delay = _RETRY_INTERVAL_SECONDS
             await asyncio.sleep(restart_delay)
@@ -100,7 +101,7 @@ class EtcdMember:
                 initial_members = await self._rejoin_cluster(peers, "the etcd data is corrupt")
         # Any copy of the disk from before this start must be recognized as old afterwards.
         await witness.advance_counter()
-        await self._consult_majority()
+        await self._consult_majority(is_durable=True)
         if witness.is_disk_behind:
             raise MembershipError("a late answer showed that the disk is old")
         return create_etcd_arguments(
@@ -111,8 +112,8 @@ class EtcdMember:
             is_bootstrap=is_bootstrap,
         )
 
-    async def _consult_majority(self) -> dict[str, str]:
-        peers = await self._witness.exchange_counters(self._session)
+    async def _consult_majority(self, *, is_durable: bool = False) -> dict[str, str]:
+        peers = await self._witness.exchange_counters(self._session, is_durable=is_durable)
         if 1 + len(peers) <= len(self._config.coordinators) // 2:
             raise MembershipError(f"no majority of coordinators; answers from {sorted(peers)}")
         return peers

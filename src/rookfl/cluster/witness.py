@@ -29,6 +29,8 @@ _logger = logging.getLogger(__name__)
 class WitnessMessage(Struct, frozen=True):
     witnessed: dict[str, Annotated[int, Meta(ge=0, le=2**62)]]
     etcd_url: str
+    # In a request: store the counters before replying, instead of at the next interval.
+    is_durable: bool = False
 
 
 class Witness:
@@ -82,7 +84,9 @@ class Witness:
     async def mark_disk_replaced(self) -> None:
         await self._store_state(is_replaced=True)
 
-    async def exchange_counters(self, session: aiohttp.ClientSession) -> dict[str, str]:
+    async def exchange_counters(
+        self, session: aiohttp.ClientSession, *, is_durable: bool = False
+    ) -> dict[str, str]:
         """Return the names of the other coordinators that answered, with their etcd URLs."""
         etcd_urls = {}
 
@@ -90,7 +94,7 @@ class Witness:
             try:
                 async with session.post(
                     url + WITNESS_PATH,
-                    data=self._encode_message(),
+                    data=self._encode_message(is_durable),
                     headers={"Authorization": self._authorization},
                     timeout=aiohttp.ClientTimeout(self._config.node_timeout_seconds),
                     raise_for_status=True,
@@ -115,10 +119,15 @@ class Witness:
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from error
         self._merge_counters(message.witnessed)
+        if message.is_durable:
+            try:
+                await self._store_state()
+            except OSError as error:
+                raise web.HTTPInsufficientStorage(text=str(error)) from error
         return web.Response(body=self._encode_message(), content_type="application/json")
 
-    def _encode_message(self) -> bytes:
-        return msgspec.json.encode(WitnessMessage(self._witnessed, self._etcd_url))
+    def _encode_message(self, is_durable: bool = False) -> bytes:
+        return msgspec.json.encode(WitnessMessage(self._witnessed, self._etcd_url, is_durable))
 
     def _merge_counters(self, counters: dict[str, int]) -> None:
         for name in counters.keys() & self._config.coordinators.keys():

@@ -1,0 +1,369 @@
+"""Recovery of real etcd members. The supervisors run in this process, so a test can crash them."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+from base64 import b64decode, b64encode
+
+import aiohttp
+import psutil
+import pytest
+from aiohttp import web
+
+from rookfl.cluster.etcd_admin import EtcdAdmin, MembershipError
+from rookfl.cluster.etcd_member import EtcdMember
+from rookfl.cluster.local import LocalCluster
+from rookfl.cluster.member_state import MemberDirectory, request_bootstrap
+from rookfl.cluster.witness import WITNESS_PATH, Witness
+
+PEER_TOKEN = "peer-token"
+TIMEOUT_SECONDS = 30
+
+
+async def wait_until(condition):
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while not condition():  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+
+
+class MemberGroup:
+    def __init__(self, cluster, session):
+        self.configs = [cluster.read_node_config(name) for name in cluster.coordinator_names]
+        self.session = session
+        self.members = {}
+        self.tasks = {}
+        self.written_keys = set()
+
+    def spawn_members(self, *indices):
+        for index in indices:
+            self.members[index] = EtcdMember(self.configs[index], PEER_TOKEN)
+            self.tasks[index] = asyncio.create_task(self._serve_member(index))
+
+    async def _serve_member(self, index):
+        config, application = self.configs[index], web.Application()
+        application.add_routes(self.members[index].routes)
+        runner = web.AppRunner(application, shutdown_timeout=0.1, access_log=None)
+        await runner.setup()
+        try:
+            listener = config.peer_listener
+            context = config.peer_tls.create_server_context() if config.peer_tls else None
+            await web.TCPSite(runner, listener.host, listener.port, ssl_context=context).start()
+            await self.members[index].run()
+        finally:
+            await runner.cleanup()
+
+    async def start_members(self, *indices):
+        self.spawn_members(*indices)
+        await self.wait_for_voters(*indices)
+
+    async def wait_for_voters(self, *indices):
+        await wait_until(lambda: all(self.members[index].is_voting for index in indices))
+
+    async def kill_members(self, *indices):
+        for index in indices:
+            self.tasks[index].cancel()
+            if process := self.find_etcd_process(index):
+                process.kill()
+        await asyncio.wait([self.tasks.pop(index) for index in indices])
+
+    def find_etcd_process(self, index):
+        argument = f"--data-dir={self.get_directory(index).etcd_data_directory}"
+        for process in psutil.Process().children():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if argument in process.cmdline():
+                    return process
+        return None
+
+    def get_directory(self, index):
+        return MemberDirectory(self.configs[index])
+
+    def wipe_disk(self, index):
+        shutil.rmtree(self.configs[index].data_directory)
+
+    def copy_disk(self, index):
+        directory = self.configs[index].data_directory
+        shutil.copytree(directory, directory.with_name("backup"))
+
+    def restore_disk(self, index):
+        directory = self.configs[index].data_directory
+        self.wipe_disk(index)
+        directory.with_name("backup").rename(directory)
+
+    def create_admin(self, index):
+        return EtcdAdmin(self.session, [self.configs[index].etcd_member.client_listener.url], 5)
+
+    async def get_member_id(self, index):
+        return (await self.call_gateway(index, "maintenance/status", {}))["header"]["member_id"]
+
+    async def call_gateway(self, index, path, request):
+        url = f"{self.configs[index].etcd_member.client_listener.url}/v3/{path}"
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while True:
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                    async with self.session.post(url, json=request) as response:
+                        return await response.json()
+                await asyncio.sleep(0.05)
+
+    async def write_key(self, index):
+        key = f"key-{len(self.written_keys)}"
+        await self.call_gateway(index, "kv/put", {"key": b64encode(key.encode()).decode()})
+        self.written_keys.add(key)
+
+    async def assert_complete_data(self, index):
+        request = {"key": "AA==", "range_end": "AA=="}
+        items = (await self.call_gateway(index, "kv/range", request))["kvs"]
+        assert {b64decode(item["key"]).decode() for item in items} == self.written_keys
+
+    async def assert_recovered(self, index):
+        await self.assert_complete_data(index)
+        members = await self.create_admin(index).list_members()
+        assert [member.is_learner for member in members] == [False] * len(self.configs)
+
+
+@pytest.fixture
+async def create_group(tmp_path):
+    async with contextlib.AsyncExitStack() as stack:
+
+        async def start_group(member_count=3, *, use_tls=False, should_start=True):
+            cluster = LocalCluster.create(
+                tmp_path, coordinator_count=member_count, aggregator_count=0, use_tls=use_tls
+            )
+            tls = cluster.read_node_config(cluster.node_names[0]).peer_tls
+            session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=tls.create_client_context() if tls else True),
+                timeout=aiohttp.ClientTimeout(2),
+                raise_for_status=True,
+            )
+            group = MemberGroup(cluster, await stack.enter_async_context(session))
+            stack.push_async_callback(lambda: group.kill_members(*group.tasks))
+            if should_start:
+                await group.start_members(*range(member_count))
+                await group.write_key(0)
+            return group
+
+        yield start_group
+
+
+@pytest.mark.parametrize("use_tls", [False, True])
+async def test_wiping_each_member_in_turn_loses_nothing(create_group, use_tls):
+    group = await create_group(use_tls=use_tls)
+    for index in range(3):
+        previous_id = await group.get_member_id(index)
+        await group.kill_members(index)
+        group.wipe_disk(index)
+        await group.write_key((index + 1) % 3)
+        await group.start_members(index)
+        assert await group.get_member_id(index) != previous_id
+        await group.assert_recovered(index)
+
+
+async def test_two_of_five_wiped_members_rejoin(create_group):
+    group = await create_group(5)
+    await group.kill_members(0, 1)
+    group.wipe_disk(0)
+    group.wipe_disk(1)
+    await group.start_members(0, 1)
+    await group.write_key(2)
+    await group.assert_recovered(0)
+    await group.assert_recovered(1)
+
+
+async def test_learner_of_dead_coordinator_does_not_block_rejoin(create_group):
+    group = await create_group(5)
+    member_id = await group.get_member_id(4)
+    await group.kill_members(3, 4)
+    await group.write_key(0)
+    await group.call_gateway(0, "cluster/member/remove", {"ID": member_id})
+    await group.create_admin(0).add_learner(group.configs[4].etcd_member.peer_listener.url)
+    group.wipe_disk(3)
+    await group.start_members(3)
+    await group.start_members(4)
+    await group.assert_recovered(4)
+
+
+async def test_member_with_old_disk_cannot_form_quorum_that_lacks_a_write(create_group):
+    group = await create_group()
+    await group.kill_members(0)
+    group.copy_disk(0)
+    await group.start_members(0)
+    previous_id = await group.get_member_id(0)
+    await group.kill_members(1)
+    await group.write_key(0)  # Stored on members 0 and 2 only.
+    await group.kill_members(0, 2)
+    group.restore_disk(0)
+
+    group.spawn_members(0, 1)
+    name = group.configs[0].name
+    read_state = group.get_directory(0).read_state
+    await wait_until(lambda: (state := read_state()).witnessed.get(name, 0) > state.counter)
+    assert group.find_etcd_process(0) is None
+    assert group.get_directory(0).has_etcd_data()
+
+    await group.start_members(2)
+    await group.wait_for_voters(0, 1)
+    assert await group.get_member_id(0) != previous_id
+    await group.assert_recovered(0)
+
+
+async def test_lost_log_entries_under_current_counter_cause_rejoin(create_group):
+    group = await create_group()
+    status = await group.call_gateway(0, "maintenance/status", {})
+    member_ids = [await group.get_member_id(index) for index in range(3)]
+    index = (member_ids.index(status["leader"]) + 1) % 3
+    await group.kill_members(index)
+    group.copy_disk(index)
+    await group.start_members(index)
+    await group.write_key(index)
+    await group.kill_members(index)
+    state = group.get_directory(index).read_state()
+    group.restore_disk(index)
+    group.get_directory(index).write_state(state)
+    await group.start_members(index)
+    assert await group.get_member_id(index) != member_ids[index]
+    await group.assert_recovered(index)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "offset"),
+    [("data/member/wal/*.wal", 100), ("data/member/snap/db", 0), ("state.json", 0)],
+)
+async def test_member_with_corrupt_file_rejoins(create_group, pattern, offset):
+    group = await create_group()
+    previous_id = await group.get_member_id(0)
+    await group.kill_members(0)
+    [path] = (group.configs[0].data_directory / "etcd").glob(pattern)
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\x01" * 8192)
+    await group.start_members(0)
+    assert await group.get_member_id(0) != previous_id
+    await group.assert_recovered(0)
+
+
+async def test_removed_member_rejoins(create_group):
+    group = await create_group()
+    previous_id = await group.get_member_id(0)
+    await group.kill_members(0)
+    await group.write_key(1)
+    await group.create_admin(1).remove_member(previous_id)
+    await group.start_members(0)
+    await group.assert_recovered(0)
+
+
+@pytest.mark.parametrize(
+    ("owner", "step"),
+    [
+        (EtcdAdmin, "remove_member"),
+        (EtcdAdmin, "add_learner"),
+        (MemberDirectory, "delete_etcd_data"),
+        (Witness, "mark_disk_replaced"),
+        (EtcdAdmin, "get_status"),
+        (EtcdAdmin, "promote_learner"),
+    ],
+)
+async def test_rejoin_resumes_after_crash(create_group, monkeypatch, owner, step):
+    group = await create_group()
+    await group.kill_members(0)
+    group.copy_disk(0)
+    await group.start_members(0)
+    await group.write_key(0)
+    await group.kill_members(0)
+    group.restore_disk(0)
+    run_step = getattr(owner, step)
+
+    def crash_after_blocking_step(*arguments):
+        run_step(*arguments)
+        raise RuntimeError("injected crash")
+
+    async def crash_after_step(*arguments):
+        await run_step(*arguments)
+        raise RuntimeError("injected crash")
+
+    with monkeypatch.context() as patch:
+        is_blocking = owner is MemberDirectory
+        patch.setattr(owner, step, crash_after_blocking_step if is_blocking else crash_after_step)
+        group.spawn_members(0)
+        with pytest.RaisesGroup(RuntimeError, flatten_subgroups=True):
+            await asyncio.wait_for(group.tasks[0], TIMEOUT_SECONDS)
+    await group.start_members(0)
+    await group.assert_recovered(0)
+
+
+async def test_majority_restarts_after_all_members_crash(create_group):
+    group = await create_group()
+    member_ids = [await group.get_member_id(index) for index in range(3)]
+    await group.kill_members(0, 1, 2)
+    await group.start_members(1, 2)
+    await group.write_key(1)
+    await group.start_members(0)
+    assert [await group.get_member_id(index) for index in range(3)] == member_ids
+    await group.assert_recovered(0)
+
+
+async def test_killed_etcd_restarts_on_its_data(create_group):
+    group = await create_group()
+    previous_id = await group.get_member_id(0)
+    group.find_etcd_process(0).kill()
+    await group.write_key(0)
+    assert await group.get_member_id(0) == previous_id
+    await group.assert_recovered(0)
+
+
+async def test_failing_state_writes_keep_the_data(create_group, monkeypatch):
+    group = await create_group()
+    previous_id = await group.get_member_id(0)
+    failed_writes = []
+
+    def fail_write(directory, state):
+        failed_writes.append(state)
+        raise OSError(28, os.strerror(28))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(MemberDirectory, "write_state", fail_write)
+        group.find_etcd_process(0).kill()
+        await wait_until(lambda: len(failed_writes) >= 15)
+        await group.write_key(1)
+    await group.wait_for_voters(0)
+    assert await group.get_member_id(0) == previous_id
+    await group.assert_recovered(0)
+
+
+async def test_bootstrap_flag_on_wiped_member_rejoins(create_group):
+    group = await create_group()
+    previous_id = await group.get_member_id(0)
+    await group.kill_members(0)
+    group.wipe_disk(0)
+    request_bootstrap(group.configs[0])
+    await group.start_members(0)
+    assert await group.get_member_id(0) != previous_id
+    assert not group.get_directory(0).read_state().is_bootstrap_requested
+    await group.assert_recovered(0)
+
+
+@pytest.mark.parametrize(
+    ("has_marker", "expected_message"),
+    [(True, "bootstrap needs an answer from"), (False, "a new cluster needs --bootstrap")],
+)
+async def test_empty_majority_does_not_bootstrap(
+    create_group, caplog, has_marker, expected_message
+):
+    caplog.set_level("INFO")
+    group = await create_group(should_start=False)
+    if not has_marker:
+        group.wipe_disk(0)
+        group.wipe_disk(1)
+    group.spawn_members(0, 1)
+    await wait_until(lambda: caplog.text.count(expected_message) >= 2)
+    assert group.find_etcd_process(0) is None
+    with pytest.raises(MembershipError):
+        await group.create_admin(1).get_status()
+
+
+async def test_witness_refuses_wrong_token_and_malformed_body(create_group):
+    group = await create_group(1)
+    url = group.configs[0].peer_listener.url + WITNESS_PATH
+    for token, expected_status in [("wrong", 401), (PEER_TOKEN, 400)]:
+        with pytest.raises(aiohttp.ClientResponseError) as error:
+            await group.session.post(url, data=b"{", headers={"Authorization": f"Bearer {token}"})
+        assert error.value.status == expected_status
