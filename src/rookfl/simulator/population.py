@@ -67,6 +67,9 @@ class Behavior(Struct, frozen=True):
     duplicates_upload: bool
     uploads_late: bool
 
+    def get_dropout_fraction(self, phase: DropoutPhase) -> float | None:
+        return self.dropout.fraction if self.dropout and self.dropout.phase is phase else None
+
 
 class Population:
     def __init__(self, scenario: Scenario) -> None:

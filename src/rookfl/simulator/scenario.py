@@ -9,7 +9,6 @@ from rookfl.core.config import Fraction, PositiveInt, Seconds, Settings
 from rookfl.protocol.device import CheckIn
 from rookfl.simulator.language import DIALECT_COUNT
 
-MAX_PROCESS_COUNT = 1000
 MAX_EXAMPLE_COUNT = 100_000
 
 Seed = Annotated[int, Meta(ge=0)]
@@ -49,6 +48,7 @@ class DropoutConfig(Settings, frozen=True):
     training_weight: Weight = 1.0
     upload_weight: Weight = 1.0
     silent_fraction: Fraction = 0.5
+    silent_seconds: Seconds = 120.0
 
     def __post_init__(self) -> None:
         _check_weights(
@@ -107,6 +107,7 @@ class Scenario(Settings, frozen=True):
     population_size: PositiveInt = 40_000_000
     available_count: Annotated[int, Meta(ge=1, le=10_000_000)] = 800_000
     session_seconds: Seconds = 3600.0
+    ramp_up_seconds: Seconds = 300.0
     start_hour: Annotated[float, Meta(ge=0, lt=24)] = 0.0
     time_scale: Magnitude = 1.0
     deltas: Literal["trained", "synthetic"] = "trained"

@@ -1,0 +1,59 @@
+"""`rookfl demo`: train the next-word model on a temporary cluster on this machine."""
+
+import os
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from rookfl.cli.interrupts import treat_termination_as_interrupt
+from rookfl.cli.options import CommandError, JsonOption
+
+
+def run_demo(
+    round_count: Annotated[
+        int | None,
+        typer.Option(
+            "--rounds",
+            min=1,
+            max=100_000,
+            help="Number of versions to publish. Default: depends on the number of cores.",
+        ),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Start a cluster and simulated phones, train a model, and verify every version."""
+    import asyncio
+
+    from rookfl.cli.demo_display import DemoDisplay
+    from rookfl.cli.demo_plan import create_demo_plan
+    from rookfl.cli.demo_training import train_demo_model
+    from rookfl.cluster.local import LocalCluster
+    from rookfl.core.verification import VerificationError
+    from rookfl.simulator.simulation import SimulationError
+
+    treat_termination_as_interrupt()
+    plan = create_demo_plan(len(os.sched_getaffinity(0)), round_count)
+    with (
+        DemoDisplay(plan, use_stderr=as_json) as display,
+        tempfile.TemporaryDirectory(prefix="rookfl-demo-") as directory,
+        LocalCluster.create(
+            Path(directory),
+            aggregator_count=plan.aggregator_count,
+            node_timeout_seconds=plan.node_timeout_seconds,
+        ) as cluster,
+    ):
+        try:
+            result = asyncio.run(train_demo_model(plan, cluster, display))
+        except (SimulationError, VerificationError) as error:
+            raise CommandError(str(error)) from error
+    if as_json:
+        typer.echo(msgspec.json.encode(result))
+    else:
+        typer.echo(
+            f"Published {result.published_count} versions and verified {result.verified_count}, "
+            f"each with at least {result.min_update_count:,} updates. Held-out accuracy went from "
+            f"{result.initial_accuracy:.1f}% to {result.accuracy:.1f}%."
+        )

@@ -1,0 +1,60 @@
+"""The demo's job, scenario and process counts for a given number of cores."""
+
+from dataclasses import dataclass
+
+from rookfl.core.config import AdamConfig, JobConfig
+from rookfl.simulator.scenario import Scenario
+
+_COHORT_SIZE = 6000
+_QUORUM = 3000
+# 96% of the 3,600 phones that finish on average. Their number has a standard deviation of 38,
+# so about one round in 13,000 has fewer and waits for its deadline.
+_GOAL_COUNT = 3456
+_AVAILABLE_COUNT = 6300
+_EMULATED_MODEL_SIZE = 8 * 2**20
+
+
+@dataclass(frozen=True)
+class DemoPlan:
+    round_count: int
+    aggregator_count: int
+    simulator_process_count: int
+    node_timeout_seconds: float
+    job: JobConfig
+    scenario: Scenario
+
+
+def create_demo_plan(core_count: int, round_count: int | None) -> DemoPlan:
+    # Up to 16 cores, a round is limited by CPU time, and its duration grows by this factor.
+    slowdown = max(1.0, 16 / core_count)
+    round_count = round_count or max(10, round(30 / slowdown))
+    optimizer = AdamConfig(
+        learning_rate=0.2,
+        warmup_rounds=min(5, max(1, round_count // 3)),
+        decay_rounds=round_count,
+    )
+    return DemoPlan(
+        round_count=round_count,
+        aggregator_count=min(max(core_count // 4, 3), 8),
+        simulator_process_count=min(max(core_count // 2, 4), 16),
+        node_timeout_seconds=4 * slowdown,
+        job=JobConfig(
+            cohort_size=_COHORT_SIZE,
+            quorum=_QUORUM,
+            goal_count=_GOAL_COUNT,
+            deadline_seconds=20 * slowdown,
+            max_version=round_count,
+            check_in_period_seconds=0,
+            selection_window_seconds=0.1,
+            selection_timeout_seconds=30 * slowdown,
+            optimizer=optimizer,
+            training={"learning_rate": 0.2},
+        ),
+        scenario=Scenario(
+            available_count=_AVAILABLE_COUNT,
+            time_scale=60 / slowdown,
+            ramp_up_seconds=30,
+            session_seconds=86_400,
+            emulated_model_size=_EMULATED_MODEL_SIZE,
+        ),
+    )

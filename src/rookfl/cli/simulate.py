@@ -1,0 +1,144 @@
+"""`rookfl simulate` and `rookfl model`: simulated phones, and the model that they train."""
+
+import contextlib
+import os
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import msgspec
+import typer
+
+from rookfl.cli.interrupts import treat_termination_as_interrupt
+from rookfl.cli.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    CaFileOption,
+    ClusterOption,
+    CommandError,
+    DeviceKeyFileOption,
+    DeviceUrlsOption,
+    JsonOption,
+    resolve_device_connection,
+)
+from rookfl.protocol.config_files import read_config
+
+if TYPE_CHECKING:
+    from rookfl.simulator.simulation import Simulation
+
+_MAX_PROCESS_COUNT = 1000
+_PROGRESS_INTERVAL_SECONDS = 5.0
+
+
+def write_model(
+    output_file: Annotated[Path, typer.Argument(help="The safetensors file to create.")],
+    is_large: Annotated[
+        bool, typer.Option("--large", help="2,084,864 parameters (8 MB) instead of 43,584.")
+    ] = False,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of the initial values.")] = 1,
+) -> None:
+    """Write an untrained next-word model, which simulated phones can train."""
+    from rookfl.core.tensors import encode_tensors
+    from rookfl.simulator.model import create_model
+
+    content = encode_tensors(create_model("large" if is_large else "small", seed))
+    # An existing file may hold a trained model.
+    with output_file.open("xb") as output:
+        output.write(content)
+    typer.echo(f"Wrote {len(content)} bytes to {output_file}")
+
+
+def simulate_phones(
+    scenario_file: Annotated[Path, typer.Argument(help="TOML file. Every key has a default.")],
+    job_id: Annotated[str, typer.Option(help="The job that the phones train.")] = "model",
+    process_count: Annotated[
+        int | None,
+        typer.Option(
+            "--processes",
+            min=1,
+            max=_MAX_PROCESS_COUNT,
+            help="Number of processes, over all machines. Default: one per core.",
+        ),
+    ] = None,
+    process_range: Annotated[
+        str | None,
+        typer.Option(
+            metavar="FIRST-LAST", help="The process indices to run on this machine, from 0."
+        ),
+    ] = None,
+    duration_seconds: Annotated[
+        float | None,
+        typer.Option("--duration", min=0, help="Seconds to run. Default: until the job finishes."),
+    ] = None,
+    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+    urls: DeviceUrlsOption = None,
+    key_file: DeviceKeyFileOption = None,
+    ca_file: CaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Run simulated phones against a cluster, and print counters at the end."""
+    import asyncio
+
+    from rookfl.simulator.participation import Target
+    from rookfl.simulator.scenario import Scenario
+    from rookfl.simulator.simulation import Simulation, SimulationError
+
+    scenario = read_config(scenario_file, Scenario)
+    indices = None if process_range is None else parse_process_range(process_range, process_count)
+    connection = resolve_device_connection(cluster_directory, urls, key_file, ca_file)
+    simulation = Simulation(
+        scenario,
+        Target(connection.urls, job_id, connection.secret, connection.ca_file),
+        process_count or min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT),
+        indices,
+    )
+    treat_termination_as_interrupt()
+    try:
+        with contextlib.suppress(KeyboardInterrupt):
+            asyncio.run(_run_simulation(simulation, duration_seconds))
+    except SimulationError as error:
+        raise CommandError(str(error)) from error
+    counters = simulation.get_counters()
+    if as_json:
+        typer.echo(msgspec.json.encode(counters, order="deterministic"))
+        return
+    for name, value in msgspec.structs.asdict(counters).items():
+        if isinstance(value, int):
+            typer.echo(f"{name}: {value}")
+        else:
+            for key in sorted(value):
+                typer.echo(f"{name}.{key}: {value[key]}")
+
+
+def parse_process_range(text: str, process_count: int | None) -> range:
+    # Machines with different core counts would otherwise partition the phones differently.
+    if process_count is None:
+        raise CommandError("--process-range requires --processes")
+    match = re.fullmatch(r"([0-9]{1,4})-([0-9]{1,4})", text)
+    if not match or not int(match[1]) <= int(match[2]) < process_count:
+        raise CommandError(
+            f"--process-range ({text!r}) must be FIRST-LAST "
+            f"with FIRST <= LAST < --processes ({process_count})"
+        )
+    return range(int(match[1]), int(match[2]) + 1)
+
+
+async def _run_simulation(simulation: "Simulation", duration_seconds: float | None) -> None:
+    import asyncio
+
+    async def print_progress() -> None:
+        while True:
+            await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
+            counters = simulation.get_counters()
+            typer.echo(
+                f"check-ins {counters.check_in_count} (failed {counters.failed_check_in_count}), "
+                f"assigned {counters.assignment_count}, accepted {counters.accepted_count}, "
+                f"dropped out {counters.dropouts.total()}, refused {counters.refusals.total()}",
+                err=True,
+            )
+
+    progress_task = asyncio.create_task(print_progress())
+    try:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(simulation.run(), duration_seconds)
+    finally:
+        progress_task.cancel()

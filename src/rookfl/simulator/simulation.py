@@ -1,0 +1,126 @@
+"""Starts and stops the simulator processes, and sums their counters."""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
+
+from rookfl.client.transport import HttpTransport
+from rookfl.simulator import worker
+from rookfl.simulator.counters import Counters, sum_counters
+from rookfl.simulator.participation import Target
+from rookfl.simulator.population import Population
+from rookfl.simulator.scenario import Scenario
+
+_STOP_TIMEOUT_SECONDS = 20.0
+
+
+class SimulationError(Exception):
+    """A simulator process failed."""
+
+
+@dataclass
+class _Worker:
+    process: BaseProcess
+    connection: Connection
+    report: worker.Report = field(default_factory=lambda: worker.Report(Counters()))
+    has_disconnected: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Simulation:
+    """Runs the processes in `process_indices`, by default all, out of `process_count`.
+
+    Machines that use the same `scenario` and `process_count` with disjoint `process_indices`
+    simulate one population together.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        target: Target,
+        process_count: int,
+        process_indices: range | None = None,
+    ) -> None:
+        self._scenario = scenario
+        self._target = target
+        self._process_count = process_count
+        self._process_indices = process_indices or range(process_count)
+        self._workers: list[_Worker] = []
+        self._has_ended = asyncio.Event()
+
+    def get_counters(self) -> Counters:
+        return sum_counters(process.report.counters for process in self._workers)
+
+    async def run(self) -> None:
+        """Run until the job finishes or the call is cancelled. No process outlives the call."""
+        await self._check_target()
+        worker.raise_file_limit()
+        # OpenBLAS would start a thread per core in every process. It reads this when it loads.
+        os.environ["OPENBLAS_NUM_THREADS"] = "1"
+        # Processes that are forked after the imports share the imported modules' memory.
+        multiprocessing.set_forkserver_preload([worker.__name__])
+        try:
+            for process_index in self._process_indices:
+                self._start_worker(process_index)
+                await asyncio.sleep(0)
+            await self._has_ended.wait()
+        finally:
+            await self._stop_workers()
+        for process in self._workers:
+            if process.report.error_message:
+                raise SimulationError(process.report.error_message)
+        for process in self._workers:
+            if not process.report.is_final:
+                raise SimulationError(
+                    f"{process.process.name} exited with code {process.process.exitcode}"
+                )
+
+    async def _check_target(self) -> None:
+        """Report a wrong URL, key or job ID before any process starts."""
+        async with HttpTransport(self._target.ca_file) as transport:
+            phone = Population(self._scenario).derive_phone(0)
+            await self._target.create_client(phone, transport).get_latest_version()
+
+    def _start_worker(self, process_index: int) -> None:
+        context = multiprocessing.get_context("forkserver")
+        connection, child_connection = context.Pipe()
+        slot_indices = range(process_index, self._scenario.available_count, self._process_count)
+        process = context.Process(
+            target=worker.run_worker,
+            args=(self._scenario, self._target, slot_indices, child_connection),
+            name=f"simulator process {process_index}",
+            daemon=True,
+        )
+        with child_connection:
+            process.start()
+        self._workers.append(started := _Worker(process, connection))
+        asyncio.get_running_loop().add_reader(connection.fileno(), self._receive_report, started)
+
+    def _receive_report(self, sender: _Worker) -> None:
+        try:
+            sender.report = sender.connection.recv()
+        except (EOFError, ConnectionError):
+            asyncio.get_running_loop().remove_reader(sender.connection.fileno())
+            sender.has_disconnected.set()
+            self._has_ended.set()
+
+    async def _stop_workers(self) -> None:
+        for process in self._workers:
+            with contextlib.suppress(ConnectionError):
+                process.connection.send(None)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_STOP_TIMEOUT_SECONDS):
+                    for process in self._workers:
+                        await process.has_disconnected.wait()
+        finally:
+            for process in self._workers:
+                asyncio.get_running_loop().remove_reader(process.connection.fileno())
+                process.connection.close()
+                if not process.has_disconnected.is_set():
+                    process.process.kill()
+            for process in self._workers:
+                process.process.join()

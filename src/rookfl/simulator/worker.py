@@ -1,0 +1,81 @@
+"""A simulator process: runs its share of the slots and reports counters to its parent."""
+
+import asyncio
+import contextlib
+import resource
+import signal
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+
+import uvloop
+
+from rookfl.client.transport import HttpTransport
+from rookfl.protocol.errors import RefusalError
+from rookfl.simulator.counters import Counters
+from rookfl.simulator.model import IncompatibleJobError
+from rookfl.simulator.participation import Target
+from rookfl.simulator.population import Population
+from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.scheduler import Scheduler
+
+_REPORT_INTERVAL_SECONDS = 0.5
+# Without it, receipts that are in transit at the stop would be missing from the counters.
+_STOP_GRACE_SECONDS = 2.0
+
+
+@dataclass(frozen=True)
+class Report:
+    counters: Counters
+    is_final: bool = False
+    error_message: str | None = None
+
+
+def raise_file_limit() -> int:
+    """Raise the soft limit on open files to the hard limit, and return it."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    return hard_limit
+
+
+def run_worker(scenario: Scenario, target: Target, slot_indices: range, parent: Connection) -> None:
+    """Run until the job finishes, a signal arrives, or `parent` sends a message or closes."""
+    uvloop.run(_run_slots(scenario, target, slot_indices, parent))
+
+
+async def _run_slots(
+    scenario: Scenario, target: Target, slot_indices: range, parent: Connection
+) -> None:
+    # Idle pooled connections need file descriptors too.
+    max_task_count = raise_file_limit() // 2
+    transport = HttpTransport(target.ca_file)
+    scheduler = Scheduler(Population(scenario), target, transport, slot_indices, max_task_count)
+    loop = asyncio.get_running_loop()
+
+    def send_report(report: Report) -> None:
+        # A parent that has died is noticed by the reader.
+        with contextlib.suppress(ConnectionError):
+            parent.send(report)
+
+    def handle_parent_event() -> None:
+        loop.remove_reader(parent.fileno())
+        scheduler.stop()
+
+    loop.add_reader(parent.fileno(), handle_parent_event)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        loop.add_signal_handler(signal_number, scheduler.stop)
+
+    error_message = None
+    try:
+        async with transport, asyncio.TaskGroup() as tasks:
+            scheduler_task = tasks.create_task(scheduler.run())
+            while not scheduler.is_stopping:
+                send_report(Report(scheduler.counters))
+                await asyncio.sleep(_REPORT_INTERVAL_SECONDS)
+            await asyncio.wait([scheduler_task], timeout=_STOP_GRACE_SECONDS)
+            scheduler_task.cancel()
+    except* (IncompatibleJobError, RefusalError) as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        error_message = str(error)
+    send_report(Report(scheduler.counters, is_final=True, error_message=error_message))
