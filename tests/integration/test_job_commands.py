@@ -1,0 +1,154 @@
+"""`rookfl job`, `rookfl verify`, `rookfl token` and the quickstart example, as subprocesses."""
+
+import json
+import os
+import secrets
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from rookfl.client import RefusalError
+from rookfl.protocol.tokens import verify_device_token
+from tests.integration.harness import WAIT_TIMEOUT_SECONDS, decode_values, encode_values
+
+QUICKSTART_DIRECTORY = Path(__file__).parents[2] / "examples" / "quickstart"
+
+
+@pytest.fixture
+def run_python(cluster, tmp_path):
+    def run_process(*arguments, exit_code=0):
+        process = subprocess.run(
+            [sys.executable, *map(str, arguments)],
+            cwd=tmp_path,
+            env=os.environ | {"ROOKFL_CLUSTER": str(cluster.directory)},
+            capture_output=True,
+            text=True,
+            timeout=WAIT_TIMEOUT_SECONDS,
+        )
+        assert process.returncode == exit_code, process.stderr
+        assert "Traceback" not in process.stderr
+        return process.stdout if exit_code == 0 else process.stdout + process.stderr
+
+    return run_process
+
+
+@pytest.fixture
+def run_command(run_python):
+    return lambda *arguments, **options: run_python("-m", "rookfl", *arguments, **options)
+
+
+async def publish_versions(job, count):
+    for _ in range(count):
+        await job.open_round()
+        await job.report_updates(({"w": [2]}, 1))
+    await job.wait_for_values(count)
+
+
+def test_quickstart_learns_the_line(cluster, run_python, run_command, tmp_path):
+    run_python(QUICKSTART_DIRECTORY / "create_model.py")
+    config_file = QUICKSTART_DIRECTORY / "job.toml"
+    output = run_command("job", "create", "--model", "line.safetensors", "--config", config_file)
+    assert "Job      line" in output
+    run_python(QUICKSTART_DIRECTORY / "run_devices.py", cluster.directory)
+
+    report = json.loads(run_command("verify", "line", "--json"))
+    assert report["rederived_versions"] == [1, 2, 3, 4, 5]
+    run_command("job", "fetch", "line")
+    values = decode_values((tmp_path / "line-v5.safetensors").read_bytes())
+    assert values == {"slope": pytest.approx(3, abs=0.1), "intercept": pytest.approx(-1, abs=0.1)}
+
+
+def test_create_uses_defaults_and_derives_the_job_id(run_command, tmp_path):
+    suffix = secrets.token_hex(4)
+    model_file = tmp_path / f"My Model.{suffix}.safetensors"
+    model_file.write_bytes(encode_values({"w": [1]}))
+    status = json.loads(run_command("job", "create", "--model", model_file, "--json"))
+    assert (status["job_id"], status["config"]["quorum"]) == (f"my-model-{suffix}", 3000)
+    assert f"my-model-{suffix}" in run_command("job", "list")
+
+
+def test_create_names_the_cause_of_each_error(run_command, tmp_path):
+    (tmp_path / "model.safetensors").write_bytes(encode_values({"w": [1]}))
+    (tmp_path / "job.toml").write_text("qourum = 3")
+    for arguments, exit_code, message_part in [
+        (["--model", "absent.safetensors"], 2, "absent.safetensors"),
+        (["--model", "job.toml"], 1, "not a safetensors file"),
+        (["--model", "model.safetensors", "--config", "job.toml"], 1, "qourum"),
+        (["--model", "model.safetensors", "--job-id", "../Jobs"], 1, "job ID '../Jobs'"),
+    ]:
+        assert message_part in run_command("job", "create", *arguments, exit_code=exit_code)
+
+
+async def test_status_and_fetch(create_job, run_command, tmp_path):
+    job = await create_job(cohort_size=1, quorum=1, model={"w": [100]}, max_version=2)
+    await publish_versions(job, 2)
+
+    output = run_command("job", "status", job.job_id)
+    assert "finished" in output
+    assert "published with 1 updates from 1 invited devices (version 2)" in output
+    assert json.loads(run_command("job", "status", job.job_id, "--json"))["latest"]["version"] == 2
+    assert job.job_id in [row["job_id"] for row in json.loads(run_command("job", "list", "--json"))]
+
+    run_command("job", "fetch", job.job_id, "--version", 1, "-o", "model")
+    assert decode_values((tmp_path / "model").read_bytes()) == {"w": [102]}
+    result = json.loads(run_command("job", "fetch", job.job_id, "--manifest", "--json"))
+    assert json.loads((tmp_path / result["path"]).read_text())["version"] == 2
+    assert "not_found" in run_command("job", "fetch", job.job_id, "--version", 3, exit_code=1)
+    assert "unknown_job" in run_command("job", "status", "absent", exit_code=1)
+
+
+async def test_verify_selects_versions(create_job, run_command):
+    job = await create_job(cohort_size=1, quorum=1, model={"w": [100]})
+    await publish_versions(job, 3)
+    for text, expected_versions in [("2", [2]), ("2-3", [2, 3]), ("0", [])]:
+        report = json.loads(run_command("verify", job.job_id, "--version", text, "--json"))
+        assert report["rederived_versions"] == expected_versions
+    assert "3 re-derived, 1 only chain-checked, 0 failed" in run_command("verify", job.job_id)
+    assert "not published" in run_command("verify", job.job_id, "--version", "4", exit_code=1)
+    assert "FIRST-LAST" in run_command("verify", job.job_id, "--version", "3-1", exit_code=2)
+
+
+async def test_verify_reports_pruned_versions(create_job, run_command):
+    job = await create_job(1, 1, {"w": [100]}, verifiable_version_count=1)
+    await publish_versions(job, 3)
+    record = await job.operator.get_version(job.job_id, 1)
+    with pytest.raises(RefusalError, match="not_found"):
+        await job.operator.get_blob(job.job_id, 1, record.sum_digest)
+    output = run_command("verify", job.job_id)
+    assert "Version 1: only chain-checked (its sum or optimizer state is pruned)" in output
+    assert "Version 3: re-derived from 1 updates" in output
+
+
+async def test_verify_fails_when_every_copy_of_a_model_is_corrupt(create_job, run_command):
+    marker = secrets.token_hex(8)
+    job = await create_job(cohort_size=1, quorum=1, model={marker: [100]}, max_version=1)
+    await job.open_round()
+    await job.report_updates(({marker: [2]}, 1))
+    await job.wait_for_values(1)
+    digest = (await job.operator.get_version(job.job_id, 0)).model_digest
+    paths = list(job.cluster.directory.rglob(f"*{digest[2:]}*"))
+    assert len(paths) >= 2
+    for path in paths:
+        path.write_bytes(encode_values({marker: [101]}))
+    assert "Version 1: FAILED" in run_command("verify", job.job_id, "--version", 1, exit_code=1)
+
+
+def test_token_identifies_the_device(cluster, run_command):
+    token = run_command("token", "phone 7").strip()
+    assert verify_device_token(cluster.device_key, token) == "phone 7"
+    assert json.loads(run_command("token", "phone 7", "--json"))["device_id"] == "phone 7"
+
+
+def test_url_option_reports_an_unreachable_cluster_and_a_wrong_token(
+    cluster, run_command, tmp_path
+):
+    (tmp_path / "wrong.token").write_text("x" * 40)
+    arguments = ["job", "list", "--operator-token-file", "wrong.token", "--url"]
+    assert "unauthenticated" in run_command(*arguments, cluster.operator_urls[0], exit_code=1)
+    with socket.socket() as unused_port:
+        unused_port.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{unused_port.getsockname()[1]}"
+        assert "no coordinator answered" in run_command(*arguments, url, exit_code=1)

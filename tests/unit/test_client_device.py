@@ -1,0 +1,302 @@
+"""The device client's retries and outcomes, against scripted replies."""
+
+import asyncio
+import contextlib
+import json
+import threading
+from urllib.parse import urlsplit
+
+import msgspec
+import numpy as np
+import pytest
+import typer
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rookfl.cli.verify import parse_version_range
+from rookfl.client import (
+    AsyncDeviceClient,
+    Outcome,
+    ProtocolError,
+    Response,
+    RetryableError,
+    TrainingResult,
+    TransportError,
+)
+from rookfl.client.failover import parse_error_response
+from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors
+from rookfl.protocol.device import (
+    Aborted,
+    Assignment,
+    Missing,
+    ModelVersion,
+    Pending,
+    Receipt,
+    Rejection,
+    RetryWindow,
+)
+from rookfl.protocol.errors import ErrorReply
+
+MODEL_CONTENT = encode_tensors({"w": np.array([1, 2], np.float32)})
+MODEL = ModelVersion(5, compute_digest(MODEL_CONTENT), len(MODEL_CONTENT), "http://a/model")
+ASSIGNMENT = Assignment("job", 7, "ticket", MODEL, "http://a/update", 100, {}, RetryWindow(0, 0))
+LOST = TransportError("the connection was reset")
+MISSING = Missing(remaining_seconds=50)
+RECEIPT = "receipt of the last uploaded update ID"
+
+
+class ScriptedTransport:
+    """Gives one scripted reply per request. A list holds chunks and the error that ends them."""
+
+    def __init__(self, *replies):
+        self.replies = list(replies)
+        self.requests = []
+
+    @contextlib.asynccontextmanager
+    async def send_request(self, request):
+        self.requests.append(request)
+        reply = self.replies.pop(0)
+        if isinstance(reply, Exception):
+            raise reply
+        if reply is RECEIPT:
+            reply = Receipt("job", 7, "pseudonym", self.list_update_ids()[-1], 1)
+        status = 206 if "Range" in request.headers else 200
+        if isinstance(reply, ErrorReply):
+            status = 503 if reply.retryable else 400
+        if isinstance(reply, msgspec.Struct):
+            reply = msgspec.json.encode(reply)
+        yield Response(status, {}, iterate_reply(reply if isinstance(reply, list) else [reply]))
+
+    def list_update_ids(self):
+        return [r.headers["Rookfl-Update-Id"] for r in self.requests if r.method == "PUT"]
+
+    def list_calls(self):
+        return [f"{request.method} {urlsplit(request.url).netloc}" for request in self.requests]
+
+
+async def iterate_reply(parts):
+    for part in parts:
+        if isinstance(part, Exception):
+            raise part
+        yield part
+
+
+@pytest.fixture(autouse=True)
+def delays(monkeypatch):
+    """Replaces the client's clock with one that each sleep advances. Lists the positive delays."""
+    recorded_delays = []
+
+    class Clock:
+        def monotonic():
+            return 1 + sum(recorded_delays)
+
+    async def record_delay(seconds):
+        if seconds > 0:
+            recorded_delays.append(seconds)
+
+    monkeypatch.setattr(asyncio, "sleep", record_delay)
+    for module in ("device", "failover"):
+        monkeypatch.setattr(f"rookfl.client.{module}.time", Clock)
+    return recorded_delays
+
+
+def create_client(*replies, urls=("http://a", "http://b"), **options):
+    transport = ScriptedTransport(*replies)
+    return AsyncDeviceClient(urls, "job", "token", transport, **options), transport
+
+
+def create_refusal(code):
+    return ErrorReply(code, "message", retryable=False)
+
+
+def create_redirect(host):
+    return ErrorReply("wrong_node", "message", retryable=True, url=f"http://{host}/update")
+
+
+def train_in_place(model, settings):
+    model["w"] *= 3
+    return TrainingResult(model, example_count=np.int64(4))
+
+
+async def complete_assignment(*replies, train=train_in_place):
+    client, transport = create_client(MODEL_CONTENT, *replies)
+    return await client.complete_assignment(ASSIGNMENT, train), transport
+
+
+async def test_round_follows_pace_steering_and_uploads_the_delta(delays):
+    assignment = msgspec.structs.replace(ASSIGNMENT, retry=RetryWindow(400, 410))
+    client, transport = create_client(
+        Rejection(RetryWindow(200, 210)), Pending(), assignment, MODEL_CONTENT, RECEIPT, assignment
+    )
+    assert (await client.run_round(train_in_place)).outcome is Outcome.ACCEPTED
+    await client.wait_for_assignment()
+
+    assert delays == [pytest.approx(205, abs=5), pytest.approx(405, abs=5)]
+    assert len({request.url for request in transport.requests[:3]}) == 1
+    upload, check_in = transport.requests[-2:]
+    assert decode_tensors(upload.body)["w"].tolist() == [3 - 1, 6 - 2]
+    assert upload.headers["Rookfl-Example-Count"] == "4"
+    assert json.loads(check_in.body)["completed_round_id"] == 7
+    assert json.loads(check_in.body)["highest_version"] == 5
+
+
+async def test_synchronous_training_runs_off_the_event_loop():
+    def train(model, settings):
+        assert threading.current_thread() is not threading.main_thread()
+        return TrainingResult({"w": [0.5, -1]}, 1, is_delta=True)
+
+    _, transport = await complete_assignment(RECEIPT, train=train)
+    assert decode_tensors(transport.requests[-1].body)["w"].tolist() == [0.5, -1]
+
+
+@pytest.mark.parametrize("returned", [None, TrainingResult({}, example_count=0)])
+async def test_declining_aborts(returned):
+    async def train(model, settings):
+        return returned
+
+    result, transport = await complete_assignment(Aborted(), train=train)
+    assert (result.outcome, transport.list_calls()) == (Outcome.DECLINED, ["GET a", "DELETE a"])
+
+
+@pytest.mark.parametrize(
+    ("train", "message_part"),
+    [
+        (lambda *_: 1 / 0, "division by zero"),
+        (lambda model, _: (model, 1), "returned a tuple"),
+        (lambda *_: TrainingResult({"w": [1]}, 1), r"'w'.*shape \(1,\)"),
+        (lambda *_: TrainingResult({"v": [1, 2]}, 1), r"lacks the tensors \['w'\]"),
+        (lambda model, _: TrainingResult(model, 1.5), "example_count is 1.5"),
+        (lambda model, _: TrainingResult(model, True), "example_count is True"),
+        (lambda model, _: TrainingResult(model, -1), "example_count is -1"),
+    ],
+)
+async def test_training_error_aborts_and_propagates(train, message_part):
+    client, transport = create_client(MODEL_CONTENT, create_refusal("round_abandoned"))
+    with pytest.raises((ArithmeticError, TypeError, ValueError), match=message_part):
+        await client.complete_assignment(ASSIGNMENT, train)
+    assert (transport.list_calls(), client.completed_round_id) == (["GET a", "DELETE a"], 7)
+
+
+async def test_lost_reply_is_resolved_without_a_second_upload():
+    result, transport = await complete_assignment(LOST, RECEIPT)
+    assert result.outcome is Outcome.ACCEPTED
+    assert transport.list_calls()[1:] == ["PUT a", "GET b"]
+
+
+async def test_upload_follows_the_new_owner_with_the_same_update_id(delays):
+    result, transport = await complete_assignment(LOST, create_redirect("c"), MISSING, RECEIPT)
+    assert transport.list_calls()[1:] == ["PUT a", "GET b", "GET c", "PUT c"]
+    assert transport.list_update_ids() == [result.receipt.update_id] * 2
+    assert delays == []
+
+
+async def test_redirect_to_the_failed_node_backs_off(delays):
+    _, transport = await complete_assignment(*[LOST, create_redirect("a")] * 3, MISSING, RECEIPT)
+    assert transport.list_calls()[1:] == ["PUT a", *["GET b", "GET a"] * 3, "PUT a"]
+    assert len(delays) == 3
+    assert delays == sorted(delays)
+
+
+async def test_outcome_is_unknown_when_no_node_answers_until_the_round_is_over(delays):
+    result, _ = await complete_assignment(*[LOST] * 100)
+    assert result.outcome is Outcome.UNKNOWN
+    assert sum(delays) == pytest.approx(100 + 15)
+
+
+@pytest.mark.parametrize(
+    ("replies", "outcome", "code"),
+    [
+        ([create_refusal("stale_base")], Outcome.REFUSED, "stale_base"),
+        ([create_refusal("non_finite_update"), Aborted()], Outcome.REFUSED, "non_finite_update"),
+        ([LOST, create_refusal("round_abandoned")], Outcome.REFUSED, "round_abandoned"),
+        ([LOST, Receipt("job", 7, "p", "other", 1)], Outcome.REFUSED, "already_submitted"),
+        ([LOST, Aborted()], Outcome.REFUSED, "update_aborted"),
+        ([LOST, create_refusal("unauthenticated")], Outcome.UNKNOWN, "unavailable"),
+    ],
+)
+async def test_refused_means_certainly_not_counted(replies, outcome, code):
+    result, transport = await complete_assignment(*replies)
+    assert (result.outcome, result.error.code, transport.replies) == (outcome, code, [])
+
+
+async def test_late_device_asks_for_the_status_instead_of_uploading():
+    async def train_slowly(model, settings):
+        await asyncio.sleep(101)
+        return TrainingResult(model, 1)
+
+    result, transport = await complete_assignment(create_refusal("stale_base"), train=train_slowly)
+    assert (result.outcome, transport.list_calls()) == (Outcome.REFUSED, ["GET a", "GET a"])
+
+
+async def test_download_resumes_at_another_node():
+    client, transport = create_client([MODEL_CONTENT[:10], LOST], MODEL_CONTENT[10:])
+    assert await client.download_model(MODEL) == MODEL_CONTENT
+    resumed = transport.requests[1]
+    assert (resumed.url, resumed.headers["Range"]) == ("http://b/model", "bytes=10-")
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [MODEL_CONTENT[:-1] + b"x", MODEL_CONTENT[:-1], MODEL_CONTENT + b"x", [MODEL_CONTENT, LOST]],
+)
+async def test_invalid_download_restarts_from_the_first_byte(reply):
+    client, transport = create_client(reply, MODEL_CONTENT)
+    assert await client.download_model(MODEL) == MODEL_CONTENT
+    assert "Range" not in transport.requests[1].headers
+
+
+async def test_version_below_highest_version_is_never_returned():
+    newer_model = msgspec.structs.replace(MODEL, version=8)
+    client, transport = create_client(MODEL, newer_model, *[ASSIGNMENT] * 50, highest_version=6)
+    assert await client.get_latest_version() == newer_model
+    assert transport.requests[0].url.endswith("?highest_version=6")
+    with pytest.raises(RetryableError, match="version_behind"):
+        await client.check_in()
+    assert client.highest_version == 8
+
+
+async def test_failed_entry_is_avoided_by_later_requests():
+    client, transport = create_client(LOST, Pending(), Pending())
+    await client.check_in()
+    await client.check_in()
+    failed_call, second_call, third_call = transport.list_calls()
+    assert failed_call != second_call == third_call
+
+
+async def test_token_is_not_sent_to_a_plain_url_from_a_tls_entry():
+    client, transport = create_client(MODEL_CONTENT, urls=["https://b/"])
+    await client.download_model(MODEL)
+    assert transport.requests[0].url == "https://b/model"
+
+
+async def test_buffers_are_uploaded_as_their_concatenation():
+    client, transport = create_client(RECEIPT)
+    await client.upload_update(ASSIGNMENT, [b"ab", memoryview(np.zeros(1, np.float32))], 1)
+    [request] = transport.requests
+    assert b"".join([chunk async for chunk in request.body]) == b"ab\0\0\0\0"
+    assert request.headers["Content-Length"] == "6"
+
+
+@pytest.mark.parametrize("urls", [[], "http://a", ["a:80"], ["http://a/prefix"]])
+def test_invalid_entry_urls_are_refused(urls):
+    with pytest.raises(ValueError, match="urls is"):
+        create_client(urls=urls)
+
+
+@settings(derandomize=True)
+@given(st.integers(300, 599), st.binary())
+def test_foreign_error_response_is_retried_only_if_transient(status, content):
+    error = parse_error_response("http://a", status, content)
+    assert isinstance(error, ProtocolError)
+    assert isinstance(error, RetryableError) == (status >= 500 or status in (408, 429))
+
+
+@settings(derandomize=True)
+@given(st.integers(0, 50), st.integers(0, 50))
+def test_version_range_is_inclusive_and_never_empty(first, last):
+    assert list(parse_version_range(str(first))) == [first]
+    if first <= last:
+        assert parse_version_range(f"{first}-{last}") == range(first, last + 1)
+    else:
+        with pytest.raises(typer.BadParameter):
+            parse_version_range(f"{first}-{last}")
