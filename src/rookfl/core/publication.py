@@ -1,4 +1,4 @@
-"""Derivation of a version's blobs from its parent and a sealed round. The result is deterministic."""
+"""Deterministic derivation of a version's blobs from its parent and a sealed round."""
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass

@@ -44,7 +44,7 @@ def decode_update(body: memoryview, schema: Schema) -> FloatVector:
 
 
 def _split_body(body: memoryview) -> tuple[dict[str, _TensorHeader], memoryview]:
-    if body[_LENGTH_SIZE : _LENGTH_SIZE + 1] not in (b"", b"{"):
+    if bytes(body[_LENGTH_SIZE : _LENGTH_SIZE + 1]) not in (b"", b"{"):
         raise _create_malformed_error("the header does not start with '{' at byte 8")
     data_start = _LENGTH_SIZE + int.from_bytes(body[:_LENGTH_SIZE], "little")
     if len(body) < data_start:

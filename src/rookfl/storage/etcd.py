@@ -33,7 +33,7 @@ class Transaction:
 
 class MetadataStore(Protocol):
     async def transact(self, transaction: Transaction) -> dict[str, bytes]:
-        """Return the values under `read_prefix`. After `UnavailableError` the outcome is unknown."""
+        """Return the values under `read_prefix`. `UnavailableError` means an unknown outcome."""
 
 
 class _KeyValue(Struct):

@@ -18,6 +18,8 @@ from rookfl.storage.records import Node
 PEER_PATH = "/v1/peer"
 HEDGE_SECONDS = 0.5
 
+_MIN_BYTES_PER_SECOND = 2**20
+
 
 class GetBlob(Struct, frozen=True, tag=True):
     """To a coordinator. The reply is empty if it has no intact copy."""
@@ -35,9 +37,6 @@ class PutBlob(Struct, frozen=True, tag=True):
 class GetCheckpoint(Struct, frozen=True, tag=True):
     """To an aggregator. The reply is empty if it has no copy."""
 
-    job_id: str
-    round_id: int
-    index: int
     digest: str
 
 
@@ -73,19 +72,27 @@ class PeerTransport(Protocol):
 
 
 class HttpPeerTransport:
-    def __init__(self, session: aiohttp.ClientSession, peer_token: str) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, peer_token: str, timeout_seconds: float
+    ) -> None:
         self._session = session
         self._headers = {"Authorization": f"Bearer {peer_token}"}
+        self._timeout_seconds = timeout_seconds
 
     async def call(self, peer_url: str, request: PeerRequest) -> bytes:
-        body = io.BytesIO(msgspec.msgpack.encode(request))
+        body = msgspec.msgpack.encode(request)
         try:
-            async with self._session.post(
-                peer_url + PEER_PATH, data=body, headers=self._headers
-            ) as response:
+            async with asyncio.timeout(self._timeout_seconds + len(body) / _MIN_BYTES_PER_SECOND):
+                response = await self._session.post(
+                    peer_url + PEER_PATH,
+                    data=io.BytesIO(body),
+                    headers=self._headers,
+                    timeout=aiohttp.ClientTimeout(sock_read=self._timeout_seconds),
+                )
+            async with response:
                 content = await response.read()
         except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"{peer_url}: {error!r}") from error
+            raise UnavailableError(f"{peer_url}: {type(error).__name__} {error}") from error
         if response.status != 200:
             raise UnavailableError(f"{peer_url}: {content[:200]!r}")
         return content

@@ -75,6 +75,11 @@ class Job(Struct, frozen=True, kw_only=True):
     def is_finished(self) -> bool:
         return self.selecting_round is None and self.active_round is None
 
+    def get_retained_digests(self, record: VersionRecord) -> list[str]:
+        """Re-deriving a version needs its sum and its parent's optimizer state."""
+        is_recent = record.version >= self.latest.version - self.config.verifiable_version_count
+        return record.digests if is_recent else record.permanent_digests
+
     def has_round_ended(self, round_id: int) -> bool:
         return bool(self.ended_rounds) and round_id <= self.ended_rounds[-1].round_id
 
@@ -130,3 +135,11 @@ def format_version_prefix(job_id: str) -> str:
 
 def format_version_key(job_id: str, version: int) -> str:
     return f"{format_version_prefix(job_id)}{version:016}"
+
+
+def create_instance(node_name: str, nonce: str) -> str:
+    return f"{node_name}:{nonce}"
+
+
+def get_node_name(instance: str) -> str:
+    return instance.partition(":")[0]

@@ -28,12 +28,12 @@ class Snapshot:
     # The nodes whose heartbeat has changed recently, by instance.
     live_nodes: Mapping[str, Node] = field(default_factory=dict)
 
-    def get_ready_nodes(self, role: Role) -> dict[str, Node]:
-        """Return the live nodes with `role` that accept work, by instance."""
+    def get_ready_nodes(self, role: Role | None = None) -> dict[str, Node]:
+        """Return the live nodes that accept work, by instance. `role` filters them."""
         return {
             instance: node
             for instance, node in self.live_nodes.items()
-            if node.role == role and self.heartbeats[node.name].is_ready
+            if role in (None, node.role) and self.heartbeats[node.name].is_ready
         }
 
     def get_progress(self, job_id: str) -> Progress:
@@ -47,6 +47,12 @@ class Snapshot:
         """Return the holders of the checkpoint that have not restarted, live ones first."""
         holders = [node for node in self.nodes.values() if node.instance in head.holders]
         return sorted(holders, key=lambda node: node.instance not in self.live_nodes)
+
+    def get_coordinators(self) -> list[Node]:
+        """Return every registered coordinator, ready ones first."""
+        ready_nodes = self.get_ready_nodes("coordinator")
+        coordinators = [node for node in self.nodes.values() if node.role == "coordinator"]
+        return sorted(coordinators, key=lambda node: node.instance not in ready_nodes)
 
     def get_expected(self, *keys: str) -> dict[str, bytes | None]:
         return {key: self.values.get(key) for key in keys}

@@ -1,7 +1,6 @@
 """A node's connection to the cluster's state: heartbeats, linearizable reads and fenced writes."""
 
 import asyncio
-import contextlib
 import dataclasses
 import logging
 from collections.abc import Callable, Mapping, Sequence
@@ -14,13 +13,14 @@ from rookfl.storage import records
 from rookfl.storage.etcd import MetadataStore, Transaction
 from rookfl.storage.liveness import ClusterClock, FailureDetector
 from rookfl.storage.records import Heartbeat, Invitation, Job, Node, encode_record
-from rookfl.storage.signals import Signal
+from rookfl.storage.signals import Signal, wait_for_event
 from rookfl.storage.snapshot import Snapshot, decode_snapshot
 
 logger = logging.getLogger(__name__)
 
+RETRY_SECONDS = 0.05
+
 _MAX_POLL_SECONDS = 0.25
-_RETRY_SECONDS = 0.05
 
 
 class ClusterView:
@@ -62,11 +62,9 @@ class ClusterView:
             try:
                 await self.commit({}, self._create_heartbeat())
             except UnavailableError:
-                await asyncio.sleep(_RETRY_SECONDS)
+                await asyncio.sleep(RETRY_SECONDS)
                 continue
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._poll_seconds):
-                    await self._read_requested.wait()
+            await wait_for_event(self._read_requested, self._poll_seconds)
 
     def request_read(self) -> None:
         self._read_requested.set()

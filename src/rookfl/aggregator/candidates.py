@@ -1,0 +1,61 @@
+"""The devices that wait at this aggregator for a round's selection."""
+
+import asyncio
+from dataclasses import dataclass, field
+
+from rookfl.storage.signals import wait_for_event
+
+# A device that was told to check in again stays a candidate for this long.
+_RETURN_SECONDS = 2.0
+
+
+@dataclass
+class _Candidate:
+    stratum: str
+    waiter_count: int = 0
+    expires_at: float = 0.0
+    released: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class CandidatePool:
+    """Holds at most twice `cohort_size` devices, and always the lowest pseudonyms."""
+
+    def __init__(self, round_id: int, cohort_size: int) -> None:
+        self.round_id = round_id
+        self._cohort_size = cohort_size
+        self._candidates: dict[bytes, _Candidate] = {}
+        self._loop = asyncio.get_running_loop()
+
+    def has_candidates(self) -> bool:
+        now = self._loop.time()
+        return any(_is_present(candidate, now) for candidate in self._candidates.values())
+
+    def get_candidates(self) -> dict[bytes, str]:
+        """Return the strata of the lowest `cohort_size` pseudonyms whose devices still wait."""
+        now = self._loop.time()
+        present = sorted(key for key, value in self._candidates.items() if _is_present(value, now))
+        return {key: self._candidates[key].stratum for key in present[: self._cohort_size]}
+
+    async def wait_for_release(self, pseudonym: bytes, stratum: str, hold_seconds: float) -> bool:
+        """Add a candidate. Return True once the selection ends or lower ranks displace it."""
+        candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum))
+        candidate.waiter_count += 1
+        try:
+            if len(self._candidates) > 2 * self._cohort_size:
+                self._release_except(self.get_candidates())
+            await wait_for_event(candidate.released, hold_seconds)
+            candidate.expires_at = self._loop.time() + _RETURN_SECONDS
+            return candidate.released.is_set()
+        finally:
+            candidate.waiter_count -= 1
+
+    def release_all(self) -> None:
+        self._release_except({})
+
+    def _release_except(self, retained: dict[bytes, str]) -> None:
+        for pseudonym in [key for key in self._candidates if key not in retained]:
+            self._candidates.pop(pseudonym).released.set()
+
+
+def _is_present(candidate: _Candidate, now: float) -> bool:
+    return candidate.waiter_count > 0 or now < candidate.expires_at

@@ -1,0 +1,177 @@
+"""Check-in, assignment, and the versions that devices may read."""
+
+from rookfl.aggregator.candidates import CandidatePool
+from rookfl.aggregator.resources import JobResources
+from rookfl.core import selection
+from rookfl.core.manifest import VersionRecord
+from rookfl.core.rounds import Round, is_accepting_updates
+from rookfl.protocol import device
+from rookfl.protocol.device import (
+    Assignment,
+    CheckIn,
+    CheckInReply,
+    ModelVersion,
+    Pending,
+    Rejection,
+    RetryWindow,
+)
+from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
+from rookfl.protocol.tickets import Ticket, sign_ticket
+from rookfl.storage.records import Job, get_node_name
+from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.view import ClusterView
+
+# The rest of the hold limit is left for loading the round once it opens.
+_CANDIDATE_HOLD_SECONDS = device.MAX_HOLD_SECONDS - 3
+# The width of a retry window, as a fraction of the selection window.
+_RETRY_WINDOW_FRACTION = 0.05
+
+
+class CheckInService:
+    def __init__(self, view: ClusterView, resources: JobResources) -> None:
+        self._view = view
+        self._resources = resources
+        self._pools: dict[str, CandidatePool] = {}
+        view.listeners.append(self._update_pools)
+
+    def get_candidates(self, job_id: str, round_id: int) -> dict[bytes, str]:
+        pool = self._pools.get(job_id)
+        return pool.get_candidates() if pool and pool.round_id == round_id else {}
+
+    async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
+        # A disconnected node would miss selections, so its devices must go elsewhere.
+        self._view.check_connection()
+        job = await self._view.get_job(job_id)
+        if request.highest_version > job.latest.version:
+            job = await self._read_job(job_id, request.highest_version)
+        if job.is_finished:
+            raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} starts no more rounds")
+        if assignment := await self._find_assignment(job, device_id, request):
+            return assignment
+
+        job = self._view.snapshot.jobs[job_id]
+        if job.selecting_round and self._has_slot(job, job.selecting_round, device_id):
+            job_key = self._resources.get_job_key(job)
+            pseudonym = selection.compute_pseudonym(
+                job_key, job.selecting_round.round_id, device_id
+            )
+            stratum = selection.format_stratum(request.locale, request.link_class)
+            pool = self._pools[job_id]
+            if not await pool.wait_for_release(pseudonym, stratum, _CANDIDATE_HOLD_SECONDS):
+                return Pending()
+            job = self._view.snapshot.jobs[job_id]
+            if assignment := await self._find_assignment(job, device_id, request):
+                return assignment
+        return Rejection(self._get_retry_window(job, device_id))
+
+    async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
+        job = await self._read_job(job_id, highest_version)
+        return self._describe_model(job_id, job.latest)
+
+    async def load_published_model(self, job_id: str, digest: str) -> bytes:
+        record = _find_version(await self._view.get_job(job_id), digest)
+        record = record or _find_version(await self._view.read_job(job_id), digest)
+        if record is None:
+            message = f"no recent version of job {job_id!r} has this digest"
+            raise RefusalError(ErrorCode.NOT_FOUND, message)
+        return await self._resources.load_model(job_id, record)
+
+    async def _read_job(self, job_id: str, highest_version: int) -> Job:
+        job = await self._view.read_job(job_id)
+        if highest_version > job.latest.version:
+            raise RetryableError(
+                ErrorCode.VERSION_BEHIND,
+                f"highest_version is {highest_version}; the latest is {job.latest.version}",
+            )
+        return job
+
+    async def _find_assignment(
+        self, job: Job, device_id: str, request: CheckIn
+    ) -> Assignment | None:
+        round_ = self._get_open_round(job)
+        if round_ is None or round_.round_id == request.completed_round_id:
+            return None
+        context = await self._resources.load_round(job.job_id, round_.round_id)
+        job_key = self._resources.get_job_key(job)
+        pseudonym = selection.compute_pseudonym(job_key, round_.round_id, device_id)
+        stratum = context.members.get(pseudonym)
+        if stratum is None:
+            return None
+
+        # An assignment names the latest version, so the round must be open in a fresh read.
+        snapshot = await self._view.read()
+        if self._get_open_round(snapshot.jobs[job.job_id]) != round_:
+            return None
+        ticket = Ticket(
+            job_id=job.job_id,
+            round_id=round_.round_id,
+            base_version=context.base.version,
+            base_digest=context.base.model_digest,
+            pseudonym=pseudonym.hex(),
+            shard_index=selection.get_shard_index(pseudonym, round_.shard_count),
+            stratum=stratum,
+            correction_weight=context.plan.strata[stratum].correction_weight,
+        )
+        return Assignment(
+            job_id=job.job_id,
+            round_id=round_.round_id,
+            ticket=sign_ticket(job_key, ticket),
+            model=self._describe_model(job.job_id, context.base),
+            update_url=format_update_url(snapshot, ticket),
+            remaining_seconds=max(0.0, round_.deadline - self._view.get_time()),
+            training=context.config.training,
+            retry=self._get_retry_window(job, device_id),
+        )
+
+    def _get_open_round(self, job: Job) -> Round | None:
+        round_ = job.active_round
+        return round_ if round_ and is_accepting_updates(round_, self._view.get_time()) else None
+
+    def _has_slot(self, job: Job, round_: Round, device_id: str) -> bool:
+        if job.config.check_in_period_seconds == 0:
+            return True
+        last_slot, _ = self._get_slots(job, device_id)
+        return last_slot >= round_.phase_started_at
+
+    def _get_retry_window(self, job: Job, device_id: str) -> RetryWindow:
+        window_seconds = job.config.selection_window_seconds
+        if job.config.check_in_period_seconds == 0:
+            return RetryWindow(window_seconds / 2, window_seconds)
+        _, next_slot = self._get_slots(job, device_id)
+        delay_seconds = max(0.0, next_slot - self._view.get_time())
+        return RetryWindow(delay_seconds, delay_seconds + _RETRY_WINDOW_FRACTION * window_seconds)
+
+    def _get_slots(self, job: Job, device_id: str) -> tuple[float, float]:
+        return selection.get_adjacent_slots(
+            self._resources.get_job_key(job),
+            device_id,
+            job.config.check_in_period_seconds,
+            self._view.get_time(),
+        )
+
+    def _describe_model(self, job_id: str, record: VersionRecord) -> ModelVersion:
+        path = device.MODEL_PATH.format(job_id=job_id, digest=record.model_digest)
+        url = self._view.node.url + path
+        return ModelVersion(record.version, record.model_digest, record.model_size, url)
+
+    def _update_pools(self, snapshot: Snapshot) -> None:
+        for job_id, job in snapshot.jobs.items():
+            round_id = job.selecting_round.round_id if job.selecting_round else None
+            if job_id in self._pools and self._pools[job_id].round_id != round_id:
+                self._pools.pop(job_id).release_all()
+            if round_id is not None and job_id not in self._pools:
+                self._pools[job_id] = CandidatePool(round_id, job.config.cohort_size)
+        self._view.jobs_with_candidates = [
+            job_id for job_id, pool in self._pools.items() if pool.has_candidates()
+        ]
+
+
+def format_update_url(snapshot: Snapshot, ticket: Ticket) -> str:
+    """Return the URL at the owner of the ticket's shard. The ticket's round must be active."""
+    owner = snapshot.shard_heads[ticket.job_id][ticket.shard_index].owner
+    path = device.UPDATE_PATH.format(job_id=ticket.job_id, round_id=ticket.round_id)
+    return snapshot.nodes[get_node_name(owner)].url + path
+
+
+def _find_version(job: Job, digest: str) -> VersionRecord | None:
+    return next((r for r in reversed(job.recent_versions) if r.model_digest == digest), None)

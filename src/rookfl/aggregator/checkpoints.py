@@ -1,0 +1,77 @@
+"""Shard checkpoints in memory, and their replication to other failure domains."""
+
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.hedging import call_hedged
+from rookfl.storage.peers import (
+    HEDGE_SECONDS,
+    GetCheckpoint,
+    PeerTransport,
+    PutCheckpoint,
+    fetch_content,
+)
+from rookfl.storage.records import Node, ShardHead
+from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.view import ClusterView
+
+
+class CheckpointStore:
+    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+        self._view = view
+        self._transport = transport
+        self._checkpoints: list[PutCheckpoint] = []
+        view.listeners.append(self._drop_obsolete)
+
+    def put_checkpoint(self, checkpoint: PutCheckpoint) -> None:
+        if checkpoint not in self._checkpoints:
+            self._checkpoints.append(checkpoint)
+
+    def get_checkpoint(self, digest: str) -> bytes:
+        """Return the content, or no bytes if this node has no copy."""
+        return next((item.content for item in self._checkpoints if item.digest == digest), b"")
+
+    async def fetch_checkpoint(self, head: ShardHead, digest: str) -> bytes:
+        holders = self._view.snapshot.get_holders(head)
+        content = self.get_checkpoint(digest)
+        return content or await fetch_content(self._transport, holders, GetCheckpoint(digest))
+
+    def get_replica_targets(self, head: ShardHead) -> list[Node]:
+        """Return one live aggregator of each other failure domain, current holders first."""
+        snapshot, own_domain = self._view.snapshot, self._view.node.failure_domain
+        nodes = [node for node in snapshot.live_nodes.values() if node.role == "aggregator"]
+        # Starting after this node spreads the replicas of different shards evenly.
+        nodes.sort(key=lambda n: (n.instance not in head.holders, n.name < self._view.node.name))
+        targets: dict[str, Node] = {}
+        for node in nodes:
+            targets.setdefault(node.failure_domain, node)
+        return [node for domain, node in targets.items() if domain != own_domain]
+
+    async def replicate_checkpoint(
+        self, checkpoint: PutCheckpoint, targets: list[Node], replica_count: int
+    ) -> list[str]:
+        """Store `checkpoint` here and on `replica_count` targets. Return the holders' instances."""
+
+        async def put_on(node: Node) -> str:
+            if (await self._transport.call(node.peer_url, checkpoint)).decode() != node.instance:
+                raise UnavailableError(f"{node.name} has restarted")
+            return node.instance
+
+        self.put_checkpoint(checkpoint)
+        replicas = await call_hedged(
+            put_on, targets, hedge_seconds=HEDGE_SECONDS, success_count=replica_count
+        )
+        return [self._view.node.instance, *replicas]
+
+    def _drop_obsolete(self, snapshot: Snapshot) -> None:
+        self._checkpoints = [item for item in self._checkpoints if not _is_obsolete(item, snapshot)]
+
+
+def _is_obsolete(checkpoint: PutCheckpoint, snapshot: Snapshot) -> bool:
+    """Each condition stays true once it is true, so a stale snapshot never drops too much."""
+    job = snapshot.jobs.get(checkpoint.job_id)
+    if job is None:
+        return False
+    if job.active_round is None or job.active_round.round_id != checkpoint.round_id:
+        return job.has_round_ended(checkpoint.round_id)
+    head = snapshot.shard_heads[checkpoint.job_id][checkpoint.index]
+    is_fenced = checkpoint.epoch < head.epoch and checkpoint.digest != head.digest
+    return is_fenced or checkpoint.sequence < head.sequence

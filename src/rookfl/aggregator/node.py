@@ -1,0 +1,28 @@
+"""The aggregator process."""
+
+import asyncio
+
+from rookfl.aggregator.buffers import UploadBuffers
+from rookfl.aggregator.routes import MAX_CHECK_IN_SIZE, DeviceRoutes
+from rookfl.aggregator.service import Aggregator
+from rookfl.cluster.config import DEVICE_KEY_FILE, AggregatorConfig
+from rookfl.protocol.config_files import read_secret
+from rookfl.server.runtime import create_runtime
+
+
+async def run_aggregator(config: AggregatorConfig) -> None:
+    """Serve until cancelled. An unexpected error in a background task ends the process."""
+    device_key = read_secret(config.secrets_directory / DEVICE_KEY_FILE)
+    buffers = UploadBuffers(config.upload_memory_bytes, config.data_directory)
+    async with create_runtime(config, "aggregator", config.failure_domain) as runtime:
+        task_group = asyncio.TaskGroup()
+        aggregator = Aggregator(
+            runtime.view, runtime.transport, runtime.cluster_key, buffers, task_group
+        )
+        listeners = runtime.serve(
+            routes=DeviceRoutes(aggregator, device_key).create_routes(),
+            max_body_size=MAX_CHECK_IN_SIZE,
+            handle_peer_request=aggregator.handle_peer_request,
+        )
+        async with listeners, task_group:
+            await runtime.view.run()

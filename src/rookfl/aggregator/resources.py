@@ -1,0 +1,68 @@
+"""An aggregator's caches of immutable data: job keys, models, cohorts and manifests."""
+
+from dataclasses import dataclass
+
+from async_lru import alru_cache
+
+from rookfl.core import tensors
+from rookfl.core.config import JobConfig
+from rookfl.core.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.protocol.tickets import derive_key
+from rookfl.protocol.updates import get_max_update_size
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.peers import GetBlob, PeerTransport, fetch_content
+from rookfl.storage.records import Job
+from rookfl.storage.view import ClusterView
+
+_CACHE_SIZE = 8
+
+
+@dataclass(frozen=True)
+class RoundContext:
+    config: JobConfig
+    base: VersionRecord
+    plan: RoundPlan
+    # Each invited pseudonym's stratum.
+    members: dict[bytes, str]
+    schema: tensors.Schema
+    max_update_size: int
+
+
+class JobResources:
+    """Concurrent callers of a `load_` method share one fetch."""
+
+    def __init__(self, view: ClusterView, transport: PeerTransport, cluster_key: bytes) -> None:
+        self._view = view
+        self._transport = transport
+        self._cluster_key = cluster_key
+        self.load_model = alru_cache(_CACHE_SIZE)(self._fetch_model)
+        self.load_entries = alru_cache(_CACHE_SIZE)(self._fetch_entries)
+        self.load_round = alru_cache(4 * _CACHE_SIZE)(self._fetch_round)
+
+    def get_job_key(self, job: Job) -> bytes:
+        return derive_key(self._cluster_key, f"job {job.job_id} {job.salt}")
+
+    async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
+        return await self._fetch_blob(BlobId(job_id, record.version, record.model_digest))
+
+    async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
+        content = await self._fetch_blob(BlobId(job_id, record.version, record.manifest_digest))
+        return {entry.pseudonym: entry for entry in decode_manifest(content).updates}
+
+    async def _fetch_round(self, job_id: str, round_id: int) -> RoundContext:
+        job = self._view.snapshot.jobs[job_id]
+        # The invitation exists only while the round is active, so `job.latest` is its base.
+        invitation = await self._view.read_invitation(job_id, round_id)
+        model = await self.load_model(job_id, job.latest)
+        return RoundContext(
+            config=job.config,
+            base=job.latest,
+            plan=invitation.plan,
+            members=invitation.cohort.decode_members(),
+            schema=tensors.get_schema(tensors.decode_tensors(model)),
+            max_update_size=get_max_update_size(model),
+        )
+
+    async def _fetch_blob(self, blob_id: BlobId) -> bytes:
+        coordinators = self._view.snapshot.get_coordinators()
+        return await fetch_content(self._transport, coordinators, GetBlob(blob_id))

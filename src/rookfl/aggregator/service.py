@@ -1,0 +1,50 @@
+"""An aggregator's parts, independent of HTTP."""
+
+import asyncio
+
+import msgspec
+
+from rookfl.aggregator.buffers import UploadBuffers
+from rookfl.aggregator.check_in import CheckInService
+from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.aggregator.resources import JobResources
+from rookfl.aggregator.shard_manager import ShardManager
+from rookfl.aggregator.updates import UpdateService
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.storage import peers
+from rookfl.storage.view import ClusterView
+
+
+class Aggregator:
+    """Its background tasks run in `task_group` until that is cancelled."""
+
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: peers.PeerTransport,
+        cluster_key: bytes,
+        buffers: UploadBuffers,
+        task_group: asyncio.TaskGroup,
+    ) -> None:
+        resources = JobResources(view, transport, cluster_key)
+        self._view = view
+        self._checkpoints = CheckpointStore(view, transport)
+        shards = ShardManager(view, resources, self._checkpoints, task_group)
+        self.check_ins = CheckInService(view, resources)
+        self.updates = UpdateService(view, resources, shards, buffers)
+
+    async def handle_peer_request(self, request: peers.PeerRequest) -> bytes:
+        match request:
+            case peers.PutCheckpoint():
+                self._checkpoints.put_checkpoint(request)
+                return self._view.node.instance.encode()
+            case peers.GetCheckpoint():
+                return self._checkpoints.get_checkpoint(request.digest)
+            case peers.GetCandidates():
+                candidates = self.check_ins.get_candidates(request.job_id, request.round_id)
+                return msgspec.msgpack.encode(candidates)
+            case peers.ReadState():
+                self._view.request_read()
+                return b""
+        message = f"an aggregator does not serve {type(request).__name__}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)

@@ -1,0 +1,209 @@
+"""One shard at its owner, for one epoch: the running sum and its group commit."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+from msgspec import structs
+
+from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.aggregator.resources import JobResources, RoundContext
+from rookfl.core.accumulator import Accumulator
+from rookfl.core.manifest import UpdateEntry
+from rookfl.core.rounds import Phase, is_accepting_updates
+from rookfl.core.tensors import FloatVector, compute_digest, count_parameters
+from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.tickets import Ticket
+from rookfl.storage.peers import PutCheckpoint
+from rookfl.storage.records import ShardHead, encode_record, format_gate_key
+from rookfl.storage.signals import Signal, wait_for_event
+from rookfl.storage.view import RETRY_SECONDS, ClusterView
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+# A checkpoint is twice the size of an update. It is sent at this average rate, or sooner once
+# enough updates wait that it is a small share of the traffic (journal/checkpoints.md).
+_CHECKPOINT_BYTES_PER_SECOND = 8 * 2**20
+_MAX_COMMIT_INTERVAL_SECONDS = 4.0
+_BATCH_SIZE_PER_REPLICA = 32
+
+
+class Shard:
+    """Each method that changes the sum is synchronous, so a cancelled request leaves no trace."""
+
+    context: RoundContext
+    _accumulator: Accumulator
+
+    def __init__(
+        self,
+        view: ClusterView,
+        resources: JobResources,
+        checkpoints: CheckpointStore,
+        head: ShardHead,
+    ) -> None:
+        self.head = head
+        self.is_loaded = False
+        # The local time since which requests to live peers have failed.
+        self.failing_since: float | None = None
+        # Fires when the shard loads, commits or stops.
+        self.changed = Signal()
+        self._view = view
+        self._resources = resources
+        self._checkpoints = checkpoints
+        self._loop = asyncio.get_running_loop()
+        self._uncommitted: set[str] = set()
+        self._last_commit_at = -_MAX_COMMIT_INTERVAL_SECONDS
+        self._work_added = asyncio.Event()
+        self._is_draining = False
+        self._is_stopped = False
+
+    @property
+    def is_accepting(self) -> bool:
+        round_ = self._view.snapshot.jobs[self.head.job_id].active_round
+        return (
+            not self._is_stopped
+            and round_ is not None
+            and is_accepting_updates(round_, self._view.get_time())
+        )
+
+    def has_report(self, pseudonym: str) -> bool:
+        return self._accumulator.has_report(pseudonym)
+
+    def is_committed(self, pseudonym: str) -> bool:
+        return self.has_report(pseudonym) and pseudonym not in self._uncommitted
+
+    def get_entry(self, pseudonym: str) -> UpdateEntry | None:
+        return self._accumulator.entries.get(pseudonym)
+
+    def add_update(
+        self, ticket: Ticket, update_id: str, example_count: int, delta: FloatVector
+    ) -> None:
+        self._accumulator.add_update(
+            delta,
+            self.context.config,
+            self.context.plan,
+            pseudonym=ticket.pseudonym,
+            update_id=update_id,
+            stratum=ticket.stratum,
+            example_count=example_count,
+        )
+        self._mark_uncommitted(ticket.pseudonym)
+
+    def add_abort(self, ticket: Ticket) -> None:
+        self._accumulator.add_abort(ticket.pseudonym)
+        self._mark_uncommitted(ticket.pseudonym)
+
+    def observe_phase(self, phase: Phase) -> None:
+        """Call with every snapshot, which may also show that a replica has died."""
+        self._is_draining = phase is Phase.DRAINING
+        self._work_added.set()
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        self.changed.notify()
+
+    async def run(self) -> None:
+        """Resume from the committed checkpoint, then commit until the epoch or the round ends."""
+        await self._retry(self._load)
+        while not self._is_stopped:
+            self._work_added.clear()
+            delay_seconds = self._get_commit_delay()
+            if delay_seconds is None or delay_seconds > 0:
+                await wait_for_event(self._work_added, delay_seconds)
+            else:
+                await self._commit()
+
+    def _mark_uncommitted(self, pseudonym: str) -> None:
+        self._uncommitted.add(pseudonym)
+        self._work_added.set()
+
+    async def _load(self) -> None:
+        head = self.head
+        self.context = await self._resources.load_round(head.job_id, head.round_id)
+        self._accumulator = Accumulator(count_parameters(self.context.schema))
+        if head.digest is not None:
+            content = await self._checkpoints.fetch_checkpoint(head, head.digest)
+            self._accumulator.add_checkpoint(content)
+        self.is_loaded = True
+        self.changed.notify()
+
+    def _lacks_replica(self) -> bool:
+        holders = set(self.head.holders)
+        return self.head.digest is not None and not (
+            self._view.node.instance in holders and holders <= self._view.snapshot.live_nodes.keys()
+        )
+
+    def _get_commit_delay(self) -> float | None:
+        replica_count = self.context.config.checkpoint_replica_count
+        is_batch_full = len(self._uncommitted) >= _BATCH_SIZE_PER_REPLICA * replica_count
+        if is_batch_full or self._is_draining != self.head.is_drained or self._lacks_replica():
+            return 0.0
+        if not self._uncommitted:
+            return None
+        byte_count = 8 * count_parameters(self.context.schema) * replica_count
+        interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
+        return self._last_commit_at + interval - self._loop.time()
+
+    async def _commit(self) -> None:
+        self._last_commit_at = self._loop.time()
+        batch = set(self._uncommitted)
+        head = structs.replace(self.head, is_drained=self._is_draining)
+        if batch or self._lacks_replica():
+            head = await self._create_checkpoint(head)
+
+        # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
+        expected = {
+            head.key: encode_record(self.head),
+            format_gate_key(head.job_id): encode_record(head.round_id),
+        }
+        # Repeating the same transaction until etcd answers resolves an unknown outcome.
+        snapshot = await self._retry(lambda: self._view.commit(expected, {head.key: head}))
+        if snapshot.values.get(head.key) != encode_record(head):
+            self.stop()
+            return
+        self.head = head
+        self._uncommitted -= batch
+        self.changed.notify()
+
+    async def _create_checkpoint(self, head: ShardHead) -> ShardHead:
+        """Replicate the present sum, and return the head that would commit it."""
+        content = self._accumulator.encode_checkpoint()
+        head = structs.replace(
+            head,
+            sequence=head.sequence + 1,
+            update_count=len(self._accumulator.entries),
+            abort_count=len(self._accumulator.aborted),
+        )
+        digest = await asyncio.to_thread(compute_digest, content)
+        checkpoint = PutCheckpoint(
+            head.job_id, head.round_id, head.index, head.epoch, head.sequence, digest, content
+        )
+        replica_count = self.context.config.checkpoint_replica_count
+
+        async def replicate() -> list[str]:
+            while len(targets := self._checkpoints.get_replica_targets(head)) < replica_count:
+                self.failing_since = None
+                await self._view.changed.wait()
+            return await self._checkpoints.replicate_checkpoint(checkpoint, targets, replica_count)
+
+        return structs.replace(head, digest=digest, holders=await self._retry(replicate))
+
+    async def _retry(self, operation: Callable[[], Awaitable[Result]]) -> Result:
+        while True:
+            started_at = self._loop.time()
+            try:
+                result = await operation()
+            except UnavailableError as error:
+                if not self._view.is_ready:
+                    # Without etcd this node cannot tell a dead peer from its own isolation.
+                    self.failing_since = None
+                elif self.failing_since is None:
+                    logger.warning("shard %s: %s", self.head.key, error.message)
+                    self.failing_since = started_at
+                await asyncio.sleep(RETRY_SECONDS)
+            else:
+                self.failing_since = None
+                return result

@@ -1,0 +1,228 @@
+"""Upload, status and abort. Every final answer comes from committed state."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from dataclasses import dataclass
+
+from rookfl.aggregator.buffers import UploadBuffers
+from rookfl.aggregator.check_in import format_update_url
+from rookfl.aggregator.resources import JobResources
+from rookfl.aggregator.shard import Shard
+from rookfl.aggregator.shard_manager import ShardManager
+from rookfl.core.accumulator import NonFiniteUpdateError
+from rookfl.core.manifest import UpdateEntry
+from rookfl.core.rounds import is_accepting_updates
+from rookfl.core.selection import compute_pseudonym
+from rookfl.protocol.device import MAX_HOLD_SECONDS, Aborted, Missing, Receipt, UpdateStatus
+from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
+from rookfl.protocol.tickets import Ticket, verify_ticket
+from rookfl.protocol.updates import decode_update
+from rookfl.storage.records import Job
+from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.view import ClusterView
+
+_BODY_IDLE_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class Upload:
+    update_id: str
+    base_version: int
+    base_digest: str
+    example_count: int
+    # The decoded size, if the request declares it.
+    size: int | None
+    chunks: AsyncIterator[bytes]
+
+
+class UpdateService:
+    def __init__(
+        self,
+        view: ClusterView,
+        resources: JobResources,
+        shards: ShardManager,
+        buffers: UploadBuffers,
+    ) -> None:
+        self._view = view
+        self._resources = resources
+        self._shards = shards
+        self._buffers = buffers
+        # The bodies in transfer, at most one per ticket. Expiring the timeout interrupts one.
+        self._transfers: dict[Shard, dict[str, asyncio.Timeout]] = {}
+        view.listeners.append(self._interrupt_closed_transfers)
+
+    async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
+        job_key = self._resources.get_job_key(await self._view.get_job(job_id))
+        ticket = verify_ticket(job_key, text)
+        if ticket.pseudonym != compute_pseudonym(job_key, ticket.round_id, device_id).hex():
+            raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
+        if ticket.round_id != round_id:
+            message = f"the ticket is for round {ticket.round_id}; the URL is for round {round_id}"
+            raise RefusalError(ErrorCode.WRONG_ROUND, message)
+        return ticket
+
+    async def upload_update(self, ticket: Ticket, upload: Upload) -> Receipt:
+        _check_base(ticket, upload)
+        outcome = await self._resolve_ticket(ticket)
+        if isinstance(outcome, Shard):
+            await self._receive_update(outcome, ticket, upload)
+            outcome = await self._resolve_ticket(ticket, waits_for_transfer=True)
+        if isinstance(outcome, Shard):
+            raise UnavailableError("the upload stalled, or another upload replaced it")
+        if isinstance(outcome, Aborted):
+            raise RefusalError(ErrorCode.UPDATE_ABORTED, "the device aborted this ticket")
+        if outcome.update_id != upload.update_id:
+            message = f"the round already counts update {outcome.update_id} for this ticket"
+            raise RefusalError(ErrorCode.ALREADY_SUBMITTED, message)
+        return outcome
+
+    async def get_status(self, ticket: Ticket) -> UpdateStatus:
+        # A deposed owner would otherwise miss an update that its successor accepted.
+        await self._view.read()
+        outcome = await self._resolve_ticket(ticket)
+        if not isinstance(outcome, Shard):
+            return outcome
+        round_ = self._view.snapshot.jobs[ticket.job_id].active_round
+        assert round_ is not None
+        return Missing(max(0.0, round_.deadline - self._view.get_time()))
+
+    async def abort_update(self, ticket: Ticket) -> Receipt | Aborted:
+        while isinstance(outcome := await self._resolve_ticket(ticket), Shard):
+            self._interrupt_transfer(outcome, ticket.pseudonym)
+            outcome.add_abort(ticket)
+        return outcome
+
+    async def _resolve_ticket(
+        self, ticket: Ticket, waits_for_transfer: bool = False
+    ) -> Shard | Receipt | Aborted:
+        """Return the ticket's committed report, or else a local shard that accepts one now."""
+        async with limit_hold_time():
+            has_read = False
+            while True:
+                job = self._view.snapshot.jobs[ticket.job_id]
+                if job.has_round_ended(ticket.round_id):
+                    return await self._find_published_update(job, ticket)
+                shard = self._shards.get_shard(ticket)
+                if shard is not None and shard.is_loaded:
+                    if shard.is_committed(ticket.pseudonym):
+                        entry = shard.get_entry(ticket.pseudonym)
+                        return _create_receipt(ticket, entry) if entry else Aborted()
+                    if shard.has_report(ticket.pseudonym):
+                        await shard.changed.wait()
+                        continue
+                    is_in_transfer = ticket.pseudonym in self._transfers.get(shard, {})
+                    if shard.is_accepting and not (waits_for_transfer and is_in_transfer):
+                        return shard
+                if not has_read:
+                    await self._view.read()
+                    has_read = True
+                    continue
+                if shard is None:
+                    self._redirect_to_owner(job, ticket)
+                # The shard is loading, or the round is closing. Until the round ends, only the
+                # owner knows whether it counts the update, so no refusal would be certain.
+                self._view.check_connection()
+                await self._view.changed.wait()
+
+    def _redirect_to_owner(self, job: Job, ticket: Ticket) -> None:
+        round_ = job.active_round
+        if round_ is None or round_.round_id != ticket.round_id:
+            raise UnavailableError(f"round {ticket.round_id} has not opened")
+        if is_accepting_updates(round_, self._view.get_time()):
+            url = format_update_url(self._view.snapshot, ticket)
+            raise RetryableError(ErrorCode.WRONG_NODE, "another aggregator owns the shard", url)
+
+    async def _find_published_update(self, job: Job, ticket: Ticket) -> Receipt:
+        if job.latest.version > ticket.base_version:
+            record = await self._view.read_version(job, ticket.base_version + 1)
+            if record.round_id == ticket.round_id:
+                entries = await self._resources.load_entries(job.job_id, record)
+                if entry := entries.get(ticket.pseudonym):
+                    return _create_receipt(ticket, entry)
+                raise RefusalError(
+                    ErrorCode.STALE_BASE,
+                    f"base version {ticket.base_version} is stale: round {ticket.round_id} "
+                    f"published version {record.version} without this update",
+                )
+        raise RefusalError(ErrorCode.ROUND_ABANDONED, f"round {ticket.round_id} was abandoned")
+
+    async def _receive_update(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
+        """Add the body to `shard`, unless the transfer stalls or is interrupted."""
+        max_size = shard.context.max_update_size
+        if upload.size is not None and upload.size > max_size:
+            raise _create_oversized_error(shard)
+        self._interrupt_transfer(shard, ticket.pseudonym)
+        transfers = self._transfers.setdefault(shard, {})
+        chunks = _limit_body(upload.chunks, shard)
+        try:
+            async with asyncio.timeout(None) as interruption:
+                transfers[ticket.pseudonym] = interruption
+                async with self._buffers.receive_body(chunks, max_size) as body:
+                    if shard.is_accepting and not shard.has_report(ticket.pseudonym):
+                        delta = decode_update(body, shard.context.schema)
+                        shard.add_update(ticket, upload.update_id, upload.example_count, delta)
+        except TimeoutError:
+            return
+        except NonFiniteUpdateError as error:
+            raise RefusalError(ErrorCode.NON_FINITE_UPDATE, str(error)) from error
+        finally:
+            if transfers.get(ticket.pseudonym) is interruption:
+                del transfers[ticket.pseudonym]
+
+    def _interrupt_transfer(self, shard: Shard, pseudonym: str) -> None:
+        if interruption := self._transfers.get(shard, {}).pop(pseudonym, None):
+            interruption.reschedule(0)
+
+    def _interrupt_closed_transfers(self, snapshot: Snapshot) -> None:
+        for shard in [shard for shard in self._transfers if not shard.is_accepting]:
+            for pseudonym in list(self._transfers[shard]):
+                self._interrupt_transfer(shard, pseudonym)
+            del self._transfers[shard]
+
+
+@contextlib.asynccontextmanager
+async def limit_hold_time() -> AsyncIterator[None]:
+    """Answer with a retryable error before the device's own read timeout expires."""
+    try:
+        async with asyncio.timeout(MAX_HOLD_SECONDS):
+            yield
+    except TimeoutError:
+        raise UnavailableError(f"no definite answer within {MAX_HOLD_SECONDS} s") from None
+
+
+async def _limit_body(chunks: AsyncIterator[bytes], shard: Shard) -> AsyncIterator[bytes]:
+    size = 0
+    while True:
+        async with asyncio.timeout(_BODY_IDLE_SECONDS):
+            chunk = await anext(chunks, None)
+        if chunk is None:
+            return
+        size += len(chunk)
+        if size > shard.context.max_update_size:
+            raise _create_oversized_error(shard)
+        yield chunk
+
+
+def _create_oversized_error(shard: Shard) -> RefusalError:
+    return RefusalError(
+        ErrorCode.OVERSIZED_BODY,
+        f"the body exceeds {shard.context.max_update_size} bytes; "
+        f"expected {shard.context.base.model_size}",
+    )
+
+
+def _check_base(ticket: Ticket, upload: Upload) -> None:
+    if upload.base_version != ticket.base_version:
+        is_stale = upload.base_version < ticket.base_version
+        raise RefusalError(
+            ErrorCode.STALE_BASE if is_stale else ErrorCode.FUTURE_BASE,
+            f"the update has base version {upload.base_version}; expected {ticket.base_version}",
+        )
+    if upload.base_digest != ticket.base_digest:
+        message = f"the update has another base digest; expected {ticket.base_digest}"
+        raise RefusalError(ErrorCode.WRONG_BASE, message)
+
+
+def _create_receipt(ticket: Ticket, entry: UpdateEntry) -> Receipt:
+    return Receipt(ticket.job_id, ticket.round_id, entry.pseudonym, entry.update_id, entry.weight)

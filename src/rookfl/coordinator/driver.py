@@ -1,0 +1,317 @@
+"""The leader's control loop for one job.
+
+Each step reads a snapshot and makes at most one fenced transaction, so a new leader carries on
+from the stored state and a write with an unknown outcome needs no special case.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
+from rookfl.coordinator import transitions
+from rookfl.coordinator.replication import BlobReplicator
+from rookfl.core import rounds, tensors
+from rookfl.core.accumulator import Accumulator
+from rookfl.core.manifest import decode_manifest
+from rookfl.core.publication import InvalidRoundError, Publication, derive_version
+from rookfl.core.rounds import Phase, Round
+from rookfl.core.selection import select_cohort
+from rookfl.core.weighting import create_plan
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage import peers, records
+from rookfl.storage.records import Invitation, Job, Node, ShardHead
+from rookfl.storage.signals import wait_for_event
+from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+_FAST_POLL_SECONDS = 0.05
+# In multiples of node_timeout_seconds.
+_CANDIDATE_TIMEOUT_FACTOR = 0.5
+_DRAIN_TIMEOUT_FACTOR = 2
+_HOLDER_TIMEOUT_FACTOR = 10
+
+
+class JobDriver:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: peers.PeerTransport,
+        replicator: BlobReplicator,
+        task_group: asyncio.TaskGroup,
+        job_id: str,
+    ) -> None:
+        # The local time since which every step has failed although etcd was reachable.
+        self.failing_since: float | None = None
+        self._view = view
+        self._transport = transport
+        self._replicator = replicator
+        self._task_group = task_group
+        self._job_id = job_id
+        self._loop = asyncio.get_running_loop()
+        self._quorum_reached_at: float | None = None
+        self._holders_missing_since: float | None = None
+
+    async def run(self) -> None:
+        while not (job := self._view.snapshot.jobs[self._job_id]).is_finished:
+            snapshot, started_at = self._view.snapshot, self._loop.time()
+            try:
+                self._view.check_connection()
+                await self._run_step(snapshot, job)
+                self.failing_since = None
+            except UnavailableError as error:
+                if not self._view.is_ready:
+                    self.failing_since = self._holders_missing_since = None
+                elif self.failing_since is None:
+                    logger.warning("job %s: %s", self._job_id, error.message)
+                    self.failing_since = started_at
+            if self._view.snapshot.jobs[self._job_id] == job:
+                await self._wait_for_change(snapshot, job)
+
+    async def _wait_for_change(self, snapshot: Snapshot, job: Job) -> None:
+        is_closing = job.active_round is not None and job.selecting_round is not None
+        if is_closing or self._get_candidate_sources(snapshot):
+            await asyncio.sleep(_FAST_POLL_SECONDS)
+            self._view.request_read()
+        await wait_for_event(self._view.changed, self._view.timeout_seconds)
+
+    async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
+        active = job.active_round
+        if snapshot.leader.instance != self._view.node.instance:
+            return
+        if active is None:
+            assert job.selecting_round is not None
+            await self._open_round(snapshot, job, job.selecting_round)
+        elif active.phase is Phase.OPEN:
+            await self._monitor_round(snapshot, job, active)
+        elif active.phase is Phase.DRAINING:
+            await self._seal_round(snapshot, job, active)
+        else:
+            await self._publish_round(snapshot, job, active)
+
+    async def _open_round(self, snapshot: Snapshot, job: Job, selecting: Round) -> None:
+        config = job.config
+        if self._view.get_time() < selecting.phase_started_at + config.selection_window_seconds:
+            return
+        candidates = await self._gather_candidates(snapshot, selecting.round_id)
+        if len(candidates) < config.quorum:
+            self._quorum_reached_at = None
+            return
+        self._quorum_reached_at = self._quorum_reached_at or self._loop.time()
+        quorum_seconds = self._loop.time() - self._quorum_reached_at
+        if not rounds.is_selection_complete(config, len(candidates), quorum_seconds):
+            return
+
+        cohort = select_cohort(candidates, config.cohort_size)
+        invited_counts = Counter(cohort.decode_members().values())
+        digest = job.latest.manifest_digest
+        blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
+        plan = create_plan(config, decode_manifest(blobs[digest]).learning_state, invited_counts)
+        aggregators = self._view.snapshot.get_ready_nodes("aggregator")
+        domain_count = len({node.failure_domain for node in aggregators.values()})
+        if domain_count <= config.checkpoint_replica_count:
+            return
+        opened, heads = transitions.open_round(
+            job, selecting, invited_counts.total(), aggregators, self._view.get_time()
+        )
+        puts = {
+            records.format_gate_key(job.job_id): selecting.round_id,
+            records.format_invitation_key(job.job_id, selecting.round_id): Invitation(cohort, plan),
+            **{head.key: head for head in heads},
+        }
+        self._quorum_reached_at = None
+        await self._commit_job(snapshot, opened, puts)
+
+    def _get_candidate_sources(self, snapshot: Snapshot) -> list[Node]:
+        return [
+            node
+            for node in snapshot.live_nodes.values()
+            if self._job_id in snapshot.heartbeats[node.name].jobs_with_candidates
+        ]
+
+    async def _gather_candidates(self, snapshot: Snapshot, round_id: int) -> dict[bytes, str]:
+        """Return the candidates of the aggregators that answer in time."""
+        candidates: dict[bytes, str] = {}
+        if self._get_candidate_sources(snapshot):
+            # Asking all of them keeps the delay of a heartbeat from excluding any device.
+            request = peers.GetCandidates(self._job_id, round_id)
+            for reply in await self._call_aggregators(request):
+                candidates |= msgspec.msgpack.decode(reply, type=dict[bytes, str])
+        return candidates
+
+    async def _call_aggregators(self, request: peers.PeerRequest) -> list[bytes]:
+        replies = []
+
+        async def call(node: Node) -> None:
+            with contextlib.suppress(UnavailableError, TimeoutError):
+                async with asyncio.timeout(_CANDIDATE_TIMEOUT_FACTOR * self._view.timeout_seconds):
+                    replies.append(await self._transport.call(node.peer_url, request))
+
+        nodes = [n for n in self._view.snapshot.live_nodes.values() if n.role == "aggregator"]
+        await asyncio.gather(*map(call, nodes))
+        if nodes and not replies and isinstance(request, peers.GetCandidates):
+            raise UnavailableError("no aggregator answered")
+        return replies
+
+    async def _monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
+        now = self._view.get_time()
+        progress = snapshot.get_progress(job.job_id)
+        heads = snapshot.shard_heads[job.job_id]
+        if reason := self._find_lost_shard(snapshot, heads):
+            await self._abandon_round(snapshot, job, active, reason)
+        elif rounds.is_round_due(active, job.config, progress, now):
+            draining = transitions.advance_active_round(job, active, Phase.DRAINING, now)
+            await self._commit_job(snapshot, draining)
+        elif not job.selecting_round and rounds.is_selection_due(active, job.config, progress, now):
+            await self._commit_job(snapshot, transitions.start_selection(job, active, now))
+        else:
+            await self._reassign_shards(snapshot, job, heads)
+
+    async def _reassign_shards(self, snapshot: Snapshot, job: Job, heads: list[ShardHead]) -> None:
+        aggregators = snapshot.get_ready_nodes("aggregator")
+        heads, moved = list(heads), {}
+        for head in heads:
+            if aggregators and head.owner not in aggregators and _has_live_holder(snapshot, head):
+                heads[head.index] = transitions.reassign_shard(head, heads, aggregators)
+                moved[head.key] = heads[head.index]
+                logger.info("moving %s from %s to %s", head.key, head.owner, moved[head.key].owner)
+        if moved:
+            # The old owner may have committed since the snapshot, so its head must be unchanged.
+            await self._commit_job(snapshot, job, moved, snapshot.get_expected(*moved))
+
+    def _find_lost_shard(self, snapshot: Snapshot, heads: Sequence[ShardHead]) -> str | None:
+        """Return why the round cannot go on, if a checkpoint has no holder left."""
+        missing = [head for head in heads if not _has_live_holder(snapshot, head)]
+        if not missing:
+            self._holders_missing_since = None
+            return None
+        self._holders_missing_since = self._holders_missing_since or self._loop.time()
+        missing_seconds = self._loop.time() - self._holders_missing_since
+        has_timed_out = missing_seconds > _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
+        for head in missing:
+            if has_timed_out or not snapshot.get_holders(head):
+                self._holders_missing_since = None
+                return f"every aggregator that held shard {head.index} is down or has restarted"
+        return None
+
+    async def _seal_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
+        now = self._view.get_time()
+        aggregators = snapshot.get_ready_nodes("aggregator")
+        heads = snapshot.shard_heads[job.job_id]
+        is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
+        drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
+        if is_drained or now >= active.phase_started_at + drain_seconds:
+            sealed = transitions.advance_active_round(job, active, Phase.SEALED, now)
+            gate_key = records.format_gate_key(job.job_id)
+            await self._commit_job(snapshot, sealed, delete_prefixes=[gate_key])
+
+    async def _publish_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
+        heads = [head for head in snapshot.shard_heads[job.job_id] if head.update_count]
+        update_count = snapshot.get_progress(job.job_id).update_count
+        if update_count < job.config.quorum:
+            reason = f"{update_count} updates arrived; the quorum is {job.config.quorum}"
+            return await self._abandon_round(snapshot, job, active, reason)
+        if lost_reason := self._find_lost_shard(snapshot, heads):
+            return await self._abandon_round(snapshot, job, active, lost_reason)
+        if not all(_has_live_holder(snapshot, head) for head in heads):
+            return None
+        try:
+            publication = await self._derive_version(snapshot, job, active, heads)
+        except InvalidRoundError as error:
+            return await self._abandon_round(snapshot, job, active, str(error))
+
+        expected = await self._replicator.store_publication(job.job_id, publication)
+        record, now = publication.record, self._view.get_time()
+        return await self._commit_job(
+            snapshot,
+            transitions.publish_round(job, active, record, update_count, now),
+            {records.format_version_key(job.job_id, record.version): record},
+            expected,
+            _get_round_prefixes(job, active),
+        )
+
+    async def _derive_version(
+        self, snapshot: Snapshot, job: Job, active: Round, heads: Sequence[ShardHead]
+    ) -> Publication:
+        parent = job.latest
+        digests = [digest for digest in parent.digests if digest != parent.sum_digest]
+        blobs = await self._replicator.read_blobs(job.job_id, parent, digests)
+        invitation = await self._view.read_invitation(job.job_id, active.round_id)
+        schema = tensors.get_schema(tensors.decode_tensors(blobs[parent.model_digest]))
+        accumulator = Accumulator(tensors.count_parameters(schema))
+
+        async def add_shard(head: ShardHead) -> None:
+            assert head.digest is not None
+            request = peers.GetCheckpoint(head.digest)
+            content = await peers.fetch_content(
+                self._transport, snapshot.get_holders(head), request
+            )
+            accumulator.add_checkpoint(content)
+
+        await asyncio.gather(*map(add_shard, heads))
+        return await asyncio.to_thread(
+            derive_version,
+            parent,
+            blobs,
+            round_id=active.round_id,
+            config=job.config,
+            plan=invitation.plan,
+            total=accumulator.total,
+            entries=accumulator.entries.values(),
+        )
+
+    async def _abandon_round(
+        self, snapshot: Snapshot, job: Job, active: Round, reason: str
+    ) -> None:
+        update_count = snapshot.get_progress(job.job_id).update_count
+        ended = transitions.abandon_round(job, active, reason, update_count, self._view.get_time())
+        await self._commit_job(snapshot, ended, delete_prefixes=_get_round_prefixes(job, active))
+
+    async def _commit_job(
+        self,
+        snapshot: Snapshot,
+        job: Job,
+        puts: Mapping[str, object] | None = None,
+        expected: Mapping[str, bytes | None] | None = None,
+        delete_prefixes: Sequence[str] = (),
+    ) -> None:
+        """Write `job` if the leader and the job record are still those of `snapshot`."""
+        job_key = records.JOB_PREFIX + job.job_id
+        result = await self._view.commit(
+            {**snapshot.get_expected(records.LEADER_KEY, job_key), **(expected or {})},
+            {job_key: job, **(puts or {})},
+            delete_prefixes,
+        )
+        _log_transition(snapshot.jobs[job.job_id], result.jobs[job.job_id])
+        self._task_group.create_task(self._call_aggregators(peers.ReadState()))
+
+
+def _has_live_holder(snapshot: Snapshot, head: ShardHead) -> bool:
+    return any(holder in snapshot.live_nodes for holder in head.holders)
+
+
+def _get_round_prefixes(job: Job, active: Round) -> list[str]:
+    return [
+        records.format_gate_key(job.job_id),
+        records.format_shard_prefix(job.job_id),
+        records.format_invitation_key(job.job_id, active.round_id),
+    ]
+
+
+def _log_transition(before: Job, after: Job) -> None:
+    if after.active_round == before.active_round:
+        return
+    round_ = after.active_round or after.ended_rounds[-1]
+    logger.info(
+        "job %s: round %d is %s at version %d%s",
+        after.job_id,
+        round_.round_id,
+        round_.phase,
+        after.latest.version,
+        f": {round_.abandon_reason}" if round_.abandon_reason else "",
+    )

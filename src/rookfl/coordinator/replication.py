@@ -1,0 +1,90 @@
+"""A version's blobs on a majority of coordinators: storing and reading them."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Mapping
+
+from rookfl.core.manifest import VersionRecord
+from rookfl.core.publication import Publication
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage import records
+from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.hedging import call_hedged
+from rookfl.storage.peers import GetBlob, PeerTransport, PutBlob, fetch_content
+from rookfl.storage.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+
+class BlobReplicator:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: PeerTransport,
+        store: BlobStore,
+        coordinator_urls: Mapping[str, str],
+    ) -> None:
+        self._view = view
+        self._transport = transport
+        self._store = store
+        self._coordinator_urls = coordinator_urls
+
+    async def write_local_blob(self, blob_id: BlobId, content: bytes) -> None:
+        try:
+            await asyncio.to_thread(self._store.write_blob, blob_id, content)
+        except OSError as error:
+            raise UnavailableError(
+                f"{self._view.node.name} cannot store a blob: {error}"
+            ) from error
+
+    async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
+        return await asyncio.to_thread(self._store.read_blob, blob_id)
+
+    async def read_blob(self, blob_id: BlobId) -> bytes:
+        """Return a published blob, and repair the local copy if it is missing or corrupt."""
+        content = await self.read_local_blob(blob_id)
+        if content is None:
+            content = await self.fetch_blob(blob_id)
+            try:
+                await self.write_local_blob(blob_id, content)
+            except UnavailableError as error:
+                logger.warning("%s", error.message)
+        return content
+
+    async def read_blobs(
+        self, job_id: str, record: VersionRecord, digests: Iterable[str]
+    ) -> dict[str, bytes]:
+        return {d: await self.read_blob(BlobId(job_id, record.version, d)) for d in digests}
+
+    async def fetch_blob(self, blob_id: BlobId) -> bytes:
+        others = [
+            node for node in self._view.snapshot.get_coordinators() if node != self._view.node
+        ]
+        return await fetch_content(self._transport, others, GetBlob(blob_id))
+
+    async def is_blob_lost(self, blob_id: BlobId) -> bool:
+        """Return whether every coordinator confirms that it has no intact copy."""
+        for url in self._coordinator_urls.values():
+            if await self._transport.call(url, GetBlob(blob_id)):
+                return False
+        return True
+
+    async def store_publication(self, job_id: str, publication: Publication) -> dict[str, bytes]:
+        """Fsync the blobs on a majority. Return the values that the publishing write must expect.
+
+        These are the registrations of the coordinators that confirmed. One that has restarted
+        since may have lost its disk, and it fetches only the versions that are already published.
+        """
+
+        async def store_on(name: str) -> tuple[str, bytes]:
+            node = self._view.snapshot.nodes.get(name)
+            for digest, content in publication.blobs.items():
+                request = PutBlob(BlobId(job_id, publication.record.version, digest), content)
+                instance = await self._transport.call(self._coordinator_urls[name], request)
+                if node is None or instance.decode() != node.instance:
+                    raise UnavailableError(f"{name} has restarted")
+            return records.NODE_PREFIX + name, records.encode_record(node)
+
+        names = list(self._coordinator_urls)
+        majority = len(names) // 2 + 1
+        return dict(await call_hedged(store_on, names, hedge_seconds=0, success_count=majority))

@@ -1,0 +1,151 @@
+"""The HTTP form of the operator API (docs/protocol.md)."""
+
+import asyncio
+import re
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from rookfl.coordinator.service import Coordinator
+from rookfl.core.config import JobConfig
+from rookfl.core.manifest import VersionRecord
+from rookfl.core.tensors import MAX_MODEL_BYTES, InvalidModelError, import_model
+from rookfl.protocol import operator
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
+from rookfl.server.http import create_json_response, parse_integer
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.records import Job, get_node_name
+from rookfl.storage.snapshot import Snapshot
+
+# A float64 model is twice the size of its float32 copy.
+MAX_REQUEST_SIZE = 2 * MAX_MODEL_BYTES + 2**24
+# Every node reads the configuration with each heartbeat.
+_MAX_CONFIG_SIZE = 16 * 1024
+
+
+class OperatorRoutes:
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._view = coordinator.view
+
+    def create_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(operator.CLUSTER_PATH, self._get_cluster),
+            web.get(operator.JOBS_PATH, self._get_jobs),
+            web.put(operator.JOB_PATH, self._put_job),
+            web.get(operator.JOB_PATH, self._get_job),
+            web.get(operator.VERSION_PATH, self._get_version),
+            web.get(operator.BLOB_PATH, self._get_blob),
+        ]
+
+    async def _get_cluster(self, request: web.Request) -> web.Response:
+        snapshot = await self._read_snapshot()
+        ready_nodes = snapshot.get_ready_nodes()
+        nodes = [
+            NodeStatus(
+                name=node.name,
+                role=node.role,
+                failure_domain=node.failure_domain,
+                url=node.url,
+                is_alive=node.instance in snapshot.live_nodes,
+                is_ready=node.instance in ready_nodes,
+            )
+            for node in snapshot.nodes.values()
+        ]
+        leader = snapshot.leader
+        is_alive = leader.instance in snapshot.live_nodes
+        leader_name = get_node_name(leader.instance) if leader.instance and is_alive else None
+        return create_json_response(ClusterStatus(leader_name, leader.term, nodes))
+
+    async def _get_jobs(self, request: web.Request) -> web.Response:
+        snapshot = await self._read_snapshot()
+        return create_json_response([_get_status(snapshot, job) for job in snapshot.jobs.values()])
+
+    async def _put_job(self, request: web.Request) -> web.Response:
+        job_id = request.match_info["job_id"]
+        if not re.fullmatch(operator.JOB_ID_PATTERN, job_id):
+            message = f"the job ID {job_id[:80]!r} does not match {operator.JOB_ID_PATTERN}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        parts = await _read_parts(request)
+        if len(parts["config"]) > _MAX_CONFIG_SIZE:
+            message = f"config has {len(parts['config'])} bytes; the limit is {_MAX_CONFIG_SIZE}"
+            raise RefusalError(ErrorCode.OVERSIZED_BODY, message)
+        try:
+            config = msgspec.json.decode(parts["config"], type=JobConfig)
+            model = await asyncio.to_thread(import_model, parts["model"])
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise RefusalError(ErrorCode.INVALID_REQUEST, f"config is invalid: {error}") from error
+        except InvalidModelError as error:
+            raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
+        self._check_readiness()
+        await self._coordinator.create_job(job_id, config, model)
+        return await self._get_job(request)
+
+    async def _get_job(self, request: web.Request) -> web.Response:
+        job = await self._read_job(request)
+        return create_json_response(_get_status(self._view.snapshot, job))
+
+    async def _get_version(self, request: web.Request) -> web.Response:
+        _, record = await self._read_version(request)
+        return create_json_response(record)
+
+    async def _get_blob(self, request: web.Request) -> web.Response:
+        job, record = await self._read_version(request)
+        digest = request.match_info["digest"]
+        if digest not in job.get_retained_digests(record):
+            cause = "is pruned" if digest in record.digests else "does not exist"
+            raise RefusalError(
+                ErrorCode.NOT_FOUND, f"this blob of version {record.version} {cause}"
+            )
+        blob_id = BlobId(job.job_id, record.version, digest)
+        content = await self._coordinator.replicator.read_blob(blob_id)
+        return web.Response(body=content, content_type="application/octet-stream")
+
+    def _check_readiness(self) -> None:
+        self._view.check_connection()
+        if not self._view.is_ready:
+            raise UnavailableError(f"{self._view.node.name} is catching up")
+
+    async def _read_snapshot(self) -> Snapshot:
+        self._check_readiness()
+        return await self._view.read()
+
+    async def _read_job(self, request: web.Request) -> Job:
+        self._check_readiness()
+        return await self._view.read_job(request.match_info["job_id"])
+
+    async def _read_version(self, request: web.Request) -> tuple[Job, VersionRecord]:
+        version = parse_integer(request.match_info["version"], "the version")
+        job = await self._read_job(request)
+        return job, await self._view.read_version(job, version)
+
+
+async def _read_parts(request: web.Request) -> dict[str, bytes]:
+    parts: dict[str, bytes] = {}
+    expectation = "expected multipart/form-data with the parts config and model"
+    if request.content_type != "multipart/form-data":
+        raise RefusalError(ErrorCode.INVALID_REQUEST, expectation)
+    try:
+        async for part in await request.multipart():
+            if isinstance(part, aiohttp.BodyPartReader) and part.name in ("config", "model"):
+                parts[part.name] = bytes(await part.read())
+    except ValueError as error:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, f"{expectation}: {error}") from error
+    if len(parts) != 2:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, expectation)
+    return parts
+
+
+def _get_status(snapshot: Snapshot, job: Job) -> JobStatus:
+    return JobStatus(
+        job_id=job.job_id,
+        config=job.config,
+        is_finished=job.is_finished,
+        latest=job.latest,
+        active_round=job.active_round,
+        progress=snapshot.get_progress(job.job_id),
+        selecting_round=job.selecting_round,
+        ended_rounds=job.ended_rounds,
+    )

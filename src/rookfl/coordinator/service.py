@@ -1,0 +1,119 @@
+"""A coordinator's parts, independent of HTTP: election, job creation and the blob service."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Mapping
+
+from rookfl.coordinator import transitions
+from rookfl.coordinator.driver import JobDriver
+from rookfl.coordinator.recovery import BlobRecovery
+from rookfl.coordinator.replication import BlobReplicator
+from rookfl.core.config import JobConfig
+from rookfl.core.publication import create_initial_version
+from rookfl.core.tensors import Tensors
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage import peers, records
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.records import Leader
+from rookfl.storage.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+# In multiples of node_timeout_seconds.
+_MAX_FAILURE_FACTOR = 2
+_ELECTION_PAUSE_FACTOR = 1
+
+
+class Coordinator:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: peers.PeerTransport,
+        store: BlobStore,
+        coordinator_urls: Mapping[str, str],
+    ) -> None:
+        self.view = view
+        self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
+        self._transport = transport
+        self._recovery = BlobRecovery(view, store, self.replicator)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as task_group:
+            task_group.create_task(self._recovery.run_catch_up())
+            task_group.create_task(self._recovery.run_scrub())
+            task_group.create_task(self._run_elections())
+            await self.view.run()
+
+    async def handle_peer_request(self, request: peers.PeerRequest) -> bytes:
+        match request:
+            case peers.GetBlob():
+                return await self.replicator.read_local_blob(request.blob_id) or b""
+            case peers.PutBlob():
+                await self.replicator.write_local_blob(request.blob_id, request.content)
+                return self.view.node.instance.encode()
+        message = f"a coordinator does not serve {type(request).__name__}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+
+    async def create_job(self, job_id: str, config: JobConfig, model: Tensors) -> None:
+        """Publish version 0. Repeating the call with the same arguments succeeds."""
+        publication = await asyncio.to_thread(create_initial_version, job_id, config, model)
+        snapshot = await self.view.read()
+        if job_id not in snapshot.jobs:
+            expected = await self.replicator.store_publication(job_id, publication)
+            job = transitions.create_job(
+                job_id, secrets.token_hex(16), config, publication.record, self.view.get_time()
+            )
+            job_key = records.JOB_PREFIX + job_id
+            snapshot = await self.view.commit(
+                {job_key: None, **expected},
+                {job_key: job, records.format_version_key(job_id, 0): publication.record},
+            )
+        if job_id not in snapshot.jobs:
+            raise UnavailableError("a coordinator restarted while the model was being stored")
+        if await self.view.read_version(snapshot.jobs[job_id], 0) != publication.record:
+            message = f"job {job_id!r} exists with another model or configuration"
+            raise RefusalError(ErrorCode.JOB_EXISTS, message)
+
+    async def _run_elections(self) -> None:
+        view = self.view
+        while True:
+            await view.changed.wait()
+            with contextlib.suppress(UnavailableError):
+                snapshot = view.snapshot
+                if view.is_ready and snapshot.leader.instance not in snapshot.live_nodes:
+                    snapshot = await view.commit(
+                        snapshot.get_expected(records.LEADER_KEY),
+                        {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},
+                    )
+                if snapshot.leader.instance == view.node.instance:
+                    await self._lead(snapshot.leader)
+
+    async def _lead(self, leader: Leader) -> None:
+        """Drive every job until this node is deposed, or resigns because it makes no progress."""
+        view, loop = self.view, asyncio.get_running_loop()
+        logger.info("leading term %d", leader.term)
+        drivers: dict[str, JobDriver] = {}
+        max_failure_seconds = _MAX_FAILURE_FACTOR * view.timeout_seconds
+        async with asyncio.TaskGroup() as task_group:
+            tasks = []
+            while view.snapshot.leader == leader and not any(
+                driver.failing_since and loop.time() - driver.failing_since > max_failure_seconds
+                for driver in drivers.values()
+            ):
+                for job_id in [job_id for job_id in view.snapshot.jobs if job_id not in drivers]:
+                    driver = JobDriver(view, self._transport, self.replicator, task_group, job_id)
+                    drivers[job_id] = driver
+                    tasks.append(task_group.create_task(driver.run()))
+                await view.changed.wait()
+            for task in tasks:
+                task.cancel()
+        logger.info("stopped leading term %d", leader.term)
+        if view.snapshot.leader == leader:
+            # This node reaches etcd but not its peers. Another coordinator may reach both.
+            await view.commit(
+                {records.LEADER_KEY: records.encode_record(leader)},
+                {records.LEADER_KEY: Leader(leader.term + 1)},
+            )
+            await asyncio.sleep(_ELECTION_PAUSE_FACTOR * view.timeout_seconds)

@@ -1,0 +1,109 @@
+"""The connections and listeners that every node has."""
+
+import contextlib
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Middleware
+
+from rookfl.cluster.config import CLUSTER_KEY_FILE, NodeConfig
+from rookfl.core.kernels import compile_kernels
+from rookfl.core.tensors import MAX_MODEL_BYTES
+from rookfl.protocol.config_files import ConfigError, read_secret
+from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.operator import Role
+from rookfl.protocol.tickets import derive_key
+from rookfl.server.http import (
+    READY_PATH,
+    create_json_response,
+    create_token_middleware,
+    serve_routes,
+)
+from rookfl.storage.etcd import EtcdStore
+from rookfl.storage.peers import PEER_PATH, HttpPeerTransport, PeerRequest
+from rookfl.storage.records import Node, create_instance
+from rookfl.storage.view import ClusterView
+
+# A checkpoint and Adam's state are each twice the size of the model.
+_MAX_PEER_BODY_SIZE = 3 * MAX_MODEL_BYTES
+_PEER_TIMEOUT_FACTOR = 3
+
+
+@dataclass(frozen=True)
+class NodeRuntime:
+    config: NodeConfig
+    cluster_key: bytes
+    peer_token: str
+    view: ClusterView
+    transport: HttpPeerTransport
+
+    @contextlib.asynccontextmanager
+    async def serve(
+        self,
+        *,
+        routes: Iterable[web.AbstractRouteDef],
+        middlewares: Sequence[Middleware] = (),
+        max_body_size: int,
+        handle_peer_request: Callable[[PeerRequest], Awaitable[bytes]],
+        peer_routes: Iterable[web.AbstractRouteDef] = (),
+    ) -> AsyncIterator[None]:
+        """Run the public listener and the peer listener for the duration of the context."""
+
+        async def post_peer_request(request: web.Request) -> web.Response:
+            message = msgspec.msgpack.decode(await request.read(), type=PeerRequest)
+            return web.Response(body=await handle_peer_request(message))
+
+        config = self.config
+        ready_route = web.get(READY_PATH, self._get_readiness)
+        async with (
+            serve_routes(
+                config.peer_listener,
+                config.peer_tls,
+                [ready_route, web.post(PEER_PATH, post_peer_request), *peer_routes],
+                [create_token_middleware(self.peer_token, "peer token")],
+                _MAX_PEER_BODY_SIZE,
+            ),
+            serve_routes(
+                config.listener, config.tls, [ready_route, *routes], middlewares, max_body_size
+            ),
+        ):
+            yield
+
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        view = self.view
+        if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
+            raise UnavailableError(f"{self.config.name} is not ready")
+        return create_json_response({"status": "ready"})
+
+
+@contextlib.asynccontextmanager
+async def create_runtime(
+    config: NodeConfig, role: Role, failure_domain: str
+) -> AsyncIterator[NodeRuntime]:
+    cluster_key = read_secret(config.secrets_directory / CLUSTER_KEY_FILE).encode()
+    peer_token = derive_key(cluster_key, "peer token").hex()
+    try:
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+        ssl_context = config.peer_tls.create_client_context() if config.peer_tls else None
+    except OSError as error:
+        raise ConfigError(f"cannot open data_directory or [peer_tls]: {error}") from error
+    compile_kernels()
+    instance = create_instance(config.name, secrets.token_hex(8))
+    node = Node(
+        config.name, instance, role, failure_domain, config.listener.url, config.peer_listener.url
+    )
+    timeout_seconds = config.node_timeout_seconds
+    connector = aiohttp.TCPConnector(limit=0, ssl=ssl_context or True)
+    async with aiohttp.ClientSession(connector=connector) as session:
+        store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, timeout_seconds)
+        yield NodeRuntime(
+            config,
+            cluster_key,
+            peer_token,
+            ClusterView(store, node, timeout_seconds),
+            HttpPeerTransport(session, peer_token, _PEER_TIMEOUT_FACTOR * timeout_seconds),
+        )
