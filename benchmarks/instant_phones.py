@@ -1,0 +1,192 @@
+"""Phones that download, upload and drop out without any delay. They run in load processes."""
+
+import asyncio
+import enum
+import functools
+import random
+import secrets
+from collections import Counter
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from rookfl.client.device import AsyncDeviceClient
+from rookfl.client.transport import HttpTransport, Request, Response, Transport
+from rookfl.core.tensors import Schema, Tensors, encode_tensors
+from rookfl.protocol.tokens import issue_device_token
+from rookfl.simulator.synthetic_deltas import SyntheticDeltas
+
+JOB_ID = "capacity"
+
+_TRANSFERS_PER_PROCESS = 8
+# A saturated 2-core machine delays replies far beyond a phone's usual timeout.
+_TIMEOUT_SECONDS = 300.0
+_LOCALES = [f"locale-{index}" for index in range(16)]
+_LOCALE_WEIGHTS = [1 / rank for rank in range(1, len(_LOCALES) + 1)]
+
+
+class Behavior(enum.Enum):
+    UPLOAD = enum.auto()
+    CUT_UPLOAD = enum.auto()
+    DOWNLOAD_ONLY = enum.auto()
+
+
+@dataclass(frozen=True)
+class Phone:
+    device_id: str
+    behavior: Behavior
+    locale: str
+    link_class: int
+    example_count: int
+    update_id: str
+    # Multiplies the first values of the delta, so that norms differ and clipping has an effect.
+    prefix_factor: float
+    cut_fraction: float
+
+
+@dataclass(frozen=True)
+class LoadSettings:
+    device_urls: list[str]
+    device_key: str
+    ca_file: Path | None
+    parameter_count: int
+    seed: int
+
+
+def create_schema(parameter_count: int) -> Schema:
+    bias_count = parameter_count // 16
+    return {"bias": (bias_count,), "weight": (parameter_count - bias_count,)}
+
+
+def create_initial_model(parameter_count: int, seed: int) -> bytes:
+    generator = np.random.default_rng(seed)
+    tensors: Tensors = {
+        name: 0.1 * generator.standard_normal(shape, np.float32)
+        for name, shape in create_schema(parameter_count).items()
+    }
+    return encode_tensors(tensors)
+
+
+@functools.cache
+def get_deltas(parameter_count: int, seed: int) -> SyntheticDeltas:
+    return SyntheticDeltas(create_schema(parameter_count), seed)
+
+
+def create_phones(seed: int, version: int, counts: dict[Behavior, int]) -> list[Phone]:
+    """Return one round's new devices. Slow links drop out more often than fast ones."""
+    generator = random.Random(f"{seed}/{version}")
+    phones = []
+    for behavior in Counter(counts).elements():
+        link_weights = (1, 2, 3, 4) if behavior is Behavior.UPLOAD else (4, 3, 2, 1)
+        phone = Phone(
+            device_id=f"phone-{version}-{len(phones)}",
+            behavior=behavior,
+            locale=generator.choices(_LOCALES, _LOCALE_WEIGHTS)[0],
+            link_class=generator.choices(range(4), link_weights)[0],
+            example_count=1 + int(generator.lognormvariate(2.5, 1.2)),
+            update_id=secrets.token_hex(16),
+            prefix_factor=generator.lognormvariate(5, 1),
+            cut_fraction=generator.uniform(0.05, 0.95),
+        )
+        phones.append(phone)
+    generator.shuffle(phones)
+    return phones
+
+
+def get_delta_segments(settings: LoadSettings, phone: Phone) -> list[np.ndarray]:
+    deltas = get_deltas(settings.parameter_count, settings.seed)
+    prefix, window = deltas.get_segments(phone.device_id, 0)
+    return [prefix * np.float32(phone.prefix_factor), window]
+
+
+def run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[str]:
+    """Take `phones` through one round, and return the number of transfers of each kind."""
+    return uvloop.run(_run_phones(settings, phones))
+
+
+class _UploadCutError(Exception):
+    """The phone closed its connection in the middle of the body."""
+
+
+class _UploadTransport:
+    """Cuts the phone's upload if that is its behavior, and reports the end of the transfer."""
+
+    def __init__(self, transport: Transport, phone: Phone) -> None:
+        self.is_body_sent = asyncio.Event()
+        self._transport = transport
+        self._phone = phone
+
+    def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
+        if request.method == "PUT":
+            request = replace(request, body=self._iterate_body(request))
+        return self._transport.send_request(request)
+
+    async def _iterate_body(self, request: Request) -> AsyncIterator[memoryview]:
+        is_cut = self._phone.behavior is Behavior.CUT_UPLOAD
+        remaining_size = int(self._phone.cut_fraction * int(request.headers["Content-Length"]))
+        async for chunk in request.body:
+            if is_cut and len(chunk) >= remaining_size:
+                yield chunk[:remaining_size]
+                raise _UploadCutError
+            remaining_size -= len(chunk)
+            yield chunk
+        self.is_body_sent.set()
+
+
+async def _run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[str]:
+    counts: Counter[str] = Counter()
+    transfer_slots = asyncio.Semaphore(_TRANSFERS_PER_PROCESS)
+
+    async def run_phone(phone: Phone, earlier_tasks: list[asyncio.Task[None]]) -> None:
+        transport = _UploadTransport(http_transport, phone)
+        client = AsyncDeviceClient(
+            settings.device_urls,
+            JOB_ID,
+            issue_device_token(settings.device_key, phone.device_id),
+            transport,
+            locale=phone.locale,
+            link_class=phone.link_class,
+            retry_timeout_seconds=_TIMEOUT_SECONDS,
+        )
+        assignment = await client.wait_for_assignment()
+        await asyncio.gather(*earlier_tasks)
+
+        async def upload_update(header: bytes) -> None:
+            # Thousands of uploads wait for the group commit at once, so none may copy its delta.
+            body = [header, *(segment.data for segment in get_delta_segments(settings, phone))]
+            with suppress(_UploadCutError):
+                await client.upload_update(assignment, body, phone.example_count, phone.update_id)
+            counts["cut" if phone.behavior is Behavior.CUT_UPLOAD else "accepted"] += 1
+            transport.is_body_sent.set()
+
+        async with transfer_slots:
+            header_size = assignment.model.size - 4 * settings.parameter_count
+            header = (await client.download_model(assignment.model))[:header_size]
+            counts["download"] += 1
+            if phone.behavior is not Behavior.DOWNLOAD_ONLY:
+                group.create_task(upload_update(header))
+                await transport.is_body_sent.wait()
+
+    # The round closes on its last upload. That phone waits for the dropouts of its process, so
+    # every download and every cut falls within the measured round.
+    last_phone = next(phone for phone in phones if phone.behavior is Behavior.UPLOAD)
+    async with (
+        HttpTransport(
+            settings.ca_file,
+            connect_timeout_seconds=_TIMEOUT_SECONDS,
+            read_timeout_seconds=_TIMEOUT_SECONDS,
+        ) as http_transport,
+        asyncio.TaskGroup() as group,
+    ):
+        dropout_tasks = []
+        for phone in phones:
+            if phone is not last_phone:
+                task = group.create_task(run_phone(phone, []))
+                if phone.behavior is not Behavior.UPLOAD:
+                    dropout_tasks.append(task)
+        group.create_task(run_phone(last_phone, dropout_tasks))
+    return counts

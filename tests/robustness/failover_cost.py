@@ -1,0 +1,86 @@
+"""What each fault cost, as the clients saw it."""
+
+import statistics
+from collections import defaultdict
+from urllib.parse import urlsplit
+
+from tests.robustness.history import Fault, RoundKind
+from tests.robustness.index import Attempt, HistoryIndex
+from tests.robustness.read_checks import Interval, find_gaps, list_latest_reads, list_publications
+
+# `Fault.start` is when the fault was complete; its first effects come slightly earlier.
+_LEAD_SECONDS = 0.3
+
+
+def measure_faults(index: HistoryIndex) -> list[tuple[Fault, dict[str, float]]]:
+    """Return each fault's longest gap in reads, in upload verdicts, and in publications."""
+    intended_delays = [
+        (attempt.start, min(attempt.end, attempt.latest_deadline))
+        for attempt in index.attempts.values()
+        if attempt.kind not in (RoundKind.NORMAL, RoundKind.EXACT)
+    ]
+    gaps = {
+        "read_gap": find_gaps(index, list_latest_reads(index)),
+        "shard_gap": [gap for item in index.attempts.values() for gap in _find_shard_gaps(item)],
+        "publication_gap": find_gaps(index, list_publications(index), intended_delays),
+    }
+
+    def measure_gap(fault: Fault, intervals: list[Interval]) -> float:
+        first, last = fault.start - _LEAD_SECONDS, fault.end + fault.recovery_seconds
+        lengths = [end - start for start, end in intervals if start < last and first < end]
+        return round(max(lengths, default=0.0), 2)
+
+    return [
+        (fault, {name: measure_gap(fault, intervals) for name, intervals in gaps.items()})
+        for fault in index.faults
+    ]
+
+
+def summarize_costs(costs: list[tuple[Fault, dict[str, float]]]) -> dict[str, dict]:
+    """Return the median and the maximum of each gap, by fault kind."""
+    rows_by_kind = defaultdict(list)
+    for fault, gaps in costs:
+        rows_by_kind[fault.kind].append(gaps | {"recovery": round(fault.recovery_seconds, 2)})
+    return {
+        kind: {"count": len(rows)}
+        | {
+            f"{name}_seconds": {
+                "median": round(statistics.median(row[name] for row in rows), 2),
+                "max": max(row[name] for row in rows),
+            }
+            for name in rows[0]
+        }
+        for kind, rows in sorted(rows_by_kind.items())
+    }
+
+
+def _find_shard_gaps(attempt: Attempt) -> list[Interval]:
+    """Return the periods in which a phone waited for a verdict and none in its shard got one.
+
+    Tickets are opaque, so the phones that were sent to one aggregator count as one shard.
+    """
+    first_upload_times: dict[str, float] = {}
+    for upload in attempt.uploads:
+        client, start = upload.exchange.client, upload.exchange.start
+        if not upload.defect and start < attempt.earliest_deadline:
+            first_upload_times[client] = min(start, first_upload_times.get(client, start))
+    # Each shard's waits, as (verdict time, first upload time), in order of verdict time.
+    waits: dict[str, list[Interval]] = defaultdict(list)
+    for exchange in attempt.replies:
+        reply = exchange.reply
+        is_verdict = reply.get("status") in ("accepted", "aborted") or (
+            reply.get("retryable") is False
+        )
+        if is_verdict and first_upload_times.get(exchange.client, exchange.end) <= exchange.start:
+            assignment = attempt.assignments[exchange.client][0].reply
+            wait = (min(exchange.end, attempt.end), first_upload_times.pop(exchange.client))
+            waits[urlsplit(assignment["update_url"]).netloc].append(wait)
+    gaps = []
+    for shard_waits in waits.values():
+        earliest_start = float("inf")
+        for position in reversed(range(len(shard_waits))):
+            end, start = shard_waits[position]
+            earliest_start = min(earliest_start, start)
+            previous_end = shard_waits[position - 1][0] if position else 0.0
+            gaps.append((max(earliest_start, previous_end), end))
+    return gaps

@@ -1,0 +1,338 @@
+"""Runs a cluster in private namespaces, puts it under load and injects faults. Checks no history.
+
+Usage: python -m tests.robustness.faults OUTPUT_DIRECTORY --seed N --duration SECONDS
+Unknown options go to `tests.robustness.load`.
+"""
+
+import contextlib
+import itertools
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from rookfl.cluster.config import DEVICE_KEY_FILE, OPERATOR_TOKEN_FILE
+from rookfl.cluster.node_files import SECRETS_DIRECTORY
+from rookfl.protocol.config_files import read_config
+from tests.robustness.history import Fault, Finding, HistoryWriter, get_time
+from tests.robustness.network import enter_private_namespaces
+from tests.robustness.nodes import IsolatedCluster
+from tests.robustness.observer import HistoryFollower, sample_memory
+from tests.robustness.schedule import FaultKind, ScheduledFault, Script, generate_faults
+
+_RECOVERY_TIMEOUT_SECONDS = 60.0
+_TRIGGER_TIMEOUT_SECONDS = 180.0
+_STOPPING_KINDS = (FaultKind.KILL, FaultKind.WIPE_DISK, FaultKind.OLD_DISK)
+# Losing a majority to one of these kinds leaves no etcd majority at all.
+_ISOLATING_KINDS = (*_STOPPING_KINDS, FaultKind.PAUSE, FaultKind.PARTITION)
+
+
+class FaultInjector:
+    def __init__(
+        self, cluster: IsolatedCluster, history_directory: Path, seed: int, load: subprocess.Popen
+    ) -> None:
+        self._cluster = cluster
+        self._load = load
+        self._follower = HistoryFollower(history_directory)
+        self._writer = HistoryWriter(history_directory, "faults")
+        self._generator = random.Random(f"targets/{seed}")
+        self._majority_count = len(cluster.coordinator_names) // 2 + 1
+        self._start_time = get_time()
+        # Node, version and digest of the blobs that the current fault has destroyed.
+        self._lost_blobs: list[tuple[str, int, str]] = []
+
+    def run_schedule(self, faults: Iterable[ScheduledFault], duration_seconds: float) -> None:
+        """Inject faults until `duration_seconds` have passed or the cluster fails to recover."""
+        if not self._wait_for_publication():
+            return
+        for name in self._cluster.node_names:
+            self._cluster.save_disk(name)
+        self._start_time = get_time()
+        for fault in faults:
+            if get_time() - self._start_time > duration_seconds:
+                break
+            if not self._run_fault(fault):
+                return
+        self._wait_for_publication()
+
+    def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
+        deadline = get_time() + timeout_seconds
+        while True:
+            if self._load.poll() is not None:
+                raise RuntimeError(f"the load exited early with code {self._load.returncode}")
+            self._follower.read_new_events()
+            if (is_true := condition()) or get_time() > deadline:
+                return is_true
+            time.sleep(0.01)
+
+    def _report(self, promise: str, message: str) -> None:
+        print(f"{time.strftime('%X')} {promise}: {message}", flush=True)
+        self._writer.write_event(Finding(promise=promise, message=message))
+
+    def _wait_for_publication(self) -> bool:
+        self._follower.read_new_events()
+        version = max(1, self._follower.latest_version + 1)
+        is_published = self._wait_until(
+            lambda: self._follower.latest_version >= version, _TRIGGER_TIMEOUT_SECONDS
+        )
+        if not is_published:
+            self._report("P18", f"version {version} was not published")
+        return is_published
+
+    def _run_fault(self, fault: ScheduledFault) -> bool:
+        cluster, follower = self._cluster, self._follower
+        if self._generator.random() < 0.25:
+            cluster.save_disk(self._generator.choice(cluster.coordinator_names))
+        time.sleep(max(fault.delay_seconds, self._start_time + fault.at_seconds - get_time()))
+        # Finding a leader takes requests, which would delay the fault beyond its trigger.
+        leaders = {"leader": cluster.find_leader(), "etcd_leader": cluster.find_etcd_leader()}
+        if not self._wait_until(
+            lambda: (
+                len(follower.accepted_ids) >= fault.at_accepted_count
+                and follower.latest_version >= fault.at_version
+            ),
+            _TRIGGER_TIMEOUT_SECONDS,
+        ):
+            self._report("P18", f"the run never reached the trigger of {fault}")
+            return False
+        if fault.after_publication and not self._wait_for_publication():
+            return False
+        self._check_latest_copies()
+
+        affected: list[str] = []
+        descriptions = []
+        with contextlib.ExitStack() as undo:
+            isolated_count = 0
+            for action in fault.actions:
+                names = self._resolve_targets(action.targets, leaders, affected)
+                affected += names
+                peers = [name for name in cluster.node_names if name not in names]
+                if action.kind is FaultKind.PARTITION_PAIR:
+                    peers = self._resolve_targets([action.peer], leaders, names)
+                    descriptions.append(f"with {peers[0]}:")
+                if action.kind in _ISOLATING_KINDS:
+                    isolated_count += len(set(names) & set(cluster.coordinator_names))
+                self._apply_action(action.kind, names, peers, undo)
+                descriptions.append(f"{action.kind} {','.join(names)}")
+            start = get_time()
+            description = f"{' '.join(descriptions)} {leaders}"
+            print(f"{time.strftime('%X')} {fault.duration_seconds:.1f} s {description}", flush=True)
+            time.sleep(fault.duration_seconds)
+            end = get_time()
+        is_recovered = self._wait_for_recovery(description)
+
+        coordinator_count = len(set(affected) & set(cluster.coordinator_names))
+        domains = {cluster.domains[name] for name in affected if name in cluster.domains}
+        is_tolerated = coordinator_count < self._majority_count and len(domains) <= 1
+        scopes = ["coordinator"] * (coordinator_count > 0) + ["aggregator"] * bool(domains)
+        if not is_tolerated:
+            scopes = ["all" if len(affected) == len(cluster.node_names) else "majority"]
+        kind = fault.actions[0].kind if len(fault.actions) == 1 else "combined"
+        self._writer.write_event(
+            Fault(
+                kind=f"{kind}/{'+'.join(scopes)}",
+                start=start,
+                end=end,
+                description=description,
+                is_tolerated=is_tolerated,
+                has_majority=isolated_count < self._majority_count,
+                recovery_seconds=get_time() - end,
+            )
+        )
+        return is_recovered
+
+    def _resolve_targets(
+        self, targets: list[str], leaders: dict[str, str | None], excluded: list[str]
+    ) -> list[str]:
+        cluster = self._cluster
+        names: list[str] = []
+        for target in targets:
+            is_aggregator = target in ("aggregator", "domain")
+            candidates = cluster.aggregator_names if is_aggregator else cluster.coordinator_names
+            candidates = [name for name in candidates if name not in names + excluded]
+            if target == "all":
+                return list(cluster.node_names)
+            if target in cluster.node_names:
+                names.append(target)
+            elif leaders.get(target) in candidates:
+                names.append(leaders[target])
+            elif target == "domain":
+                domain = cluster.domains[self._generator.choice(candidates)]
+                names += [name for name in candidates if cluster.domains[name] == domain]
+            elif target == "follower":
+                names.append(self._generator.choice(sorted({*candidates} - {leaders["leader"]})))
+            elif target in ("coordinator", "aggregator", *leaders):
+                names.append(self._generator.choice(candidates))
+            else:
+                raise ValueError(f"target {target!r} is neither a role nor a node name")
+        return names
+
+    def _apply_action(
+        self, kind: FaultKind, names: list[str], peers: list[str], undo: contextlib.ExitStack
+    ) -> None:
+        cluster = self._cluster
+        if kind in _STOPPING_KINDS:
+            cluster.signal_nodes(names, signal.SIGKILL)
+            for name in names:
+                cluster.stop_node(name, signal.SIGKILL)
+                undo.callback(cluster.start_node, name)
+                if kind is not FaultKind.KILL:
+                    self._replace_disk(name, kind)
+        elif kind is FaultKind.PAUSE:
+            cluster.signal_nodes(names, signal.SIGSTOP)
+            undo.callback(cluster.signal_nodes, names, signal.SIGCONT)
+        elif kind is FaultKind.CORRUPT_BLOB:
+            self._corrupt_blobs(names, undo)
+        elif kind is FaultKind.FULL_DISK:
+            for name in names:
+                cluster.fill_disk(name)
+                undo.callback(cluster.free_disk, name)
+        elif kind is FaultKind.SKEW_CLOCK:
+            for name in names:
+                offset_seconds = self._generator.choice([-1, 1]) * self._generator.choice([20, 4e3])
+                cluster.set_clock_offset(name, offset_seconds)
+                undo.callback(cluster.set_clock_offset, name, 0)
+        else:
+            links = []
+            if "inbound" not in kind:
+                links += itertools.product(names, peers)
+            if "outbound" not in kind:
+                links += itertools.product(peers, names)
+            if len(set(names) & set(cluster.coordinator_names)) >= self._majority_count:
+                links += itertools.permutations(names, 2)
+            requests_only = "requests" in kind
+            set_packet_loss = cluster.network.set_packet_loss
+            set_packet_loss(links, is_lost=True, requests_only=requests_only)
+            undo.callback(set_packet_loss, links, is_lost=False, requests_only=requests_only)
+
+    def _replace_disk(self, name: str, kind: FaultKind) -> None:
+        if kind is FaultKind.WIPE_DISK:
+            self._cluster.wipe_disk(name)
+        else:
+            self._cluster.restore_disk(name)
+        if name in self._cluster.coordinator_names:
+            for version, digests in self._follower.digests.items():
+                self._lost_blobs += [(name, version, digest) for digest in digests]
+
+    def _corrupt_blobs(self, names: list[str], undo: contextlib.ExitStack) -> None:
+        """Flip one bit in every blob of the latest version and of an earlier one."""
+        job_id, latest = self._follower.job_id, self._follower.latest_version
+        for name, version in itertools.product(names, {latest, self._generator.randint(0, latest)}):
+            for path in self._cluster.get_blob_directory(name, job_id, version).glob("*"):
+                with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                    content = bytearray(file.read())
+                    content[self._generator.randrange(len(content))] ^= 0x40
+                    file.seek(0)
+                    file.write(content)
+                # A coordinator notices corruption when it reads the blob.
+                undo.callback(self._cluster.request_blob, name, job_id, version, path.name)
+            self._lost_blobs += [(name, version, item) for item in self._follower.digests[version]]
+
+    def _check_latest_copies(self) -> None:
+        cluster, job_id = self._cluster, self._follower.job_id
+        version = self._follower.latest_version
+        for digest in self._follower.digests[version]:
+            copy_count = sum(
+                cluster.has_blob(name, job_id, version, digest)
+                for name in cluster.coordinator_names
+            )
+            if copy_count < self._majority_count:
+                self._report("P14", f"blob {digest} of version {version} has {copy_count} copies")
+
+    def _wait_for_recovery(self, description: str) -> bool:
+        cluster, job_id = self._cluster, self._follower.job_id
+
+        def is_recovered() -> bool:
+            for name in set(cluster.node_names) - cluster.get_process_ids().keys():
+                self._report("P18", f"{name} exited by itself after {description}")
+                cluster.start_node(name)
+            time.sleep(0.2)
+            self._lost_blobs = [
+                (name, version, digest)
+                for name, version, digest in self._lost_blobs
+                if not cluster.has_blob(name, job_id, version, digest)
+            ]
+            return not self._lost_blobs and all(map(cluster.is_node_ready, cluster.node_names))
+
+        if self._wait_until(is_recovered, _RECOVERY_TIMEOUT_SECONDS):
+            return True
+        unready = [name for name in cluster.node_names if not cluster.is_node_ready(name)]
+        self._report(
+            "P13",
+            f"no recovery after {description}: {unready} are not ready, and "
+            f"{len(self._lost_blobs)} blobs are not restored, such as {self._lost_blobs[:1]}",
+        )
+        return False
+
+
+def start_load(
+    cluster: IsolatedCluster, history_directory: Path, options: list[str]
+) -> subprocess.Popen:
+    secrets_directory = cluster.directory / SECRETS_DIRECTORY
+    return subprocess.Popen(
+        [
+            *(sys.executable, "-m", "tests.robustness.load", history_directory),
+            *(f"--device-url={url}" for url in cluster.device_urls),
+            *(f"--operator-url={url}" for url in cluster.operator_urls),
+            f"--device-key-file={secrets_directory / DEVICE_KEY_FILE}",
+            f"--operator-token-file={secrets_directory / OPERATOR_TOKEN_FILE}",
+            f"--ca-file={cluster.ca_file}",
+            "--duration=inf",
+            *options,
+        ]
+    )
+
+
+app = typer.Typer(add_completion=False)
+
+
+@app.command(context_settings={"allow_extra_args": True, "ignore_unknown_options": True})
+def inject_faults(
+    context: typer.Context,
+    output_directory: Path,
+    seed: int = 0,
+    duration_seconds: Annotated[float, typer.Option("--duration")] = 60.0,
+    coordinator_count: Annotated[
+        int | None, typer.Option(min=3, help="Default: 3 for an even seed, and 5 for an odd one.")
+    ] = None,
+    aggregator_count: Annotated[int, typer.Option(min=3)] = 4,
+    script_file: Annotated[
+        Path | None, typer.Option("--script", help="All of these faults instead of random ones.")
+    ] = None,
+) -> None:
+    """Write node logs to OUTPUT_DIRECTORY/cluster and the history to OUTPUT_DIRECTORY/history."""
+    enter_private_namespaces()
+    coordinator_count = coordinator_count or (3, 5)[seed % 2]
+    script = script_file and read_config(script_file, Script)
+    history_directory = output_directory / "history"
+    history_directory.mkdir(parents=True)
+    cluster = IsolatedCluster(output_directory / "cluster", coordinator_count, aggregator_count)
+    stop_event = threading.Event()
+    memory_writer = HistoryWriter(history_directory, "memory")
+    sampler = threading.Thread(
+        target=sample_memory, args=(cluster, memory_writer, stop_event), daemon=True
+    )
+    with cluster:
+        sampler.start()
+        load = start_load(cluster, history_directory, [f"--seed={seed}", *context.args])
+        injector = FaultInjector(cluster, history_directory, seed, load)
+        if script:
+            injector.run_schedule(script.faults, float("inf"))
+        else:
+            injector.run_schedule(generate_faults(seed, coordinator_count), duration_seconds)
+        load.terminate()
+        exit_code = load.wait()
+        stop_event.set()
+    cluster.delete_saved_disks()
+    raise typer.Exit(exit_code)
+
+
+if __name__ == "__main__":
+    app()

@@ -1,0 +1,155 @@
+"""The record of a run: events in `*.jsonl` files, and the final manifests and models."""
+
+import enum
+import time
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.config import JobConfig
+
+T = TypeVar("T")
+
+# Forked load processes inherit this offset, so all clients share one clock that never steps.
+_UNIX_TIME_OFFSET = time.time() - time.monotonic()
+
+
+def get_time() -> float:
+    """Return a monotonic time that approximates Unix time."""
+    return time.monotonic() + _UNIX_TIME_OFFSET
+
+
+class Event(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):
+    """One line of a history file."""
+
+
+class Run(Event, frozen=True):
+    format_version: Literal[1]
+    job_id: str
+    seed: int
+    parameter_count: int
+    config: JobConfig
+    start: float
+
+
+class Payload(Struct, frozen=True):
+    """An upload's body, as read from the bytes that were given to the transport."""
+
+    # The CRC-32 of the flat delta, or None unless it is finite and has the model's schema.
+    checksum: int | None
+    has_only_model_tensors: bool
+    # When the last byte was about to be written, or None if the upload was cut before that.
+    sent_time: float | None = None
+
+
+class Exchange(Event, frozen=True):
+    """One HTTP request and its reply. Without `status`, the outcome is unknown."""
+
+    client: str
+    method: str
+    url: str
+    start: float
+    end: float
+    headers: dict[str, str] = {}
+    request: dict[str, Any] | None = None
+    payload: Payload | None = None
+    status: int | None = None
+    reply: dict[str, Any] = {}
+    # The SHA-256 digest and size of the part of a model or blob that arrived.
+    content_digest: str | None = None
+    content_size: int = 0
+    # The transport error, if the request failed or its reply is incomplete.
+    error: str | None = None
+
+
+class RoundKind(enum.StrEnum):
+    # Most phones upload, and the last ones race against the close.
+    NORMAL = "normal"
+    # Exactly a quorum of phones uploads. The others abort, or stay silent until the deadline.
+    EXACT = "exact"
+    EXACT_SILENT = "exact_silent"
+    # One phone fewer than a quorum uploads.
+    SHORT = "short"
+    SHORT_SILENT = "short_silent"
+
+
+class RoundIntent(Event, frozen=True):
+    """How the load treats a round, so that an intended abandonment is not blamed on the cluster."""
+
+    round_id: int
+    kind: RoundKind
+
+
+class LoadEnd(Event, frozen=True):
+    """The phones join no round after this time."""
+
+    time: float
+
+
+class Fault(Event, frozen=True):
+    """The fault is fully in effect from `start` to `end`."""
+
+    kind: str
+    start: float
+    end: float
+    description: str = ""
+    # False if it affects more than a minority of coordinators and one aggregator failure domain.
+    is_tolerated: bool = True
+    has_majority: bool = True
+    recovery_seconds: float = 0.0
+
+
+class Finding(Event, frozen=True):
+    """A broken promise that the replies do not show, such as a blob missing from a disk."""
+
+    promise: str
+    message: str
+
+
+class MemorySample(Event, frozen=True):
+    node: str
+    time: float
+    resident_bytes: int
+
+
+EVENT_DECODER = msgspec.json.Decoder(
+    Run | Exchange | RoundIntent | LoadEnd | Fault | Finding | MemorySample
+)
+
+
+@dataclass(frozen=True)
+class History:
+    events: list[Event]
+    # Indexed by version.
+    manifests: list[bytes]
+    models: list[bytes]
+
+    def select_events(self, event_type: type[T]) -> list[T]:
+        return [event for event in self.events if isinstance(event, event_type)]
+
+
+class HistoryWriter:
+    def __init__(self, directory: Path, name: str) -> None:
+        # Unbuffered, because the fault injector follows the file while it grows.
+        self._file = (directory / f"{name}.jsonl").open("xb", buffering=0)
+
+    def write_event(self, event: Event) -> None:
+        self._file.write(msgspec.json.encode(event) + b"\n")
+
+
+def write_version(directory: Path, version: int, manifest: bytes, model: bytes) -> None:
+    (directory / "versions").mkdir(exist_ok=True)
+    (directory / "versions" / f"{version:06}.json").write_bytes(manifest)
+    (directory / "versions" / f"{version:06}.safetensors").write_bytes(model)
+
+
+def read_history(directory: Path) -> History:
+    paths = sorted(directory.glob("*.jsonl"))
+    return History(
+        events=[event for path in paths for event in EVENT_DECODER.decode_lines(path.read_bytes())],
+        manifests=[path.read_bytes() for path in sorted(directory.glob("versions/*.json"))],
+        models=[path.read_bytes() for path in sorted(directory.glob("versions/*.safetensors"))],
+    )

@@ -1,0 +1,178 @@
+"""What a history says about versions, invitations, uploads and attempts. Judges nothing."""
+
+import bisect
+import itertools
+import math
+import re
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+from rookfl.core.manifest import Manifest
+from rookfl.protocol import device as wire
+from tests.robustness.history import Exchange, Fault, History, RoundIntent, RoundKind, Run
+
+_UPDATE_URL_PATTERN = re.compile(r"/rounds/(\d+)/update$")
+
+
+@dataclass(frozen=True)
+class VersionRead:
+    exchange: Exchange
+    version: int
+    model_digest: str
+    manifest_digest: str | None
+    # False for a request that names the version itself.
+    is_latest: bool
+
+
+@dataclass(frozen=True)
+class Upload:
+    exchange: Exchange
+    round_id: int
+    update_id: str
+    example_count: int
+    # The promise that counting this upload would break and the reason, or None if it is valid.
+    defect: tuple[str, str] | None
+
+    @property
+    def is_refused(self) -> bool:
+        return self.exchange.reply.get("retryable") is False
+
+
+@dataclass
+class Attempt:
+    round_id: int
+    # Client to its assignment replies.
+    assignments: dict[str, list[Exchange]] = field(default_factory=lambda: defaultdict(list))
+    uploads: list[Upload] = field(default_factory=list)
+    # Replies to uploads, status requests and aborts.
+    replies: list[Exchange] = field(default_factory=list)
+    kind: RoundKind = RoundKind.NORMAL
+    version: int | None = None
+    is_reported_abandoned: bool = False
+    abandon_reason: str | None = None
+    start: float = math.inf
+    # The first time that a reply showed the attempt to be published or abandoned.
+    end: float = math.inf
+    # The server's deadline lies between these times.
+    earliest_deadline: float = -math.inf
+    latest_deadline: float = math.inf
+
+    @property
+    def accepted_ids(self) -> set[str]:
+        receipts = [item.reply for item in self.replies if item.reply.get("status") == "accepted"]
+        return {receipt["update_id"] for receipt in receipts}
+
+    @property
+    def is_abandoned(self) -> bool:
+        return self.version is None and self.end < math.inf
+
+
+def extract_version(exchange: Exchange) -> VersionRead | None:
+    reply = exchange.reply
+    record = reply.get("latest", reply.get("model", reply))
+    if "version" not in record:
+        return None
+    model_digest = record.get("digest") or record["model_digest"]
+    is_latest = "/versions/" not in exchange.url
+    return VersionRead(
+        exchange, record["version"], model_digest, record.get("manifest_digest"), is_latest
+    )
+
+
+class HistoryIndex:
+    def __init__(self, history: History) -> None:
+        self.history = history
+        [self.run] = history.select_events(Run)
+        self.faults = history.select_events(Fault)
+        self.exchanges = sorted(history.select_events(Exchange), key=lambda item: item.end)
+        self.manifests = [msgspec.json.decode(item, type=Manifest) for item in history.manifests]
+        self.reads = [read for item in self.exchanges if (read := extract_version(item))]
+        self._read_ends = [read.exchange.end for read in self.reads]
+        self._highest_versions = list(itertools.accumulate((r.version for r in self.reads), max))
+        self.attempts: dict[int, Attempt] = {}
+        self.uploads_by_id: dict[str, list[Upload]] = defaultdict(list)
+        # The client and the assignment that each ticket was first issued with.
+        self._tickets: dict[str, tuple[str, dict]] = {}
+
+        for exchange in self.exchanges:
+            if exchange.reply.get("status") == "assigned":
+                self._add_assignment(exchange)
+        for exchange in self.exchanges:
+            if match := _UPDATE_URL_PATTERN.search(exchange.url):
+                self._add_update_request(exchange, self._get_attempt(int(match[1])))
+            for round_ in exchange.reply.get("ended_rounds", []):
+                attempt = self._get_attempt(round_["round_id"])
+                attempt.end = min(attempt.end, exchange.end)
+                if round_["phase"] == "abandoned":
+                    attempt.is_reported_abandoned = True
+                    attempt.abandon_reason = round_["abandon_reason"]
+        for intent in history.select_events(RoundIntent):
+            self._get_attempt(intent.round_id).kind = intent.kind
+        for manifest in self.manifests[1:]:
+            attempt = self._get_attempt(manifest.round_id)
+            attempt.version = manifest.version
+            attempt.end = min(attempt.end, self.get_publication_time(manifest.version))
+        self.attempts = dict(sorted(self.attempts.items()))
+        for attempt, successor in itertools.pairwise(self.attempts.values()):
+            attempt.end = min(attempt.end, successor.start)
+
+    def get_highest_version_before(self, time: float) -> int:
+        count = bisect.bisect_left(self._read_ends, time)
+        return self._highest_versions[count - 1] if count else 0
+
+    def get_publication_time(self, version: int) -> float:
+        """Return when a client first saw `version` or a later one."""
+        position = bisect.bisect_left(self._highest_versions, version)
+        return self._read_ends[position] if position < len(self.reads) else math.inf
+
+    def is_within_fault_model(self, attempt: Attempt) -> bool:
+        return not any(
+            fault.start <= attempt.end and attempt.start <= fault.end + fault.recovery_seconds
+            for fault in self.faults
+            if not fault.is_tolerated
+        )
+
+    def _get_attempt(self, round_id: int) -> Attempt:
+        return self.attempts.setdefault(round_id, Attempt(round_id))
+
+    def _add_assignment(self, exchange: Exchange) -> None:
+        reply = exchange.reply
+        attempt = self._get_attempt(reply["round_id"])
+        attempt.assignments[exchange.client].append(exchange)
+        attempt.start = min(attempt.start, exchange.end)
+        remaining_seconds = reply["remaining_seconds"]
+        attempt.earliest_deadline = max(
+            attempt.earliest_deadline, exchange.start + remaining_seconds
+        )
+        attempt.latest_deadline = min(attempt.latest_deadline, exchange.end + remaining_seconds)
+        self._tickets.setdefault(reply["ticket"], (exchange.client, reply))
+
+    def _add_update_request(self, exchange: Exchange, attempt: Attempt) -> None:
+        attempt.replies.append(exchange)
+        owner, assignment = self._tickets.get(exchange.headers[wire.TICKET_HEADER], (None, {}))
+        is_own_ticket = owner == exchange.client and assignment["round_id"] == attempt.round_id
+        if is_own_ticket and exchange.reply.get("code") == "round_abandoned":
+            attempt.is_reported_abandoned = True
+            attempt.end = min(attempt.end, exchange.end)
+        if exchange.method != "PUT":
+            return
+        headers = exchange.headers
+        example_count = int(headers[wire.EXAMPLE_COUNT_HEADER])
+        base = (int(headers[wire.BASE_VERSION_HEADER]), headers[wire.BASE_DIGEST_HEADER])
+        defect = None
+        if owner != exchange.client:
+            defect = ("P3", "its ticket is forged or belongs to another phone")
+        elif not is_own_ticket:
+            defect = ("P6", f"its ticket belongs to round {assignment['round_id']}")
+        elif base != (assignment["model"]["version"], assignment["model"]["digest"]):
+            defect = ("P7", f"its base {base} is not the attempt's")
+        elif exchange.payload.sent_time is None:
+            defect = ("P4", "it was cut")
+        elif exchange.payload.checksum is None or example_count <= 0:
+            defect = ("P3", "its body or example count is invalid")
+        update_id = headers[wire.UPDATE_ID_HEADER]
+        upload = Upload(exchange, attempt.round_id, update_id, example_count, defect)
+        attempt.uploads.append(upload)
+        self.uploads_by_id[update_id].append(upload)

@@ -1,0 +1,86 @@
+"""A private network with one namespace per node, and packet loss between chosen nodes."""
+
+import os
+import subprocess
+import sys
+from collections.abc import Iterable
+
+_NAMESPACE_VARIABLE = "ROOKFL_ROBUSTNESS_NAMESPACE"
+_CLIENT_ADDRESS = "10.0.0.1"
+# Packets routed to this gateway go to a hardware address that no interface has. A blackhole route
+# would instead fail the sender's system call at once, which a real partition does not do.
+_DROP_GATEWAY = "10.0.0.254"
+_DROP_HARDWARE_ADDRESS = "02:00:00:00:00:fe"
+_DROP_TABLE = 100
+# Listeners use ports below the ephemeral range, so a rule on these ports drops requests only.
+_LISTENER_PORTS = "1-32767"
+
+
+def enter_private_namespaces() -> None:
+    """Restart this program in new user, network, mount and PID namespaces. Needs no privileges.
+
+    The kernel ends every process and mount of the run when the program exits.
+    """
+    if _NAMESPACE_VARIABLE not in os.environ:
+        options = "--map-root-user --net --pid --fork --kill-child --mount-proc"
+        environment = {
+            **os.environ,
+            _NAMESPACE_VARIABLE: "1",
+            "PATH": f"{os.environ['PATH']}:/usr/sbin:/sbin",
+        }
+        command = ["unshare", *options.split(), sys.executable, *sys.orig_argv[1:]]
+        os.execvpe("unshare", command, environment)
+
+
+class Network:
+    """Clients stay in the calling process's namespace, and reach every node during a partition."""
+
+    def __init__(self, node_names: list[str]) -> None:
+        self.addresses = {name: f"10.0.0.{10 + index}" for index, name in enumerate(node_names)}
+        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/run"], check=True)
+        _run_ip_commands(
+            "link set lo up",
+            "link add name bridge0 type bridge",
+            f"address add {_CLIENT_ADDRESS}/24 dev bridge0",
+            "link set bridge0 up",
+        )
+        for index, (name, address) in enumerate(self.addresses.items()):
+            _run_ip_commands(
+                f"netns add {name}",
+                f"link add name port{index} type veth peer name eth0 netns {name}",
+                f"link set port{index} master bridge0 up",
+            )
+            _run_ip_commands(
+                "link set lo up",
+                f"address add {address}/24 dev eth0",
+                "link set eth0 up",
+                f"neighbor add {_DROP_GATEWAY} lladdr {_DROP_HARDWARE_ADDRESS} dev eth0",
+                f"route add default via {_DROP_GATEWAY} table {_DROP_TABLE}",
+                namespace=name,
+            )
+
+    def get_command_prefix(self, name: str) -> list[str]:
+        return ["nsenter", f"--net=/run/netns/{name}"]
+
+    def set_packet_loss(
+        self, links: Iterable[tuple[str, str]], *, is_lost: bool, requests_only: bool = False
+    ) -> None:
+        """Start or stop dropping packets on each (source, destination) link.
+
+        With `requests_only`, the destination can still connect to the source and get replies.
+        """
+        action = "add" if is_lost else "delete"
+        selector = f"ipproto tcp dport {_LISTENER_PORTS}" if requests_only else ""
+        commands: dict[str, list[str]] = {}
+        for source, destination in links:
+            rule = f"rule {action} to {self.addresses[destination]} {selector} table {_DROP_TABLE}"
+            commands.setdefault(source, []).append(rule)
+        for source, rules in commands.items():
+            _run_ip_commands(*rules, namespace=source)
+
+
+def _run_ip_commands(*commands: str, namespace: str | None = None) -> None:
+    options = ["-netns", namespace] if namespace else []
+    subprocess.run(
+        ["ip", *options, "-batch", "-"], input="\n".join(commands), text=True, check=True
+    )

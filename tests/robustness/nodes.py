@@ -1,0 +1,166 @@
+"""A local cluster in which each node has its own network, data file system and clocks."""
+
+import asyncio
+import contextlib
+import errno
+import hashlib
+import os
+import shutil
+import signal
+import struct
+import subprocess
+import sys
+from pathlib import Path
+
+import aiohttp
+
+from rookfl.client.operator import OperatorClient
+from rookfl.client.transport import HttpTransport
+from rookfl.cluster.local import LocalCluster
+from rookfl.cluster.node_files import NodeAddress, write_cluster_files
+from rookfl.protocol.errors import ProtocolError
+from tests.robustness.network import Network
+
+_FIRST_PORT = 7000
+_DOMAIN_COUNT = 3
+_DISK_BYTES = 16 * 2**30
+_FILLER_FILE = "filler"
+
+
+class IsolatedCluster(LocalCluster):
+    """Requires `enter_private_namespaces`. Data directories are tmpfs, so that they can fill up."""
+
+    def __init__(self, directory: Path, coordinator_count: int, aggregator_count: int) -> None:
+        coordinator_names = [f"coordinator-{index}" for index in range(coordinator_count)]
+        self.domains = {
+            f"aggregator-{index}": f"domain-{index % _DOMAIN_COUNT}"
+            for index in range(aggregator_count)
+        }
+        self.network = Network([*coordinator_names, *self.domains])
+        nodes = [
+            NodeAddress(name, address, _FIRST_PORT, self.domains.get(name))
+            for name, address in self.network.addresses.items()
+        ]
+        write_cluster_files(
+            directory, nodes[:coordinator_count], nodes[coordinator_count:], use_tls=True
+        )
+        super().__init__(directory)
+        for index, name in enumerate(self.node_names):
+            self._mount_disk(name)
+            (self.directory / name / "clock-offset").write_bytes(bytes(8))
+            self.command_prefixes[name] = [
+                *self.network.get_command_prefix(name),
+                # Monotonic clocks of different machines are unrelated.
+                *("unshare", "--time", f"--monotonic={index * 1000}"),
+                *(sys.executable, "-P", str(Path(__file__).with_name("skewed_clock.py"))),
+                str(self.directory / name / "clock-offset"),
+            ]
+
+    def signal_nodes(self, names: list[str], signal_number: int) -> None:
+        process_ids = self.get_process_ids()
+        for name in process_ids.keys() & names:
+            os.killpg(process_ids[name], signal_number)
+
+    def set_clock_offset(self, name: str, offset_seconds: float) -> None:
+        with (self.directory / name / "clock-offset").open("r+b") as file:
+            file.write(struct.pack("q", int(offset_seconds * 1e9)))
+
+    def wipe_disk(self, name: str) -> None:
+        _run_command("find", self._get_disk(name), "-mindepth", "1", "-delete")
+
+    def save_disk(self, name: str) -> None:
+        """Copy the disk as a power loss would leave it, for a later `restore_disk`."""
+        self.signal_nodes([name], signal.SIGSTOP)
+        self._copy_disk(name)
+        self.signal_nodes([name], signal.SIGCONT)
+
+    def restore_disk(self, name: str) -> None:
+        self.wipe_disk(name)
+        _run_command("cp", "-a", f"{self.directory / name}/saved-data/.", self._get_disk(name))
+
+    def delete_saved_disks(self) -> None:
+        for name in self.node_names:
+            shutil.rmtree(self.directory / name / "saved-data")
+
+    def fill_disk(self, name: str) -> None:
+        disk = self._get_disk(name)
+        # The margin allows for writes between the measurement and the resize.
+        size = shutil.disk_usage(disk).used + 128 * 2**20
+        _run_command("mount", "--options-mode=ignore", "-o", f"remount,size={size}", disk)
+        try:
+            with (disk / _FILLER_FILE).open("wb", buffering=0) as file:
+                while True:
+                    file.write(bytes(2**20))
+        except OSError as error:
+            if error.errno != errno.ENOSPC:
+                raise
+
+    def free_disk(self, name: str) -> None:
+        disk = self._get_disk(name)
+        _run_command("mount", "--options-mode=ignore", "-o", f"remount,size={_DISK_BYTES}", disk)
+        (disk / _FILLER_FILE).unlink()
+
+    def get_blob_directory(self, name: str, job_id: str, version: int) -> Path:
+        return self._get_disk(name) / "blobs" / job_id / str(version)
+
+    def has_blob(self, name: str, job_id: str, version: int, digest: str) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            content = (self.get_blob_directory(name, job_id, version) / digest).read_bytes()
+            return hashlib.sha256(content).hexdigest() == digest
+        return False
+
+    def request_blob(self, name: str, job_id: str, version: int, digest: str) -> None:
+        urls = [self.read_node_config(name).listener.url]
+        self._call_operator(urls, lambda operator: operator.get_blob(job_id, version, digest))
+
+    def find_leader(self) -> str | None:
+        status = self._call_operator(self.operator_urls, OperatorClient.get_cluster)
+        return status and status.leader
+
+    def find_etcd_leader(self) -> str | None:
+        async def query_members() -> str | None:
+            async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(1)) as session:
+                for name in self.coordinator_names:
+                    config = self.read_node_config(name)
+                    url = f"{config.etcd_member.client_listener.url}/v3/maintenance/status"
+                    context = config.peer_tls.create_client_context()
+                    with contextlib.suppress(aiohttp.ClientError, TimeoutError, KeyError):
+                        status = await (await session.post(url, json={}, ssl=context)).json()
+                        if status["leader"] == status["header"]["member_id"]:
+                            return name
+            return None
+
+        return asyncio.run(query_members())
+
+    def _call_operator(self, urls, call):
+        """Return the result of `call(operator)`, or None after an error."""
+
+        async def run_call():
+            async with HttpTransport(self.ca_file) as transport:
+                token = self.operator_token
+                with contextlib.suppress(ProtocolError):
+                    return await call(
+                        OperatorClient(urls, token, transport, retry_timeout_seconds=2)
+                    )
+
+        return asyncio.run(run_call())
+
+    def _get_disk(self, name: str) -> Path:
+        return self.directory / name / "data"
+
+    def _copy_disk(self, name: str) -> None:
+        saved_disk = self.directory / name / "saved-data"
+        shutil.rmtree(saved_disk, ignore_errors=True)
+        _run_command("cp", "-a", "--sparse=always", self._get_disk(name), saved_disk)
+
+    def _mount_disk(self, name: str) -> None:
+        self._get_disk(name).mkdir(exist_ok=True)
+        self._copy_disk(name)
+        _run_command(
+            "mount", "-t", "tmpfs", "-o", f"size={_DISK_BYTES}", "tmpfs", self._get_disk(name)
+        )
+        self.restore_disk(name)
+
+
+def _run_command(*arguments: str | Path) -> None:
+    subprocess.run(arguments, check=True)

@@ -1,0 +1,61 @@
+"""Follows a growing history for the fault injector, and samples the nodes' memory."""
+
+import contextlib
+import threading
+from collections import defaultdict
+from pathlib import Path
+
+import psutil
+
+from rookfl.cluster.local import LocalCluster
+from tests.robustness.history import (
+    EVENT_DECODER,
+    Exchange,
+    HistoryWriter,
+    MemorySample,
+    Run,
+    get_time,
+)
+from tests.robustness.index import extract_version
+
+
+class HistoryFollower:
+    def __init__(self, directory: Path) -> None:
+        self.job_id = ""
+        self.accepted_ids: set[str] = set()
+        # Version to the digests of its model and manifest, as far as replies have named them.
+        self.digests: dict[int, set[str]] = defaultdict(set)
+        self._directory = directory
+        self._offsets: dict[Path, int] = defaultdict(int)
+
+    @property
+    def latest_version(self) -> int:
+        return max(self.digests, default=-1)
+
+    def read_new_events(self) -> None:
+        for path in self._directory.glob("*.jsonl"):
+            with path.open("rb") as file:
+                file.seek(self._offsets[path])
+                complete_lines, separator, _ = file.read().rpartition(b"\n")
+            self._offsets[path] += len(complete_lines + separator)
+            for event in EVENT_DECODER.decode_lines(complete_lines):
+                if isinstance(event, Run):
+                    self.job_id = event.job_id
+                elif isinstance(event, Exchange):
+                    self._record_exchange(event)
+
+    def _record_exchange(self, exchange: Exchange) -> None:
+        if exchange.reply.get("status") == "accepted":
+            self.accepted_ids.add(exchange.reply["update_id"])
+        if read := extract_version(exchange):
+            self.digests[read.version] |= {read.model_digest, read.manifest_digest} - {None}
+
+
+def sample_memory(cluster: LocalCluster, writer: HistoryWriter, stop: threading.Event) -> None:
+    """Resident memory includes mapped shared memory, and each node includes its etcd member."""
+    while not stop.wait(1.0):
+        for name, process_id in cluster.get_process_ids().items():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                node = psutil.Process(process_id)
+                size = sum(item.memory_info().rss for item in [node, *node.children(True)])
+                writer.write_event(MemorySample(node=name, time=get_time(), resident_bytes=size))

@@ -1,0 +1,243 @@
+"""Phones that follow the protocol most of the time, and otherwise misuse it."""
+
+import asyncio
+import random
+import secrets
+from collections import Counter
+from collections.abc import Coroutine
+from contextlib import suppress
+
+import numpy as np
+
+from rookfl.client.device import AsyncDeviceClient
+from rookfl.client.failover import FailoverClient
+from rookfl.core.tensors import encode_tensors, split_vector
+from rookfl.protocol import device as wire
+from rookfl.protocol.device import Assignment, Receipt
+from rookfl.protocol.errors import ProtocolError
+from rookfl.protocol.tokens import issue_device_token
+from tests.robustness.deltas import create_delta
+from tests.robustness.history import RoundIntent, RoundKind, Run, get_time
+from tests.robustness.recording import Recorder, RecordingTransport
+
+INELIGIBLE_CLIENT = "ineligible-phone"
+
+_ROUND_KIND_WEIGHTS = {
+    RoundKind.NORMAL: 84,
+    RoundKind.EXACT: 6,
+    RoundKind.SHORT: 6,
+    RoundKind.EXACT_SILENT: 2,
+    RoundKind.SHORT_SILENT: 2,
+}
+_FAILURE_PROBABILITY = 0.02
+_MISUSE_PROBABILITY = 0.15
+_MAX_TRAINING_SECONDS = 1.5
+_MISUSE_RETRY_SECONDS = 0.5
+
+
+class Fleet:
+    """What the phones of one load process share."""
+
+    def __init__(
+        self,
+        run: Run,
+        recorder: Recorder,
+        device_urls: list[str],
+        group: asyncio.TaskGroup,
+        process_index: int,
+        process_count: int,
+        max_transfer_count: int,
+    ) -> None:
+        self.run = run
+        self.recorder = recorder
+        self.device_urls = device_urls
+        self.group = group
+        self.transfer_slots = asyncio.Semaphore(max_transfer_count)
+        self.highest_round_id = 0
+        self.is_stopping = False
+        # Of any phone. Another phone presents its ticket.
+        self.last_assignment: Assignment | None = None
+        self._process_index = process_index
+        self._process_count = process_count
+        self._uploader_counts: Counter[int] = Counter()
+
+    def choose_action(self, round_id: int) -> str:
+        """Return what the next invited phone does: upload, abort, vanish or upload_late."""
+        [kind] = random.Random(f"{self.run.seed}/{round_id}").choices(
+            list(_ROUND_KIND_WEIGHTS), list(_ROUND_KIND_WEIGHTS.values())
+        )
+        if round_id > self.highest_round_id:
+            self.highest_round_id = round_id
+            self.recorder.writer.write_event(RoundIntent(round_id=round_id, kind=kind))
+        generator = self.recorder.generator
+        if kind is RoundKind.NORMAL:
+            actions = ["upload", "race", "abort", "vanish", "upload_late"]
+            return generator.choices(actions, [80, 4, 8, 5, 3])[0]
+        total = self.run.config.quorum - (kind in (RoundKind.SHORT, RoundKind.SHORT_SILENT))
+        self._uploader_counts[round_id] += 1
+        share = len(range(self._process_index, total, self._process_count))
+        if self._uploader_counts[round_id] <= share:
+            return "upload"
+        if kind in (RoundKind.EXACT, RoundKind.SHORT):
+            return "abort"
+        return generator.choice(["vanish", "upload_late"])
+
+    def encode_delta(self, delta: np.ndarray) -> bytes:
+        return encode_tensors(split_vector(delta, self.recorder.schema))
+
+
+class Phone:
+    def __init__(self, fleet: Fleet, device_id: str, device_key: str) -> None:
+        self._fleet = fleet
+        self._generator = generator = random.Random(f"{fleet.run.seed}/{device_id}")
+        token = issue_device_token(device_key, device_id)
+        transport = RecordingTransport(fleet.recorder, device_id, _FAILURE_PROBABILITY)
+        self._client = AsyncDeviceClient(
+            fleet.device_urls,
+            fleet.run.job_id,
+            token,
+            transport,
+            locale=generator.choices(["en", "es", "hi", "sw"], [8, 4, 2, 1])[0],
+            link_class=generator.randrange(4),
+            retry_timeout_seconds=2.0,
+        )
+        self._raw_client = FailoverClient(fleet.device_urls, token, transport)
+        self._previous_assignment: Assignment | None = None
+
+    async def run_rounds(self) -> None:
+        fleet = self._fleet
+        while True:
+            try:
+                assignment = await self._client.wait_for_assignment()
+            except ProtocolError:
+                await asyncio.sleep(1)
+                continue
+            if fleet.is_stopping and assignment.round_id > fleet.highest_round_id:
+                return
+            await self._complete_assignment(assignment)
+            self._client.completed_round_id = assignment.round_id
+            self._previous_assignment = assignment
+
+    async def _complete_assignment(self, assignment: Assignment) -> None:
+        fleet, generator = self._fleet, self._generator
+        deadline = get_time() + assignment.remaining_seconds
+        action = fleet.choose_action(assignment.round_id)
+        foreign_assignment, fleet.last_assignment = fleet.last_assignment, assignment
+        if generator.random() < _MISUSE_PROBABILITY:
+            await _ignore_errors(self._client.check_in())
+        await asyncio.sleep(generator.uniform(0, _MAX_TRAINING_SECONDS))
+        async with fleet.transfer_slots:
+            await _ignore_errors(
+                self._client.download_model(assignment.model, assignment.remaining_seconds)
+            )
+            if generator.random() < _MISUSE_PROBABILITY:
+                await self._send_invalid_update(assignment, foreign_assignment)
+            if action == "upload":
+                await self._upload_update(assignment)
+            elif action == "race":
+                rival = generator.choice([self._client.abort_update, self._send_update])
+                await asyncio.gather(
+                    self._upload_update(assignment), _ignore_errors(rival(assignment))
+                )
+            elif action == "abort":
+                await _ignore_errors(self._client.abort_update(assignment))
+        if action == "upload_late":
+            fleet.group.create_task(self._upload_late(assignment, deadline))
+
+    async def _upload_update(self, assignment: Assignment) -> None:
+        fleet, generator = self._fleet, self._generator
+        update_id = secrets.token_hex(16)
+        example_count = 1 + int(generator.lognormvariate(2.5, 1.2))
+        body = fleet.encode_delta(create_delta(fleet.run, update_id))
+        uploads = [self._client.upload_update(assignment, body, example_count, update_id)]
+        if generator.random() < _MISUSE_PROBABILITY:
+            uploads.append(self._send_update(assignment, update_id, example_count))
+        receipt, *_ = await asyncio.gather(*map(_ignore_errors, uploads))
+        if receipt is None or generator.random() >= _MISUSE_PROBABILITY:
+            return
+        match generator.choice(["duplicate", "new_id", "new_payload", "abort", "status"]):
+            case "duplicate":
+                await self._send_update(assignment, update_id, example_count)
+            case "new_id":
+                await self._send_update(assignment)
+            case "new_payload":
+                other_body = fleet.encode_delta(create_delta(fleet.run, f"other-{update_id}"))
+                await self._send_update(assignment, update_id, example_count, body=other_body)
+            case "abort":
+                await _ignore_errors(self._client.abort_update(assignment))
+            case "status":
+                await _ignore_errors(self._client.get_update_status(assignment))
+
+    async def _upload_late(self, assignment: Assignment, deadline: float) -> None:
+        await asyncio.sleep(deadline + self._generator.uniform(0.5, 3) - get_time())
+        async with self._fleet.transfer_slots:
+            await self._send_update(assignment)
+
+    async def _send_invalid_update(
+        self, assignment: Assignment, foreign_assignment: Assignment | None
+    ) -> None:
+        fleet, version = self._fleet, assignment.model.version
+        update_id = secrets.token_hex(16)
+        delta = create_delta(fleet.run, update_id)
+        forged_ticket = assignment.ticket[:20] + assignment.ticket[21:]
+        headers = [
+            {wire.BASE_VERSION_HEADER: str(version - 1)},
+            {wire.BASE_VERSION_HEADER: str(version + 1)},
+            {wire.BASE_DIGEST_HEADER: "0" * 64},
+            {wire.EXAMPLE_COUNT_HEADER: "0"},
+            {wire.TICKET_HEADER: forged_ticket},
+        ]
+        if foreign_assignment not in (None, self._previous_assignment):
+            headers.append({wire.TICKET_HEADER: foreign_assignment.ticket})
+        if self._previous_assignment is not None:
+            headers.append({wire.TICKET_HEADER: self._previous_assignment.ticket})
+        match self._generator.choice(["header"] * 6 + ["nan", "truncated", "shape", "old_round"]):
+            case "header":
+                await self._send_update(assignment, headers=self._generator.choice(headers))
+            case "nan":
+                delta[self._generator.randrange(len(delta))] = np.nan
+                await self._send_update(assignment, update_id, body=fleet.encode_delta(delta))
+            case "truncated":
+                await self._send_update(assignment, update_id, body=fleet.encode_delta(delta)[:-4])
+            case "shape":
+                tensors = split_vector(delta, fleet.recorder.schema)
+                body = encode_tensors({name: tensor[None] for name, tensor in tensors.items()})
+                await self._send_update(assignment, update_id, body=body)
+            case "old_round" if self._previous_assignment is not None:
+                await self._send_update(self._previous_assignment)
+
+    async def _send_update(
+        self,
+        assignment: Assignment,
+        update_id: str | None = None,
+        example_count: int = 10,
+        *,
+        headers: dict[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> None:
+        """Upload to a random node, without the SDK's check of the status before a retry."""
+        fleet = self._fleet
+        update_id = update_id or secrets.token_hex(16)
+        headers = {
+            wire.TICKET_HEADER: assignment.ticket,
+            wire.UPDATE_ID_HEADER: update_id,
+            wire.BASE_VERSION_HEADER: str(assignment.model.version),
+            wire.BASE_DIGEST_HEADER: assignment.model.digest,
+            wire.EXAMPLE_COUNT_HEADER: str(example_count),
+            **(headers or {}),
+        }
+        body = body or fleet.encode_delta(create_delta(fleet.run, update_id))
+        path = wire.UPDATE_PATH.format(job_id=fleet.run.job_id, round_id=assignment.round_id)
+        url = self._generator.choice(fleet.device_urls) + path
+        await _ignore_errors(
+            self._raw_client.fetch_message(
+                "PUT", url, Receipt, _MISUSE_RETRY_SECONDS, headers, body
+            )
+        )
+
+
+async def _ignore_errors(request: Coroutine) -> object:
+    """Return the result, or None after an error. The checker judges the recorded reply."""
+    with suppress(ProtocolError):
+        return await request
+    return None

@@ -1,0 +1,160 @@
+"""The promises about published versions, progress and memory."""
+
+import functools
+import hashlib
+import itertools
+import re
+from collections.abc import Iterable
+
+from tests.robustness.history import Exchange, LoadEnd, MemorySample, RoundKind
+from tests.robustness.index import HistoryIndex
+from tests.robustness.update_checks import FAILOVER_SECONDS, Violations
+
+Interval = tuple[float, float]
+
+_BLOB_URL_PATTERN = re.compile(r"/(?:models|blobs)/([0-9a-f]{64})$")
+_VERSION_URL_PATTERN = re.compile(r"/versions/(\d+)")
+_MAX_READ_GAP_SECONDS = 3 * FAILOVER_SECONDS
+# An etcd member can finish a transaction that a majority had stored just before the fault.
+_IN_FLIGHT_SECONDS = 0.5
+_BASE_MEMORY_BYTES = 2**30
+_MODEL_COPY_COUNT = 128
+
+
+def check_chain(index: HistoryIndex) -> Violations:
+    """P12 and P17: every version that a client saw is part of one final chain."""
+    digests = [
+        (_compute_digest(model), _compute_digest(manifest))
+        for model, manifest in zip(index.history.models, index.history.manifests, strict=True)
+    ]
+    for version, manifest in enumerate(index.manifests):
+        expected = (version, digests[version][0], digests[version - 1][1] if version else None)
+        if (manifest.version, manifest.model_digest, manifest.parent_manifest_digest) != expected:
+            yield "P12", f"version {version} does not match its number, model or parent"
+    for read in index.reads:
+        subject = f"{_describe_exchange(index, read.exchange)} returned version {read.version}"
+        if read.version >= len(digests):
+            yield "P17", f"{subject}, which is not in the final history"
+        elif not {read.model_digest, read.manifest_digest} <= {None, *digests[read.version]}:
+            yield "P12", f"{subject} with another digest than the final history has"
+
+
+def check_freshness(index: HistoryIndex) -> Violations:
+    """P15 and P16."""
+    seen: dict[str, list[tuple[float, int]]] = {}
+    outages = [fault for fault in index.faults if not fault.has_majority]
+    for read in index.reads:
+        exchange = read.exchange
+        records = seen.setdefault(exchange.client, [(0.0, 0)])
+        if read.is_latest:
+            subject = f"{_describe_exchange(index, exchange)} returned version {read.version}"
+            if read.version < (expected := index.get_highest_version_before(exchange.start)):
+                yield "P15", f"{subject} after version {expected} was published"
+            seen_version = next(item for time, item in reversed(records) if time < exchange.start)
+            if read.version < seen_version:
+                yield "P16", f"{subject} after the client had seen {seen_version}"
+            for fault in outages:
+                if fault.start + _IN_FLIGHT_SECONDS < exchange.start and exchange.end < fault.end:
+                    yield "P15", f"{subject} while the coordinators had no majority"
+        if read.version > records[-1][1]:
+            records.append((exchange.end, read.version))
+
+
+def check_downloads(index: HistoryIndex) -> Violations:
+    """P13 and P17: published content is never denied, and no other content is served."""
+    history = index.history
+    contents = {_compute_digest(content): content for content in history.models + history.manifests}
+
+    @functools.cache
+    def compute_range_digest(digest: str, start: int, size: int) -> str:
+        return _compute_digest(contents[digest][start : start + size])
+
+    for exchange in index.exchanges:
+        subject = _describe_exchange(index, exchange)
+        if exchange.content_digest is not None:
+            digest = _BLOB_URL_PATTERN.search(exchange.url)[1]
+            is_partial = exchange.status == 206
+            start = int(re.search(r"\d+", exchange.headers["Range"])[0]) if is_partial else 0
+            if digest not in contents:
+                yield "P17", f"{subject} returned a blob that is not in the final history"
+            elif exchange.content_digest != compute_range_digest(
+                digest, start, exchange.content_size if exchange.error else len(contents[digest])
+            ):
+                yield "P17", f"{subject} returned the wrong bytes"
+        elif exchange.reply.get("retryable") is False and exchange.method == "GET":
+            published = index.get_highest_version_before(exchange.start)
+            match = _VERSION_URL_PATTERN.search(exchange.url)
+            is_published = match is not None and int(match[1]) <= published
+            if "/models/" in exchange.url and index.manifests:
+                latest = min(
+                    index.get_highest_version_before(exchange.end), len(history.models) - 1
+                )
+                is_published = exchange.url.endswith(index.manifests[latest].model_digest)
+            if is_published or exchange.reply["code"] == "unknown_job":
+                yield "P13", f"{subject} was refused with {exchange.reply['code']}"
+
+
+def check_progress(index: HistoryIndex) -> Violations:
+    """P18 and P13: outside of majority loss, versions appear and reads succeed."""
+    outages = [(fault.start, fault.end) for fault in index.faults if not fault.is_tolerated]
+    short_attempts = [
+        (attempt.start, min(attempt.end, attempt.latest_deadline))
+        for attempt in index.attempts.values()
+        if attempt.kind in (RoundKind.SHORT, RoundKind.SHORT_SILENT)
+    ]
+    max_publication_gap = 2 * index.run.config.deadline_seconds + FAILOVER_SECONDS
+    blob_times = [
+        item.end
+        for item in index.exchanges
+        if "/blobs/" in item.url and item.content_digest and not item.error
+    ]
+    for promise, subject, times, excused, limit in [
+        ("P18", "publication", list_publications(index), short_attempts, max_publication_gap),
+        ("P18", "successful read", list_latest_reads(index), [], _MAX_READ_GAP_SECONDS),
+        ("P13", "blob from any coordinator", blob_times, [], _MAX_READ_GAP_SECONDS),
+    ]:
+        for start, end in find_gaps(index, times, outages + excused):
+            if end - start > limit:
+                offset = start - index.run.start
+                yield promise, f"no {subject} for {end - start:.1f} s after {offset:.1f} s"
+    if len(index.manifests) < 2:
+        yield "P18", "no version was published"
+
+
+def check_memory(index: HistoryIndex) -> Violations:
+    """P23: a node's memory is bounded by the model's size, whatever it has received."""
+    limit = _BASE_MEMORY_BYTES + _MODEL_COPY_COUNT * 4 * index.run.parameter_count
+    samples = index.history.select_events(MemorySample)
+    for node in sorted({sample.node for sample in samples if sample.resident_bytes > limit}):
+        yield "P23", f"{node} used more than {limit} bytes of memory"
+
+
+def list_publications(index: HistoryIndex) -> list[float]:
+    return [index.get_publication_time(version) for version in range(1, len(index.manifests))]
+
+
+def list_latest_reads(index: HistoryIndex) -> list[float]:
+    return [read.exchange.end for read in index.reads if read.exchange.url.endswith("/latest")]
+
+
+def find_gaps(
+    index: HistoryIndex, times: Iterable[float], excused: Iterable[Interval] = ()
+) -> list[Interval]:
+    """Return the periods of the load that contain none of `times` and no excused interval."""
+    load_ends = [event.time for event in index.history.select_events(LoadEnd)]
+    load_end = min(load_ends, default=index.exchanges[-1].end)
+    intervals = sorted([*((time, time) for time in [*times, load_end]), *excused])
+    starts = itertools.accumulate((end for _, end in intervals), max, initial=index.run.start)
+    return [
+        (start, end)
+        for start, (end, _) in zip(starts, intervals, strict=False)
+        if start < end <= load_end
+    ]
+
+
+def _compute_digest(content: bytes) -> str:
+    return hashlib.sha256(content).hexdigest()
+
+
+def _describe_exchange(index: HistoryIndex, exchange: Exchange) -> str:
+    return f"{exchange.url} for {exchange.client} at {exchange.start - index.run.start:.2f} s"

@@ -1,0 +1,109 @@
+"""Fault schedules: read from a TOML file, or drawn from a seed."""
+
+import enum
+import random
+from collections.abc import Iterator
+from typing import Annotated
+
+from msgspec import Meta
+
+from rookfl.core.config import Settings
+
+
+class FaultKind(enum.StrEnum):
+    KILL = "kill"
+    PAUSE = "pause"
+    PARTITION = "partition"
+    # Packets that the targets send, or that are sent to them, are lost.
+    DROP_OUTBOUND = "drop_outbound"
+    DROP_INBOUND = "drop_inbound"
+    # The targets cannot call other nodes but can be called, or the reverse.
+    DROP_OUTBOUND_REQUESTS = "drop_outbound_requests"
+    DROP_INBOUND_REQUESTS = "drop_inbound_requests"
+    # Only the link between the target and `Action.peer` is cut.
+    PARTITION_PAIR = "partition_pair"
+    WIPE_DISK = "wipe_disk"
+    OLD_DISK = "old_disk"
+    CORRUPT_BLOB = "corrupt_blob"
+    FULL_DISK = "full_disk"
+    SKEW_CLOCK = "skew_clock"
+
+
+class Action(Settings, frozen=True):
+    """A target is a node name or a role.
+
+    The roles are `leader`, `etcd_leader`, `follower`, `coordinator`, `aggregator`, `domain` (the
+    aggregators of one failure domain) and `all`. A role does not choose a node twice.
+    """
+
+    kind: FaultKind
+    targets: Annotated[list[str], Meta(min_length=1)]
+    peer: str = "aggregator"
+
+
+class ScheduledFault(Settings, frozen=True):
+    """Starts once the previous fault has been recovered from and every condition holds."""
+
+    actions: Annotated[list[Action], Meta(min_length=1)]
+    duration_seconds: Annotated[float, Meta(ge=0)]
+    at_seconds: float = 0.0
+    at_accepted_count: int = 0
+    at_version: int = 0
+    # Counted from the recovery.
+    delay_seconds: float = 0.0
+    after_publication: bool = False
+
+
+class Script(Settings, frozen=True):
+    faults: list[ScheduledFault]
+
+
+_COORDINATOR_KIND_WEIGHTS = dict.fromkeys(FaultKind, 1) | {
+    FaultKind.KILL: 3,
+    FaultKind.PAUSE: 3,
+    FaultKind.PARTITION: 2,
+    FaultKind.WIPE_DISK: 2,
+}
+# An aggregator stores nothing durable.
+_AGGREGATOR_KIND_WEIGHTS = _COORDINATOR_KIND_WEIGHTS | {
+    FaultKind.WIPE_DISK: 1,
+    FaultKind.OLD_DISK: 0,
+    FaultKind.CORRUPT_BLOB: 0,
+}
+_SCOPE_WEIGHTS = {"coordinators": 45, "domain": 28, "both": 19, "majority": 4, "all": 4}
+
+
+def generate_faults(seed: int, coordinator_count: int) -> Iterator[ScheduledFault]:
+    generator = random.Random(f"faults/{seed}")
+    minority_count = (coordinator_count - 1) // 2
+
+    def choose(weights: dict):
+        return generator.choices(list(weights), list(weights.values()))[0]
+
+    def choose_coordinators(count: int) -> list[str]:
+        first = choose({"leader": 5, "etcd_leader": 3, "coordinator": 2})
+        others = [choose({"etcd_leader": 1, "coordinator": 2}) for _ in range(count - 1)]
+        return [first, *others]
+
+    def create_action(weights: dict[FaultKind, int], targets: list[str]) -> Action:
+        return Action(choose(weights), targets, choose({"aggregator": 1, "coordinator": 1}))
+
+    while True:
+        scope, actions = choose(_SCOPE_WEIGHTS), []
+        if scope in ("coordinators", "both"):
+            targets = choose_coordinators(generator.randint(1, minority_count))
+            actions.append(create_action(_COORDINATOR_KIND_WEIGHTS, targets))
+        if scope in ("domain", "both"):
+            actions.append(create_action(_AGGREGATOR_KIND_WEIGHTS, ["domain"]))
+        if scope == "majority":
+            kind = generator.choice([FaultKind.KILL, FaultKind.PAUSE, FaultKind.PARTITION])
+            actions.append(Action(kind, choose_coordinators(minority_count + 1)))
+        if scope == "all":
+            actions.append(Action(FaultKind.KILL, ["all"]))
+        yield ScheduledFault(
+            actions,
+            # Most faults outlast the 2 s node timeout. The short ones end during the failover.
+            duration_seconds=generator.uniform(*choose({(3, 9): 85, (0, 3): 15})),
+            delay_seconds=generator.uniform(0.5, 3),
+            after_publication=generator.random() < 0.2,
+        )

@@ -1,0 +1,187 @@
+"""A short run under faults passes the check, and fails it once a defect is written into it."""
+
+import dataclasses
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.instant_phones import create_schema
+from benchmarks.reference import decode_flat_model
+from rookfl.cluster.file_lock import lock_file
+from rookfl.core.manifest import decode_manifest, encode_manifest
+from rookfl.core.optimizers import compute_step
+from rookfl.core.tensors import encode_tensors, split_vector
+from tests.robustness.checker import check_history
+from tests.robustness.deltas import create_delta
+from tests.robustness.history import Exchange, LoadEnd, MemorySample, Run, read_history
+from tests.robustness.index import HistoryIndex
+
+
+@pytest.fixture(scope="module")
+def history(tmp_path_factory, pytestconfig):
+    base_directory = tmp_path_factory.getbasetemp()
+    if "PYTEST_XDIST_WORKER" in os.environ:
+        base_directory = base_directory.parent  # All workers share one run.
+    output_directory = base_directory / "robustness"
+    with lock_file(base_directory / "robustness.lock"):
+        if not output_directory.exists():
+            command = [sys.executable, "-m", "tests.robustness.faults", output_directory]
+            options = ["--script=tests/robustness/scripts/short.toml", "--deadline-seconds=20"]
+            subprocess.run([*command, *options], cwd=pytestconfig.rootpath, check=True)
+    return read_history(output_directory / "history")
+
+
+def get_broken_promises(history):
+    return {promise for promise, _ in check_history(history).violations}
+
+
+def get_entries(history):
+    return decode_manifest(history.manifests[1]).updates
+
+
+def replace_entries(history, entries):
+    """List `entries` in the manifest of version 1."""
+    manifest = replace(decode_manifest(history.manifests[1]), updates=entries)
+    manifests = [history.manifests[0], encode_manifest(manifest), *history.manifests[2:]]
+    return dataclasses.replace(history, manifests=manifests)
+
+
+def replace_model(history, entries):
+    """Publish the model of a server that summed `entries` for version 1."""
+    [run] = history.select_events(Run)
+    total = sum(
+        entry.weight * np.rint(create_delta(run, entry.update_id).astype(float) * entry.scale)
+        for entry in entries
+    )
+    unit_scale = decode_manifest(history.manifests[1]).plan.unit_scale
+    mean = total / (sum(entry.weight for entry in entries) * unit_scale)
+    step, _ = compute_step(run.config.optimizer, {}, mean, 1)
+    parameters = (decode_flat_model(history.models[0]) + step).astype(np.float32)
+    model = encode_tensors(split_vector(parameters, create_schema(run.parameter_count)))
+    return dataclasses.replace(history, models=[history.models[0], model, *history.models[2:]])
+
+
+def add_event(history, event):
+    return dataclasses.replace(history, events=[*history.events, event])
+
+
+def find_latest_read(history, version):
+    return next(
+        exchange
+        for exchange in history.select_events(Exchange)
+        if exchange.url.endswith("/latest") and exchange.reply.get("version") == version
+    )
+
+
+def test_run_under_faults_keeps_every_promise(history):
+    report = check_history(history)
+
+    assert report.violations == []
+    assert report.counts["lost_update_count"] == 0
+    assert report.counts["fault_count"] == 4
+    assert report.counts["published_count"] >= 4
+
+
+def test_model_of_exactly_the_listed_updates_passes(history):
+    assert "P1" not in get_broken_promises(replace_model(history, get_entries(history)))
+
+
+def test_update_summed_twice_is_caught(history):
+    entries = get_entries(history)
+    smallest = min(entries, key=lambda entry: entry.weight * entry.norm)
+
+    assert "P1" in get_broken_promises(replace_model(history, [*entries, smallest]))
+
+
+def test_update_summed_and_listed_twice_is_caught(history):
+    entries = [*get_entries(history), get_entries(history)[0]]
+
+    assert "P5" in get_broken_promises(replace_entries(replace_model(history, entries), entries))
+
+
+def test_listed_update_missing_from_the_sum_is_caught(history):
+    entries = sorted(get_entries(history), key=lambda entry: entry.weight * entry.norm)
+
+    assert "P1" in get_broken_promises(replace_model(history, entries[1:]))
+
+
+def test_accepted_update_missing_from_sum_and_manifest_is_caught(history):
+    entries = get_entries(history)[1:]
+
+    report = check_history(replace_entries(replace_model(history, entries), entries))
+
+    assert "P8" in dict(report.violations)
+    assert report.counts["lost_update_count"] == 1
+
+
+def test_publication_under_quorum_is_caught(history):
+    [run] = history.select_events(Run)
+    entries = get_entries(history)[: run.config.quorum]
+
+    assert "P9" not in get_broken_promises(replace_entries(history, entries))
+    assert "P9" in get_broken_promises(replace_entries(history, entries[1:]))
+
+
+def test_stale_read_is_caught(history):
+    stale_read = find_latest_read(history, 1)
+    start = find_latest_read(history, 2).end + 0.001
+
+    broken = add_event(history, replace(stale_read, start=start, end=start + 0.001))
+
+    assert get_broken_promises(broken) == {"P15", "P16"}
+
+
+def test_old_version_from_a_read_that_overlaps_the_publication_passes(history):
+    slow_read = replace(find_latest_read(history, 1), end=find_latest_read(history, 2).end + 1)
+
+    assert get_broken_promises(add_event(history, slow_read)) == set()
+
+
+@pytest.mark.parametrize(
+    ("changes", "promise"), [({"version": 10**6}, "P17"), ({"digest": "0" * 64}, "P12")]
+)
+def test_read_outside_the_final_history_is_caught(history, changes, promise):
+    read = find_latest_read(history, 1)
+
+    broken = add_event(history, replace(read, reply=read.reply | changes))
+
+    assert promise in get_broken_promises(broken)
+
+
+@pytest.mark.parametrize("promise", ["P3", "P6", "P7"])
+def test_listed_invalid_upload_is_caught(history, promise):
+    upload = next(
+        uploads[0]
+        for uploads in HistoryIndex(history).uploads_by_id.values()
+        if all(upload.defect and upload.defect[0] == promise for upload in uploads)
+    )
+    entries = get_entries(history)
+
+    broken = replace_entries(history, [*entries, replace(entries[0], update_id=upload.update_id)])
+
+    assert promise in get_broken_promises(broken)
+
+
+def test_cluster_that_stops_answering_is_caught(history):
+    [load_end] = history.select_events(LoadEnd)
+    events = [event for event in history.events if event is not load_end]
+    events.append(LoadEnd(time=load_end.time + 600))
+
+    assert get_broken_promises(dataclasses.replace(history, events=events)) == {"P13", "P18"}
+
+
+def test_unbounded_memory_is_caught(history):
+    sample = MemorySample(node="aggregator-0", time=0, resident_bytes=29 * 10**9)
+
+    assert get_broken_promises(add_event(history, sample)) == {"P23"}
+
+
+def test_text_in_a_request_is_caught(history):
+    check_in = next(item for item in history.select_events(Exchange) if item.method == "POST")
+    request = check_in.request | {"typed_text": "hello"}
+
+    assert get_broken_promises(add_event(history, replace(check_in, request=request))) == {"P22"}

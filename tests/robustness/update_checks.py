@@ -1,0 +1,214 @@
+"""The promises about updates and attempts. Each check yields (promise, message) pairs."""
+
+import functools
+import zlib
+from collections import Counter
+from collections.abc import Iterator
+
+from benchmarks.reference import ReferenceModel, SentUpdate
+from rookfl.core.manifest import Manifest, UpdateEntry
+from rookfl.protocol import device as wire
+from rookfl.protocol.device import CheckIn
+from tests.robustness.deltas import create_delta
+from tests.robustness.index import Attempt, HistoryIndex, Upload
+from tests.robustness.phones import INELIGIBLE_CLIENT
+
+Violations = Iterator[tuple[str, str]]
+
+FAILOVER_SECONDS = 5.0
+
+# The cluster clock on one node lags another's by at most a heartbeat's transit time.
+_CLOCK_ERROR_SECONDS = 0.5
+_ALLOWED_HEADERS = {
+    "Content-Length",
+    "Content-Type",
+    "Range",
+    wire.TICKET_HEADER,
+    wire.UPDATE_ID_HEADER,
+    wire.BASE_VERSION_HEADER,
+    wire.BASE_DIGEST_HEADER,
+    wire.EXAMPLE_COUNT_HEADER,
+}
+
+
+def check_manifests(index: HistoryIndex) -> Violations:
+    """P2 to P9 and P11: each entry is one valid, timely upload that was not refused."""
+    id_counts = Counter(entry.update_id for item in index.manifests for entry in item.updates)
+    for update_id, count in id_counts.items():
+        if count > 1:
+            yield "P5", f"update {update_id} is listed {count} times"
+    for manifest in index.manifests[1:]:
+        clients = set()
+        for entry in manifest.updates:
+            subject = f"update {entry.update_id} in version {manifest.version}"
+            uploads = yield from _match_uploads(index, manifest, entry, subject)
+            if not uploads:
+                continue
+            client = uploads[0].exchange.client
+            if client in clients:
+                yield "P5", f"{subject} is the second one of {client}"
+            clients.add(client)
+            request = index.attempts[manifest.round_id].assignments[client][0].request
+            expected = (f"{request['locale']}/{request['link_class']}", uploads[0].example_count)
+            if (entry.stratum, entry.example_count) != expected:
+                yield "P2", f"{subject} should have the stratum and example count {expected}"
+        if len(clients) < index.run.config.quorum:
+            yield "P9", f"version {manifest.version} has valid updates of {len(clients)} phones"
+        if manifest.config != index.run.config:
+            yield "P2", f"version {manifest.version} declares another configuration"
+
+
+def _match_uploads(index: HistoryIndex, manifest: Manifest, entry: UpdateEntry, subject: str):
+    """Return the uploads that justify `entry`, or yield why there is none."""
+    uploads = index.uploads_by_id.get(entry.update_id, [])
+    if uploads and all(upload.defect for upload in uploads):
+        promise, reason = uploads[0].defect
+        yield promise, f"{subject} is listed although {reason}"
+        return []
+    checksum = zlib.crc32(create_delta(index.run, entry.update_id))
+    publication_time = index.get_publication_time(manifest.version)
+    deadline = index.attempts[manifest.round_id].latest_deadline + _CLOCK_ERROR_SECONDS
+    conditions = [
+        ("P3", "was never sent", lambda item: not item.defect),
+        ("P3", "was sent with another delta", lambda u: u.exchange.payload.checksum == checksum),
+        ("P6", "was sent to another round", lambda item: item.round_id == manifest.round_id),
+        ("P3", "was sent too late", lambda u: u.exchange.payload.sent_time < publication_time),
+        ("P8", "was only ever refused", lambda item: not item.is_refused),
+        ("P11", "began after the deadline", lambda item: item.exchange.start < deadline),
+    ]
+    for promise, problem, condition in conditions:
+        if not (uploads := list(filter(condition, uploads))):
+            yield promise, f"{subject} {problem}"
+            break
+    return uploads
+
+
+def check_models(index: HistoryIndex) -> Violations:
+    """P1 and P2. A residue (P4) or a lost optimizer state (P14) also shows as P1."""
+    if not index.manifests:
+        yield "P13", "the final history has no version"
+        return
+    reference = ReferenceModel(index.run.config, index.history.models[0], thread_count=4)
+    for manifest, model in zip(index.manifests[1:], index.history.models[1:], strict=True):
+        if not manifest.updates:
+            yield "P1", f"version {manifest.version} lists no update"
+            return
+        # `check_manifests` shows that these deltas and example counts are the ones that were sent.
+        sent_updates = {
+            entry.update_id: SentUpdate(
+                entry.example_count, functools.partial(create_delta, index.run, entry.update_id)
+            )
+            for entry in manifest.updates
+        }
+        comparison = reference.compare_version(manifest, model, sent_updates)
+        subject = f"version {manifest.version}"
+        if not comparison.error_ratio <= 1:
+            yield "P1", f"{subject} differs by {comparison.error_ratio:.3g} times the tolerance"
+        if not comparison.sensitivity_ratio > 1:
+            yield "P1", f"{subject} is unchecked: one update is within the tolerance"
+        for error in comparison.rule_errors:
+            yield "P2", f"{subject}: update {error}"
+
+
+def check_replies(index: HistoryIndex) -> Violations:
+    """P3 to P8: receipts and refusals agree with the uploads and with the manifest."""
+    for attempt in index.attempts.values():
+        is_published = attempt.version is not None
+        entries = index.manifests[attempt.version].updates if is_published else []
+        listed = {entry.update_id: entry for entry in entries}
+        receipts: dict[str, dict] = {}
+        listed_clients = {u.exchange.client for u in attempt.uploads if u.update_id in listed}
+        for exchange in attempt.replies:
+            reply, subject = exchange.reply, f"{exchange.client} in round {attempt.round_id}"
+            if reply.get("status") == "aborted" and exchange.client in listed_clients:
+                yield "P8", f"{subject} was told that it aborted, but its update is listed"
+            if reply.get("status") != "accepted":
+                continue
+            if receipts.setdefault(exchange.client, reply) != reply:
+                yield "P5", f"{subject} got two receipts: {receipts[exchange.client]} and {reply}"
+            entry = listed.get(reply["update_id"])
+            if entry and (entry.pseudonym, entry.weight) != (reply["pseudonym"], reply["weight"]):
+                yield "P8", f"{subject} got the receipt {reply}, but the entry is {entry}"
+        for upload in attempt.uploads:
+            yield from _check_upload_reply(index, upload, upload.update_id in listed)
+        for update_id in sorted(find_lost_updates(index, attempt)):
+            outcome = "is not in its manifest" if is_published else "was abandoned with a quorum"
+            yield "P8", f"accepted update {update_id} of round {attempt.round_id} {outcome}"
+
+
+def _check_upload_reply(index: HistoryIndex, upload: Upload, is_listed: bool) -> Violations:
+    reply = upload.exchange.reply
+    subject = f"upload {upload.update_id} in round {upload.round_id}"
+    copies = index.uploads_by_id[upload.update_id]
+    if reply.get("status") == "accepted":
+        if reply["update_id"] != upload.update_id:
+            yield "P8", f"{subject} got the receipt of update {reply['update_id']}"
+        elif all(copy.defect for copy in copies):
+            yield upload.defect[0], f"{subject} was accepted although {upload.defect[1]}"
+    elif upload.is_refused and is_listed and not upload.defect:
+        yield "P8", f"{subject} was refused with {reply['code']}, but it is listed"
+
+
+def find_lost_updates(index: HistoryIndex, attempt: Attempt) -> set[str]:
+    accepted_ids = attempt.accepted_ids
+    if attempt.version is not None:
+        listed_ids = {entry.update_id for entry in index.manifests[attempt.version].updates}
+        return accepted_ids - listed_ids
+    has_quorum = len(accepted_ids) >= index.run.config.quorum
+    is_lost = attempt.is_abandoned and has_quorum and index.is_within_fault_model(attempt)
+    return accepted_ids if is_lost else set()
+
+
+def check_attempts(index: HistoryIndex) -> Violations:
+    """P10 and P11: an abandoned attempt stays abandoned, and one with a quorum is not abandoned."""
+    for attempt in index.attempts.values():
+        subject = f"round {attempt.round_id}"
+        if attempt.version is not None and attempt.is_reported_abandoned:
+            yield "P10", f"{subject} was reported abandoned, but published {attempt.version}"
+        bases = {
+            exchange.reply["model"]["version"]
+            for exchanges in attempt.assignments.values()
+            for exchange in exchanges
+        }
+        earlier_count = sum(item.round_id < attempt.round_id for item in index.manifests[1:])
+        if bases - {earlier_count}:
+            yield "P10", f"{subject} has base versions {bases}; expected {earlier_count}"
+        if not attempt.is_abandoned or not index.is_within_fault_model(attempt):
+            continue
+        aborted_clients = {item.client for item in attempt.replies if item.method == "DELETE"}
+        timely_clients = {
+            upload.exchange.client
+            for upload in attempt.uploads
+            if not upload.defect
+            and upload.exchange.start < attempt.earliest_deadline - FAILOVER_SECONDS
+        }
+        if len(timely_clients - aborted_clients) >= index.run.config.quorum:
+            cause = f"{len(timely_clients)} phones uploaded in time ({attempt.abandon_reason})"
+            yield "P11", f"{subject} was abandoned although {cause}"
+
+
+def check_selection(index: HistoryIndex) -> Violations:
+    """P21."""
+    for attempt in index.attempts.values():
+        subject = f"round {attempt.round_id}"
+        if len(attempt.assignments) > index.run.config.cohort_size:
+            yield "P21", f"{subject} invited {len(attempt.assignments)} phones"
+        all_tickets = set()
+        for client, exchanges in attempt.assignments.items():
+            tickets = {exchange.reply["ticket"] for exchange in exchanges}
+            if len(tickets) > 1 or tickets & all_tickets:
+                yield "P21", f"{subject} gave {client} several tickets, or another phone's"
+            all_tickets |= tickets
+            if client == INELIGIBLE_CLIENT:
+                yield "P21", f"{subject} invited a phone with a forged token"
+            if any(item.request["completed_round_id"] >= attempt.round_id for item in exchanges):
+                yield "P21", f"{subject} invited {client} after it had completed the round"
+
+
+def check_privacy(index: HistoryIndex) -> Violations:
+    """P22: requests hold only the protocol's fields and the model's tensors."""
+    for exchange in index.exchanges:
+        names = exchange.headers.keys() - _ALLOWED_HEADERS
+        names |= (exchange.request or {}).keys() - set(CheckIn.__struct_fields__)
+        if names or (exchange.payload and not exchange.payload.has_only_model_tensors):
+            yield "P22", f"a request to {exchange.url} has extra data: {names or 'in its body'}"
