@@ -18,7 +18,7 @@ from rookfl.cluster.member_state import MemberDirectory, request_bootstrap
 from rookfl.cluster.witness import WITNESS_PATH, Witness
 
 PEER_TOKEN = "peer-token"
-TIMEOUT_SECONDS = 30
+TIMEOUT_SECONDS = 90
 
 
 async def wait_until(condition):

@@ -38,7 +38,10 @@ _EXIT_PATTERNS = {
         r"no space left|quota exceeded|file too large|input/output error|read-only file system"
         r"|permission denied|too many open files|out of memory|cannot allocate memory"
     ),
-    ExitCause.CORRUPT_DATA: r'^panic: |^fatal error: |"level":"(panic|fatal)".*(WAL|wal|snap|db)',
+    ExitCause.CORRUPT_DATA: (
+        r'^panic: |^fatal error: |"level":"fatal".*"(msg|error)":"[^"]*'
+        r"\b(WAL|wal|walpb|proto|snap|snapshot|database)\b"
+    ),
 }
 
 

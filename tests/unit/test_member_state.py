@@ -1,0 +1,89 @@
+"""The witness counters, the bootstrap marker and the diagnosis of etcd's exit."""
+
+import asyncio
+import shutil
+import tempfile
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rookfl.cluster.errors import ClusterError
+from rookfl.cluster.etcd_binary import resolve_etcd_binary
+from rookfl.cluster.etcd_process import ExitCause, classify_output_line
+from rookfl.cluster.local import LocalCluster
+from rookfl.cluster.member_state import MemberDirectory, MemberState, request_bootstrap
+from rookfl.cluster.witness import Witness
+
+NAME = "coordinator-0"
+
+
+def create_config(directory):
+    cluster = LocalCluster.create(Path(directory), coordinator_count=1, aggregator_count=0)
+    return cluster.read_node_config(NAME)
+
+
+@settings(derandomize=True, deadline=None, max_examples=25)
+@given(st.integers(0, 5), st.integers(0, 5), st.integers(1, 7))
+def test_only_replacement_clears_the_evidence_of_an_old_disk(counter, witnessed, advance_count):
+    async def check_witness(config):
+        directory = MemberDirectory(config)
+        directory.write_state(MemberState(counter=counter, witnessed={NAME: witnessed}))
+        for _ in range(advance_count):
+            witness = Witness(config, directory, "", "token")
+            await witness.advance_counter()
+            assert witness.is_disk_behind == (witnessed > counter)
+        await witness.mark_disk_replaced()
+        assert not Witness(config, directory, "", "token").is_disk_behind
+        assert directory.read_state().counter > max(counter, witnessed)
+
+    with tempfile.TemporaryDirectory() as cluster_directory:
+        asyncio.run(check_witness(create_config(cluster_directory)))
+
+
+def test_bootstrap_request_is_ignored_after_a_start(tmp_path):
+    config = create_config(tmp_path)
+    directory = MemberDirectory(config)
+    directory.write_state(MemberState(counter=4))
+    request_bootstrap(config)
+    assert directory.read_state() == MemberState(counter=4)
+    shutil.rmtree(config.data_directory)
+    request_bootstrap(config)
+    assert directory.read_state().is_bootstrap_requested
+
+
+def test_state_of_a_later_format_is_refused(tmp_path):
+    config = create_config(tmp_path)
+    (config.data_directory / "etcd" / "state.json").write_text('{"format_version": 2}')
+    with pytest.raises(ClusterError, match="unsupported format"):
+        MemberDirectory(config).read_state()
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_cause"),
+    [
+        ("panic: tocommit(16010) is out of range [lastIndex(1851)].", ExitCause.LOST_ENTRIES),
+        ("panic: failed to open database", ExitCause.CORRUPT_DATA),
+        ('{"level":"fatal","msg":"failed","error":"walpb: crc mismatch"}', ExitCause.CORRUPT_DATA),
+        ("panic: write wal/0.tmp: no space left on device", ExitCause.RESOURCE_FAILURE),
+        ("fatal error: runtime: out of memory", ExitCause.RESOURCE_FAILURE),
+        (
+            '{"level":"fatal","error":"bind: address already in use","stacktrace":"wal.go"}',
+            ExitCause.UNKNOWN,
+        ),
+        ('{"level":"warn","msg":"slow WAL fdatasync"}', ExitCause.UNKNOWN),
+    ],
+)
+def test_exit_cause_is_classified(line, expected_cause):
+    assert classify_output_line(line) is expected_cause
+
+
+def test_configured_etcd_binary_precedes_path(tmp_path, monkeypatch):
+    for name in ("etcd", "configured"):
+        (tmp_path / name).touch(mode=0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    assert resolve_etcd_binary(tmp_path / "configured") == tmp_path / "configured"
+    assert resolve_etcd_binary() == tmp_path / "etcd"
+    with pytest.raises(ClusterError, match="is not an executable file"):
+        resolve_etcd_binary(tmp_path / "absent")
