@@ -50,13 +50,10 @@ class CheckInService:
             return assignment
 
         job = self._view.snapshot.jobs[job_id]
-        if job.selecting_round and self._has_slot(job, job.selecting_round, device_id):
+        if (pool := self._pools.get(job_id)) and self._has_slot(job, device_id):
             job_key = self._resources.get_job_key(job)
-            pseudonym = selection.compute_pseudonym(
-                job_key, job.selecting_round.round_id, device_id
-            )
+            pseudonym = selection.compute_pseudonym(job_key, pool.round_id, device_id)
             stratum = selection.format_stratum(request.locale, request.link_class)
-            pool = self._pools[job_id]
             if not await pool.wait_for_release(pseudonym, stratum, _CANDIDATE_HOLD_SECONDS):
                 return Pending()
             job = self._view.snapshot.jobs[job_id]
@@ -127,11 +124,11 @@ class CheckInService:
         round_ = job.active_round
         return round_ if round_ and is_accepting_updates(round_, self._view.get_time()) else None
 
-    def _has_slot(self, job: Job, round_: Round, device_id: str) -> bool:
+    def _has_slot(self, job: Job, device_id: str) -> bool:
         if job.config.check_in_period_seconds == 0:
             return True
         last_slot, _ = self._get_slots(job, device_id)
-        return last_slot >= round_.phase_started_at
+        return job.selecting_round is not None and last_slot >= job.selecting_round.phase_started_at
 
     def _get_retry_window(self, job: Job, device_id: str) -> RetryWindow:
         window_seconds = job.config.selection_window_seconds
@@ -156,7 +153,7 @@ class CheckInService:
 
     def _update_pools(self, snapshot: Snapshot) -> None:
         for job_id, job in snapshot.jobs.items():
-            round_id = job.selecting_round.round_id if job.selecting_round else None
+            round_id = job.next_round_id
             if job_id in self._pools and self._pools[job_id].round_id != round_id:
                 self._pools.pop(job_id).release_all()
             if round_id is not None and job_id not in self._pools:

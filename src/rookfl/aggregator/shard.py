@@ -201,7 +201,7 @@ class Shard:
                     # Without etcd this node cannot tell a dead peer from its own isolation.
                     self.failing_since = None
                 elif self.failing_since is None:
-                    logger.warning("shard %s: %s", self.head.key, error.message)
+                    logger.warning("shard %s: %s", self.head.key, error)
                     self.failing_since = started_at
                 await asyncio.sleep(RETRY_SECONDS)
             else:

@@ -68,14 +68,13 @@ class JobDriver:
                 if not self._view.is_ready:
                     self.failing_since = self._holders_missing_since = None
                 elif self.failing_since is None:
-                    logger.warning("job %s: %s", self._job_id, error.message)
+                    logger.warning("job %s: %s", self._job_id, error)
                     self.failing_since = started_at
             if self._view.snapshot.jobs[self._job_id] == job:
                 await self._wait_for_change(snapshot, job)
 
     async def _wait_for_change(self, snapshot: Snapshot, job: Job) -> None:
-        is_closing = job.active_round is not None and job.selecting_round is not None
-        if is_closing or self._get_candidate_sources(snapshot):
+        if job.selecting_round and (job.active_round or self._get_candidate_sources(snapshot)):
             await asyncio.sleep(_FAST_POLL_SECONDS)
             self._view.request_read()
         await wait_for_event(self._view.changed, self._view.timeout_seconds)

@@ -25,6 +25,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             max_body_size=MAX_REQUEST_SIZE,
             handle_peer_request=coordinator.handle_peer_request,
             peer_routes=member.routes if member else (),
+            is_ready=lambda: member is None or member.is_voting,
         )
         async with listeners, asyncio.TaskGroup() as task_group:
             if member:

@@ -52,7 +52,7 @@ class BlobRecovery:
                     for record in reversed(await self._view.read_all_versions(job_id)):
                         await self._scrub_version(job_id, record)
                 except UnavailableError as error:
-                    logger.warning("cannot scrub job %s: %s", job_id, error.message)
+                    logger.warning("cannot scrub job %s: %s", job_id, error)
 
     async def _scrub_version(self, job_id: str, record: VersionRecord) -> None:
         for digest in self._view.snapshot.jobs[job_id].get_retained_digests(record):

@@ -48,7 +48,7 @@ class BlobReplicator:
             try:
                 await self.write_local_blob(blob_id, content)
             except UnavailableError as error:
-                logger.warning("%s", error.message)
+                logger.warning("%s", error)
         return content
 
     async def read_blobs(

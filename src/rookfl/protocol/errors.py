@@ -99,10 +99,17 @@ class RetryableError(ProtocolError):
 
 
 class UnavailableError(RetryableError):
-    """A node, or a service that it depends on, gave no definite answer."""
+    """A node, or a service that it depends on, gave no definite answer.
 
-    def __init__(self, message: str) -> None:
+    `detail` may name internal addresses, so it is logged and never sent in a reply.
+    """
+
+    def __init__(self, message: str, detail: str | None = None) -> None:
         super().__init__(ErrorCode.UNAVAILABLE, message)
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return super().__str__() + (f" ({self.detail})" if self.detail else "")
 
 
 def create_error_reply(error: ProtocolError) -> ErrorReply:

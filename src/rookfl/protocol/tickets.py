@@ -7,8 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.protocol.errors import ErrorCode, RefusalError
-
-_ALGORITHM = "HS256"
+from rookfl.protocol.tokens import load_signing_key
 
 
 class Ticket(Struct, frozen=True):
@@ -27,13 +26,17 @@ def derive_key(key: bytes, purpose: str) -> bytes:
 
 
 def sign_ticket(job_key: bytes, ticket: Ticket) -> str:
-    return jwt.encode(msgspec.structs.asdict(ticket), derive_key(job_key, "ticket"), _ALGORITHM)
+    return jwt.encode(msgspec.structs.asdict(ticket), _get_ticket_key(job_key))
 
 
 def verify_ticket(job_key: bytes, text: str) -> Ticket:
     try:
-        claims = jwt.decode(text, derive_key(job_key, "ticket"), [_ALGORITHM])
+        claims = jwt.decode(text, _get_ticket_key(job_key))
     except (jwt.InvalidTokenError, UnicodeError) as error:
         message = f"the ticket was not issued for this job: {error}"
         raise RefusalError(ErrorCode.INVALID_TICKET, message) from error
     return msgspec.convert(claims, Ticket)
+
+
+def _get_ticket_key(job_key: bytes) -> jwt.Key:
+    return load_signing_key(derive_key(job_key, "ticket"))

@@ -50,6 +50,7 @@ class NodeRuntime:
         max_body_size: int,
         handle_peer_request: Callable[[PeerRequest], Awaitable[bytes]],
         peer_routes: Iterable[web.AbstractRouteDef] = (),
+        is_ready: Callable[[], bool] = lambda: True,
     ) -> AsyncIterator[None]:
         """Run the public listener and the peer listener for the duration of the context."""
 
@@ -57,8 +58,15 @@ class NodeRuntime:
             message = msgspec.msgpack.decode(await request.read(), type=PeerRequest)
             return web.Response(body=await handle_peer_request(message))
 
+        async def get_readiness(request: web.Request) -> web.Response:
+            view = self.view
+            is_registered = view.node.instance in view.snapshot.get_ready_nodes()
+            if not (view.is_ready and is_registered and is_ready()):
+                raise UnavailableError(f"{view.node.name} is not ready")
+            return create_json_response({"status": "ready"})
+
         config = self.config
-        ready_route = web.get(READY_PATH, self._get_readiness)
+        ready_route = web.get(READY_PATH, get_readiness)
         async with (
             serve_routes(
                 config.peer_listener,
@@ -72,12 +80,6 @@ class NodeRuntime:
             ),
         ):
             yield
-
-    async def _get_readiness(self, request: web.Request) -> web.Response:
-        view = self.view
-        if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
-            raise UnavailableError(f"{self.config.name} is not ready")
-        return create_json_response({"status": "ready"})
 
 
 @contextlib.asynccontextmanager

@@ -46,7 +46,7 @@ class BlobStore:
             Path(temporary_name).unlink(missing_ok=True)
         # Each directory from the version's up to the store's parent may have a new entry.
         for directory in path.parents[:4]:
-            _sync_directory(directory)
+            sync_directory(directory)
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
         """Return None if the blob is missing, unreadable or corrupt."""
@@ -77,7 +77,7 @@ class BlobStore:
         return self._directory / blob_id.job_id / str(blob_id.version) / blob_id.digest
 
 
-def _sync_directory(directory: Path) -> None:
+def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -31,7 +31,8 @@ async def call_hedged(
         while len(results) < success_count:
             if len(targets) - len(errors) < success_count:
                 raise UnavailableError(
-                    f"{success_count} of {len(targets)} servers must answer; errors: {errors}"
+                    f"fewer than {success_count} of {len(targets)} internal requests succeeded",
+                    detail="; ".join(dict.fromkeys(errors)),
                 )
             for target in targets[len(tasks) : success_count + len(errors) + hedge_count]:
                 tasks.append(asyncio.create_task(call(target)))

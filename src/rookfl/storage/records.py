@@ -75,6 +75,13 @@ class Job(Struct, frozen=True, kw_only=True):
     def is_finished(self) -> bool:
         return self.selecting_round is None and self.active_round is None
 
+    @property
+    def next_round_id(self) -> int | None:
+        """The round that opens next, even if its selection has not started."""
+        if self.selecting_round is not None:
+            return self.selecting_round.round_id
+        return None if self.active_round is None else self.active_round.round_id + 1
+
     def get_retained_digests(self, record: VersionRecord) -> list[str]:
         """Re-deriving a version needs its sum and its parent's optimizer state."""
         is_recent = record.version >= self.latest.version - self.config.verifiable_version_count

@@ -109,7 +109,7 @@ class ClusterView:
                 values = await self._store.transact(transaction)
             except UnavailableError as error:
                 if self._error is None:
-                    logger.warning("lost the connection to etcd: %s", error.message)
+                    logger.warning("lost the connection to etcd: %s", error)
                 self._error = error
                 self.changed.notify()
                 raise
