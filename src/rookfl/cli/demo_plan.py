@@ -45,7 +45,7 @@ def create_demo_plan(core_count: int, round_count: int | None) -> DemoPlan:
             deadline_seconds=20 * slowdown,
             max_version=round_count,
             check_in_period_seconds=0,
-            selection_window_seconds=slowdown,
+            selection_window_seconds=0.2,
             selection_timeout_seconds=30 * slowdown,
             optimizer=optimizer,
             training={"learning_rate": 0.2},

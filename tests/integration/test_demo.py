@@ -1,0 +1,65 @@
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from rookfl.cluster.processes import identify_process
+
+
+@pytest.fixture
+def start_demo(tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def start_process(*arguments):
+            process = subprocess.Popen(
+                [sys.executable, "-m", "rookfl", "demo", *arguments],
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                text=True,
+                env={**os.environ, "TMPDIR": str(tmp_path)},
+                start_new_session=True,
+            )
+            stack.enter_context(process)
+            stack.callback(process.kill)
+            return process
+
+        yield start_process
+
+
+def test_demo_publishes_verified_versions_that_improve(start_demo, tmp_path):
+    process = start_demo("--rounds", "3", "--json")
+    output, errors = process.communicate()
+    assert process.returncode == 0, errors
+    result = json.loads(output)
+    assert result["published_count"] == result["verified_count"] == 3
+    assert result["min_update_count"] >= 3000
+    assert result["initial_accuracy"] < 1
+    assert result["accuracy"] > 5
+    assert "Traceback" not in errors
+    assert "\x1b" not in errors
+    assert list(tmp_path.iterdir()) == []
+
+
+# A terminal sends Ctrl-C to the process group, and a supervisor sends SIGTERM to one process.
+@pytest.mark.parametrize(
+    ("send_signal", "signal_number"), [(os.killpg, signal.SIGINT), (os.kill, signal.SIGTERM)]
+)
+def test_signal_stops_every_process(start_demo, tmp_path, send_signal, signal_number):
+    process = start_demo("--rounds", "1000")
+    assert any(line.split()[:1] == ["1"] for line in process.stdout)
+    descendants = psutil.Process(process.pid).children(recursive=True)
+    # 3 coordinators, 3 etcd members, 3 aggregators and 4 simulator processes at least.
+    assert len(descendants) >= 13
+    nodes = [child for child in descendants if os.getsid(child.pid) != process.pid]
+    send_signal(process.pid, signal_number)
+    # The simulator processes inherit the pipes, so this call also waits for them.
+    _, errors = process.communicate(timeout=120)
+    assert process.returncode == 130
+    assert "Traceback" not in errors
+    assert [node.pid for node in nodes if identify_process(node.pid)] == []
+    assert list(tmp_path.iterdir()) == []

@@ -1,0 +1,181 @@
+import json
+import signal
+import subprocess
+import sys
+import uuid
+
+import numpy as np
+import psutil
+import pytest
+
+from rookfl.client import HttpTransport, OperatorClient
+from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
+from rookfl.core.tensors import decode_tensors, encode_tensors, flatten_tensors, get_schema
+from rookfl.simulator.language import Language
+from rookfl.simulator.model import compute_accuracies, create_model
+from rookfl.simulator.synthetic_deltas import SyntheticDeltas
+
+ROOKFL = [sys.executable, "-m", "rookfl"]
+FAST_SCENARIO = "time_scale = 100\nramp_up_seconds = 10\n"
+FOREIGN_MODEL = {"weight": np.zeros((100, 50), np.float32), "bias": np.zeros(7, np.float32)}
+
+
+@pytest.fixture
+async def operator(cluster):
+    async with HttpTransport() as transport:
+        yield OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+
+
+@pytest.fixture
+def job_id():
+    return f"simulator-{uuid.uuid4().hex[:8]}"
+
+
+@pytest.fixture
+def create_job(operator, job_id):
+    async def create_fast_job(model, **keys):
+        config = JobConfig(check_in_period_seconds=0, selection_window_seconds=0.1, **keys)
+        await operator.create_job(job_id, config, encode_tensors(model))
+
+    return create_fast_job
+
+
+@pytest.fixture
+def start_simulator(cluster, job_id, tmp_path):
+    processes = []
+
+    def start_process(scenario_text, *arguments):
+        scenario_file = tmp_path / f"scenario-{len(processes)}.toml"
+        scenario_file.write_text(FAST_SCENARIO + scenario_text)
+        command = [*ROOKFL, "simulate", scenario_file, "--cluster", cluster.directory, "--json"]
+        command += ["--job-id", job_id, "--processes", "2", *arguments]
+        processes.append(
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        )
+        return processes[-1]
+
+    yield start_process
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def read_counters(process):
+    output, errors = process.communicate(timeout=240)
+    assert process.returncode == 0, errors
+    assert "Traceback" not in errors
+    return json.loads(output)
+
+
+async def verify_versions(operator, job_id, version_count):
+    results = [await operator.verify_version(job_id, index + 1) for index in range(version_count)]
+    assert all(result.is_rederived for result in results)
+    return sum(result.update_count for result in results)
+
+
+async def test_phones_train_the_model(operator, job_id, create_job, start_simulator):
+    optimizer = AdamConfig(learning_rate=0.1, warmup_rounds=1)
+    model = create_model("small", seed=1)
+    await create_job(
+        model, cohort_size=100, quorum=40, goal_count=40, max_version=5, optimizer=optimizer
+    )
+    counters = read_counters(start_simulator("available_count = 150"))
+    assert counters["accepted_count"] == await verify_versions(operator, job_id, 5)
+    trained_model = decode_tensors(await operator.get_model(job_id, 5))
+    held_out_set = Language(seed=1).generate_held_out_set()
+    assert np.mean(compute_accuracies(model, held_out_set)) < 1
+    assert np.mean(compute_accuracies(trained_model, held_out_set)) > 3
+
+
+async def test_each_fault_occurs_and_versions_verify(operator, job_id, create_job, start_simulator):
+    await create_job(FOREIGN_MODEL, cohort_size=200, quorum=20, deadline_seconds=6, max_version=2)
+    process = start_simulator(
+        """
+        available_count = 260
+        deltas = "synthetic"
+        [[groups]]
+        faults = { cut_upload = 0.2, lost_reply = 0.2, duplicate_upload = 0.2, late_upload = 0.2 }
+        """
+    )
+    counters = read_counters(process)
+    assert counters["dropouts"].keys() == {
+        f"{phase}_{ending}"
+        for phase in ("download", "training", "upload")
+        for ending in ("closed", "silent")
+    }
+    for fault in ("cut_upload", "lost_reply", "duplicate_upload", "late_upload"):
+        assert counters[f"{fault}_count"] > 0
+    assert counters["refusals"]["stale_base"] > 0
+    assert counters["receipt_mismatch_count"] == 0
+    assert counters["accepted_count"] == await verify_versions(operator, job_id, 2)
+
+
+async def test_process_ranges_share_one_population(operator, job_id, create_job, start_simulator):
+    await create_job(
+        FOREIGN_MODEL,
+        cohort_size=10,
+        quorum=10,
+        max_version=1,
+        correct_dropout=False,
+        max_example_count=1,
+        optimizer=AverageConfig(),
+    )
+    scenario_text = """
+        available_count = 10
+        population_size = 10
+        deltas = "synthetic"
+        groups = [{ dropout = { rate = 0 } }]
+        """
+    processes = [start_simulator(scenario_text, "--process-range", text) for text in ("0-0", "1-1")]
+    assert [read_counters(process)["accepted_count"] for process in processes] == [5, 5]
+    round_id = (await operator.get_version(job_id, 1)).round_id
+    deltas = SyntheticDeltas(get_schema(FOREIGN_MODEL), seed=1)
+    vectors = [deltas.create_vector(f"phone-{index}", round_id) for index in range(10)]
+    model = decode_tensors(await operator.get_model(job_id, 1))
+    np.testing.assert_allclose(flatten_tensors(model), np.mean(vectors, axis=0), atol=1e-6)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+async def test_signal_leaves_no_process(
+    operator, job_id, create_job, start_simulator, signal_number
+):
+    await create_job(FOREIGN_MODEL, cohort_size=20, quorum=5, goal_count=5, deadline_seconds=5)
+    process = start_simulator('available_count = 30\ndeltas = "synthetic"')
+    await operator.wait_for_version(job_id, 1, timeout_seconds=120)
+    descendants = psutil.Process(process.pid).children(recursive=True)
+    assert len(descendants) >= 2
+    process.send_signal(signal_number)
+    if signal_number != signal.SIGKILL:
+        assert read_counters(process)["accepted_count"] >= 5
+    # Every descendant inherits the pipes, so their end shows that all of them have exited.
+    process.communicate(timeout=60)
+    assert process.stderr.closed
+
+
+async def test_duration_ends_the_run(create_job, start_simulator):
+    await create_job(FOREIGN_MODEL)
+    counters = read_counters(start_simulator("available_count = 5", "--duration", "2"))
+    assert counters["assignment_count"] == 0
+
+
+async def test_foreign_model_is_reported(create_job, start_simulator):
+    await create_job(FOREIGN_MODEL, cohort_size=20, quorum=5)
+    process = start_simulator("available_count = 30")
+    _, errors = process.communicate(timeout=120)
+    assert process.returncode == 1
+    assert "error: the job's model is not a preset" in errors
+
+
+def test_unknown_job_is_reported(start_simulator):
+    process = start_simulator("available_count = 5")
+    _, errors = process.communicate(timeout=120)
+    assert process.returncode == 1
+    assert errors.startswith("error: unknown_job")
+
+
+def test_model_command_does_not_overwrite_a_file(tmp_path):
+    command = [*ROOKFL, "model", tmp_path / "model.safetensors"]
+    subprocess.run(command, check=True)
+    second_run = subprocess.run([*command, "--large"], capture_output=True, text=True)
+    assert "File exists" in second_run.stderr
+    assert command[-1].read_bytes() == encode_tensors(create_model("small", seed=1))
