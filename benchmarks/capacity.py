@@ -167,8 +167,8 @@ async def measure_capacity(
             for version in versions
         ]
     return {
-        "round_seconds": statistics.median(item["round_seconds"] for item in rounds),
-        "server_cpu_seconds": statistics.median(item["server_cpu_seconds"] for item in rounds),
+        "round_seconds": statistics.median_high(item["round_seconds"] for item in rounds),
+        "server_cpu_seconds": statistics.median_high(item["server_cpu_seconds"] for item in rounds),
         "peak_memory_bytes": meter.peak_memory_bytes,
         "update_count": min(item["accepted_count"] for item in rounds),
         "verified": all(verdicts),
