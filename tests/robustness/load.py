@@ -150,8 +150,8 @@ async def save_versions(settings: LoadSettings, run: Run, writer: HistoryWriter)
                     ]
                     write_version(settings.history_directory, record.version, *blobs)
             promise, subject = "P2", "rookfl verify"
-            async for _ in operator.verify_versions(job_id, versions):
-                pass
+            for version in versions:
+                await operator.verify_version(job_id, version)
         except (ProtocolError, VerificationError) as error:
             writer.write_event(Finding(promise=promise, message=f"{subject}: {error}"))
 

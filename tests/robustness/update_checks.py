@@ -49,9 +49,10 @@ def check_manifests(index: HistoryIndex) -> Violations:
                 yield "P5", f"{subject} is the second one of {client}"
             clients.add(client)
             request = index.attempts[manifest.round_id].assignments[client][0].request
-            expected = (f"{request['locale']}/{request['link_class']}", uploads[0].example_count)
+            example_count = min(uploads[0].example_count, index.run.config.max_example_count)
+            expected = (f"{request['locale']}/{request['link_class']}", example_count)
             if (entry.stratum, entry.example_count) != expected:
-                yield "P2", f"{subject} should have the stratum and example count {expected}"
+                yield "P2", f"{subject} should have the stratum and capped count {expected}"
         if len(clients) < index.run.config.quorum:
             yield "P9", f"version {manifest.version} has valid updates of {len(clients)} phones"
         if manifest.config != index.run.config:
