@@ -360,10 +360,8 @@ async def test_empty_majority_does_not_bootstrap(
         await group.create_admin(1).get_status()
 
 
-async def test_witness_refuses_wrong_token_and_malformed_body(create_group):
+async def test_witness_refuses_malformed_body(create_group):
     group = await create_group(1)
-    url = group.configs[0].peer_listener.url + WITNESS_PATH
-    for token, expected_status in [("wrong", 401), (PEER_TOKEN, 400)]:
-        with pytest.raises(aiohttp.ClientResponseError) as error:
-            await group.session.post(url, data=b"{", headers={"Authorization": f"Bearer {token}"})
-        assert error.value.status == expected_status
+    with pytest.raises(aiohttp.ClientResponseError) as error:
+        await group.session.post(group.configs[0].peer_listener.url + WITNESS_PATH, data=b"{")
+    assert error.value.status == 400

@@ -20,6 +20,7 @@ import pytest
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.processes import identify_process
+from rookfl.cluster.witness import WITNESS_PATH
 
 TIMEOUT_SECONDS = 60
 
@@ -141,18 +142,20 @@ def test_peer_and_etcd_listeners_require_a_client_certificate(create_cluster):
     config = cluster.read_node_config("coordinator-0")
     anonymous_context = ssl.create_default_context(cafile=cluster.ca_file)
 
-    def get_status(url, path, context):
+    def get_status(url, path, context, method="GET"):
         connection = HTTPSConnection(urlsplit(url).netloc, context=context, timeout=TIMEOUT_SECONDS)
         with closing(connection):
-            connection.request("GET", path)
+            connection.request(method, path)
             return connection.getresponse().status
 
     assert get_status(config.listener.url, "/health/ready", anonymous_context) == 200
+    node_context = config.peer_tls.create_client_context()
+    assert get_status(config.peer_listener.url, WITNESS_PATH, node_context, "POST") == 401
     for url, path in [
         (config.peer_listener.url, "/health/ready"),
         (config.etcd_member.client_listener.url, "/version"),
         (config.etcd_member.peer_listener.url, "/version"),
     ]:
-        assert get_status(url, path, config.peer_tls.create_client_context()) == 200
+        assert get_status(url, path, node_context) == 200
         with pytest.raises((ssl.SSLError, ConnectionError)):
             get_status(url, path, anonymous_context)

@@ -91,6 +91,7 @@ def test_secrets_are_private_and_differ_between_clusters(tmp_path):
     first, second = (LocalCluster.create(tmp_path / name, use_tls=True) for name in "ab")
     modes = {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.glob("**/secrets/*")}
     assert modes == {0o600}
+    assert not list(tmp_path.glob("*/aggregator-*/secrets/operator.token"))
     assert len({first.device_key, first.operator_token, second.device_key}) == 3
     assert set(first.device_urls).isdisjoint(second.device_urls)
 

@@ -10,7 +10,6 @@ import contextlib
 import logging
 import random
 import time
-from pathlib import Path
 
 import aiohttp
 from aiohttp import web
@@ -32,12 +31,13 @@ _logger = logging.getLogger(__name__)
 
 
 class EtcdMember:
-    """`routes` must be served while `run` runs: members start only after asking each other."""
+    """Serve `routes` behind `peer_token` while `run` runs: members ask each other to start."""
 
     def __init__(self, config: CoordinatorConfig, peer_token: str) -> None:
         assert config.etcd_member is not None
         self._config = config
         self._member = config.etcd_member
+        self._binary = resolve_etcd_binary(self._member.binary)
         self._directory = MemberDirectory(config)
         self._witness = Witness(
             config, self._directory, self._member.client_listener.url, peer_token
@@ -51,20 +51,19 @@ class EtcdMember:
 
     async def run(self) -> None:
         """Keep the member running until cancelled."""
-        binary = await asyncio.to_thread(resolve_etcd_binary, self._member.binary)
         tls = self._config.peer_tls
         connector = aiohttp.TCPConnector(ssl=tls.create_client_context() if tls else True)
         async with aiohttp.ClientSession(connector=connector) as self._session:  # noqa: SIM117
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._witness.run(self._session))
-                await self._supervise_etcd(binary)
+                await self._supervise_etcd()
 
-    async def _supervise_etcd(self, binary: Path) -> None:
+    async def _supervise_etcd(self) -> None:
         restart_delay = _RETRY_INTERVAL_SECONDS
         while True:
             start_time = time.monotonic()
             try:
-                await self._record_exit(await self._run_member(binary, await self._prepare_start()))
+                await self._record_exit(await self._run_member(await self._prepare_start()))
             except MembershipError as error:
                 self._log_retry(f"etcd member is not started: {error}")
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -137,11 +136,11 @@ class EtcdMember:
         _logger.warning("etcd member rejoins as a learner because %s", reason)
         return {self._get_member_name(member): member.peer_urls[0] for member in members}
 
-    async def _run_member(self, binary: Path, arguments: list[str]) -> ExitCause:
+    async def _run_member(self, arguments: list[str]) -> ExitCause:
         self._witness.is_counting = True
         try:
             async with asyncio.TaskGroup() as tasks:
-                process = tasks.create_task(run_etcd(binary, arguments))
+                process = tasks.create_task(run_etcd(self._binary, arguments))
                 promotion = tasks.create_task(self._promote_member())
                 # A witness that was unreachable at the start can still show that the disk is old.
                 while not (process.done() or self._witness.is_disk_behind):

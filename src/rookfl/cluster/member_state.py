@@ -3,7 +3,6 @@
 import logging
 import os
 import shutil
-from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -11,6 +10,7 @@ from msgspec import Struct
 
 from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.errors import ClusterError
+from rookfl.storage.blobs import sync_directory
 
 _logger = logging.getLogger(__name__)
 
@@ -40,7 +40,7 @@ class MemberDirectory:
         shutil.rmtree(removed_directory, ignore_errors=True)
         if self.etcd_data_directory.exists():
             self.etcd_data_directory.rename(removed_directory)
-            _sync_directory(self._directory)
+            sync_directory(self._directory)
             shutil.rmtree(removed_directory)
 
     def read_state(self) -> MemberState:
@@ -59,14 +59,14 @@ class MemberDirectory:
         if not self._directory.exists():
             self._directory.mkdir(parents=True)
             for parent in self._directory.parents[:2]:
-                _sync_directory(parent)
+                sync_directory(parent)
         temporary_file = self._state_file.with_suffix(".tmp")
         with temporary_file.open("wb") as file:
             file.write(msgspec.json.encode(state))
             file.flush()
             os.fsync(file.fileno())
         temporary_file.replace(self._state_file)
-        _sync_directory(self._directory)
+        sync_directory(self._directory)
 
 
 def request_bootstrap(config: CoordinatorConfig) -> None:
@@ -77,11 +77,3 @@ def request_bootstrap(config: CoordinatorConfig) -> None:
     state = directory.read_state()
     if state.counter == 0 and not directory.has_etcd_data():
         directory.write_state(msgspec.structs.replace(state, is_bootstrap_requested=True))
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

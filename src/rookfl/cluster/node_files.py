@@ -3,7 +3,6 @@
 Each node's directory is self-contained and has only relative paths, so it can be copied to a host.
 """
 
-import os
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -27,6 +26,7 @@ from rookfl.cluster.errors import ClusterError
 from rookfl.cluster.member_state import request_bootstrap
 from rookfl.core.config import Settings
 from rookfl.protocol.config_files import read_config
+from rookfl.storage.blobs import sync_directory
 
 CLUSTER_FILE = "cluster.toml"
 NODE_FILE = "node.toml"
@@ -77,7 +77,12 @@ def write_cluster_files(
 
     for node in [*coordinators, *aggregators]:
         node_directory = directory / node.name
-        _write_secrets(node_directory, secret_values)
+        # An aggregator faces the devices, so it must not hold the operator's credential.
+        secret_names = [
+            CLUSTER_KEY_FILE,
+            OPERATOR_TOKEN_FILE if node in coordinators else DEVICE_KEY_FILE,
+        ]
+        _write_secrets(node_directory, {name: secret_values[name] for name in secret_names})
         table = _create_node_table(node, coordinators, use_tls, node_timeout_seconds)
         if authority:
             table |= _write_certificates(node_directory, node, authority)
@@ -97,9 +102,7 @@ def write_cluster_files(
     (directory / CLUSTER_FILE).write_text(tomli_w.dumps(cluster_table))
     # After a power loss, a node with data but with empty secret files could never start again.
     for path in [*directory.rglob("*"), directory]:
-        descriptor = os.open(path, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
+        sync_directory(path)
 
 
 def _create_node_table(

@@ -6,7 +6,6 @@ acknowledged log entries.
 """
 
 import asyncio
-import hmac
 import logging
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated
@@ -111,9 +110,6 @@ class Witness:
         return etcd_urls
 
     async def handle_exchange(self, request: web.Request) -> web.Response:
-        authorization = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(authorization, self._authorization.encode()):
-            raise web.HTTPUnauthorized
         try:
             message = msgspec.json.decode(await request.read(), type=WitnessMessage)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
