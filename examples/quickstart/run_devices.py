@@ -1,5 +1,6 @@
 """Run eight devices that fit y = 3x - 1 to private points. Usage: run_devices.py [CLUSTER]"""
 
+import logging
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -11,6 +12,7 @@ from rookfl.cluster.local import LocalCluster
 
 DEVICE_COUNT = 8
 
+logging.basicConfig(level=logging.INFO, format="%(message)s")
 cluster = LocalCluster(Path(sys.argv[1] if len(sys.argv) > 1 else "rookfl-cluster"))
 
 
@@ -32,7 +34,8 @@ def run_device(index):
         try:
             while True:
                 result = client.run_round(train)
-                print(f"device {index}, round {result.assignment.round_id}: {result.outcome}")
+                round_id = result.assignment.round_id
+                logging.info("round %d, device %d: %s", round_id, index, result.outcome)
         except RefusalError as error:
             if error.code != ErrorCode.JOB_FINISHED:
                 raise

@@ -12,7 +12,13 @@ import pytest
 
 from rookfl.client import RefusalError
 from rookfl.protocol.tokens import verify_device_token
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, decode_values, encode_values
+from tests.integration.harness import (
+    WAIT_TIMEOUT_SECONDS,
+    Job,
+    create_config,
+    decode_values,
+    encode_values,
+)
 
 QUICKSTART_DIRECTORY = Path(__file__).parents[2] / "examples" / "quickstart"
 
@@ -122,18 +128,18 @@ async def test_verify_reports_pruned_versions(create_job, run_command):
     assert "Version 3: re-derived from 1 updates" in output
 
 
-async def test_verify_fails_when_every_copy_of_a_model_is_corrupt(create_job, run_command):
-    marker = secrets.token_hex(8)
-    job = await create_job(cohort_size=1, quorum=1, model={marker: [100]}, max_version=1)
-    await job.open_round()
-    await job.report_updates(({marker: [2]}, 1))
-    await job.wait_for_values(1)
+async def test_verify_fails_on_a_corrupt_model(create_cluster, transport, run_command):
+    cluster = create_cluster()
+    job = Job(cluster, transport)
+    await job.create(create_config(cohort_size=1, quorum=1), {"w": [100]})
+    await publish_versions(job, 1)
     digest = (await job.operator.get_version(job.job_id, 0)).model_digest
-    paths = list(job.cluster.directory.rglob(f"*{digest[2:]}*"))
+    paths = list(cluster.directory.rglob(f"*{digest}*"))
     assert len(paths) >= 2
     for path in paths:
-        path.write_bytes(encode_values({marker: [101]}))
-    assert "Version 1: FAILED" in run_command("verify", job.job_id, "--version", 1, exit_code=1)
+        path.write_bytes(encode_values({"w": [101]}))
+    output = run_command("verify", "--cluster", cluster.directory, "--version", 1, exit_code=1)
+    assert "Version 1: FAILED" in output
 
 
 def test_token_identifies_the_device(cluster, run_command):

@@ -100,10 +100,10 @@ async def test_repeated_check_in_returns_the_same_assignment(create_job):
     assert not isinstance(await Device(job, "not-invited").client.check_in(), Assignment)
 
 
-async def test_default_quorum_abandons_2999_updates_and_publishes_3000(create_job):
+async def test_default_quorum_abandons_2999_updates_and_publishes_3000_or_6000(create_job):
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    job = await create_job(cohort_size=3001, quorum=JobConfig().quorum, model=MODEL)
+    job = await create_job(JobConfig().cohort_size, JobConfig().quorum, MODEL)
 
     await job.open_round()
     await job.report_updates(*[({"w": [90]}, 1)] * 2999)
@@ -116,6 +116,12 @@ async def test_default_quorum_abandons_2999_updates_and_publishes_3000(create_jo
     assert await job.wait_for_values(1) == {"w": [100 + (2 + 6 * 3) / 4]}
     assert await job.get_update_ids(1) == list_update_ids(receipts)
     assert len(receipts) == 3000
+
+    await job.open_round()
+    receipts = await job.report_updates(*[({"w": [-1]}, 1), ({"w": [-7]}, 2)] * 3000)
+    assert await job.wait_for_values(2) == {"w": [105 - (1 + 7 * 2) / 3]}
+    assert await job.get_update_ids(2) == list_update_ids(receipts)
+    assert len(receipts) == 6000
 
 
 async def test_deadline_abandons_below_quorum_and_publishes_at_quorum(create_job):

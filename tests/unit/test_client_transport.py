@@ -81,6 +81,21 @@ async def test_paced_upload_may_take_longer_than_the_timeout():
         assert await fetch_response(client, request) == (200, b"ok")
 
 
+async def test_upload_to_a_slow_reader_may_take_longer_than_the_timeout():
+    block_size, block_count = 64 * 2**10, 64
+
+    async def read_slowly(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        for _ in range(block_count):
+            await reader.readexactly(block_size)
+            await asyncio.sleep(0.06)
+        writer.write(OK_RESPONSE)
+
+    async with serve_tcp(read_slowly) as url, HttpTransport(read_timeout_seconds=3) as transport:
+        request = Request("PUT", url, body=bytes(block_size * block_count))
+        assert await fetch_response(transport, request) == (200, b"ok")
+
+
 async def test_iterator_exception_cuts_the_upload_at_its_offset():
     received = asyncio.Future()
 
