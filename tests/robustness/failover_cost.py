@@ -25,32 +25,33 @@ def measure_faults(index: HistoryIndex) -> list[tuple[Fault, dict[str, float]]]:
         "publication_gap": find_gaps(index, list_publications(index), intended_delays),
     }
 
-    def measure_gap(fault: Fault, intervals: list[Interval]) -> float:
+    def measure_gaps(fault: Fault) -> dict[str, float]:
         first, last = fault.start - _LEAD_SECONDS, fault.end + fault.recovery_seconds
-        lengths = [end - start for start, end in intervals if start < last and first < end]
-        return round(max(lengths, default=0.0), 2)
+        lengths = {
+            name: [end - start for start, end in intervals if start < last and first < end]
+            for name, intervals in gaps.items()
+        }
+        # A fault that met no upload says nothing about shards, and 0 would lower the median.
+        return {name: round(max(values), 2) for name, values in lengths.items() if values}
 
-    return [
-        (fault, {name: measure_gap(fault, intervals) for name, intervals in gaps.items()})
-        for fault in index.faults
-    ]
+    return [(fault, measure_gaps(fault)) for fault in index.faults]
 
 
 def summarize_costs(costs: list[tuple[Fault, dict[str, float]]]) -> dict[str, dict]:
     """Return the median and the maximum of each gap, by fault kind."""
-    rows_by_kind = defaultdict(list)
+    samples: dict[str, dict[str, list[float]]] = defaultdict(lambda: defaultdict(list))
     for fault, gaps in costs:
-        rows_by_kind[fault.kind].append(gaps | {"recovery": round(fault.recovery_seconds, 2)})
+        total_kind = "within_fault_model" if fault.is_tolerated else "beyond_fault_model"
+        for name, seconds in (gaps | {"recovery": round(fault.recovery_seconds, 2)}).items():
+            samples[fault.kind][name].append(seconds)
+            samples[total_kind][name].append(seconds)
     return {
-        kind: {"count": len(rows)}
+        kind: {"count": len(columns["recovery"])}
         | {
-            f"{name}_seconds": {
-                "median": round(statistics.median(row[name] for row in rows), 2),
-                "max": max(row[name] for row in rows),
-            }
-            for name in rows[0]
+            f"{name}_seconds": {"median": statistics.median_high(values), "max": max(values)}
+            for name, values in columns.items()
         }
-        for kind, rows in sorted(rows_by_kind.items())
+        for kind, columns in sorted(samples.items())
     }
 
 

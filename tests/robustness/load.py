@@ -18,7 +18,6 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-import uvloop
 
 from benchmarks.instant_phones import create_initial_model, create_schema
 from rookfl.client.operator import OperatorClient
@@ -216,7 +215,7 @@ def record_history(
     asyncio.run(create_job(settings, run))
 
     def run_process(index: int) -> None:
-        uvloop.run(generate_load(settings, run, index, stop_event))
+        asyncio.run(generate_load(settings, run, index, stop_event))
 
     processes = [context.Process(target=run_process, args=(i,)) for i in range(process_count)]
     for process in processes:

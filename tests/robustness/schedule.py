@@ -102,8 +102,9 @@ def generate_faults(seed: int, coordinator_count: int) -> Iterator[ScheduledFaul
             actions.append(Action(FaultKind.KILL, ["all"]))
         yield ScheduledFault(
             actions,
-            # Most faults outlast the 2 s node timeout. The short ones end during the failover.
-            duration_seconds=generator.uniform(*choose({(3, 9): 85, (0, 3): 15})),
+            # Most faults outlast the 2 s node timeout. The short ones end during the failover,
+            # and the long ones outlast the deadline, so waiting for their end costs an attempt.
+            duration_seconds=generator.uniform(*choose({(3, 9): 80, (0, 3): 15, (16, 25): 5})),
             delay_seconds=generator.uniform(0.5, 3),
             after_publication=generator.random() < 0.2,
         )
