@@ -43,7 +43,7 @@ class Witness:
         self._stored = directory.read_state()
         self._witnessed = dict(self._stored.witnessed)
         self._write_lock = asyncio.Lock()
-        # A cancelled write continues in its thread, and must not overlap the next write.
+        # In the default executor, the counter would wait behind the writes of large blobs.
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="witness")
         self.is_counting = False
 
@@ -143,6 +143,11 @@ class Witness:
             )
             if state != self._stored:
                 loop = asyncio.get_running_loop()
-                await loop.run_in_executor(self._executor, self._directory.write_state, state)
+                write = loop.run_in_executor(self._executor, self._directory.write_state, state)
+                try:
+                    await asyncio.shield(write)
+                finally:
+                    # A thread cannot be cancelled, and must not write after `run` has returned.
+                    await asyncio.wait([write])
                 self._stored = state
                 self._merge_counters({self._config.name: counter})
