@@ -27,7 +27,7 @@ class DemoPlan:
 def create_demo_plan(core_count: int, round_count: int | None) -> DemoPlan:
     # Up to 16 cores, a round is limited by CPU time, and its duration grows by this factor.
     slowdown = max(1.0, 16 / core_count)
-    round_count = round_count or max(10, round(30 / slowdown))
+    round_count = round_count or max(5, round(35 / slowdown))
     optimizer = AdamConfig(
         learning_rate=0.2,
         warmup_rounds=min(5, max(1, round_count // 3)),
