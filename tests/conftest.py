@@ -3,8 +3,12 @@
 from contextlib import ExitStack
 
 import pytest
+from hypothesis import settings
 
 from rookfl.cluster.local import LocalCluster
+
+settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
+settings.load_profile("seeded")
 
 
 @pytest.fixture(scope="session")

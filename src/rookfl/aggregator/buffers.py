@@ -71,8 +71,7 @@ class UploadBuffers:
                     file.write(block)
                     body = bytearray(file.tell())
                     file.seek(0)
-                    file.readinto(body)
-                    cipher.decryptor().update_into(body, body)
+                    cipher.decryptor().update_into(file.read(), body)
                     return body
 
                 async with self._read_semaphore:

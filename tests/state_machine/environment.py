@@ -1,0 +1,200 @@
+"""In-memory etcd, network and disks around the real aggregator and coordinator logic."""
+
+import asyncio
+import contextvars
+import itertools
+from dataclasses import dataclass, field
+
+from rookfl.aggregator.buffers import UploadBuffers
+from rookfl.aggregator.service import Aggregator
+from rookfl.coordinator.service import Coordinator
+from rookfl.protocol.errors import ProtocolError, UnavailableError
+from rookfl.storage import records
+from rookfl.storage.view import ClusterView
+from tests.state_machine.virtual_loop import Process
+
+NODE_TIMEOUT_SECONDS = 2.0
+ETCD = "etcd"
+DEVICE = "device"
+
+
+class MemoryDisk:
+    def __init__(self):
+        self.blobs = {}
+        self.is_full = False
+
+    def write_blob(self, blob_id, content):
+        if self.is_full:
+            raise OSError("No space left on device")
+        self.blobs[blob_id] = content
+
+    def read_blob(self, blob_id):
+        return self.blobs.get(blob_id)
+
+    def retain_blobs(self, job_id, version, digests):
+        for blob_id in [key for key in self.blobs if key.version == version]:
+            if blob_id.digest not in digests:
+                del self.blobs[blob_id]
+        return {blob_id.digest for blob_id in self.blobs if blob_id.version == version}
+
+
+@dataclass
+class Host:
+    name: str
+    role: str
+    disk: MemoryDisk = field(default_factory=MemoryDisk)
+    process: Process | None = None
+    view: ClusterView | None = None
+    service: Aggregator | Coordinator | None = None
+
+
+class Connection:
+    """A host's `MetadataStore` and `PeerTransport`."""
+
+    def __init__(self, environment, name):
+        self._environment = environment
+        self._name = name
+
+    async def transact(self, transaction):
+        async def apply():
+            return self._environment.apply_transaction(transaction)
+
+        return await self._environment.send(self._name, ETCD, apply, NODE_TIMEOUT_SECONDS)
+
+    async def call(self, peer_url, request):
+        host = self._environment.hosts[peer_url]
+        return await self._environment.send(
+            self._name,
+            peer_url,
+            lambda: host.service.handle_peer_request(request),
+            3 * NODE_TIMEOUT_SECONDS,
+        )
+
+
+class Environment:
+    """Any message may be delayed, lost, repeated, or applied after its sender has given up."""
+
+    def __init__(self, rng, coordinator_count, aggregator_count, anomaly_rate):
+        self.rng = rng
+        self.anomaly_rate = anomaly_rate
+        self.values = {}
+        self.blocked_links = set()
+        # Called with the values before and after each write, and before each message is delivered.
+        self.write_listeners = []
+        self.message_listeners = []
+        self.errors = []
+        self.processes = []
+        self.hosts = {
+            f"{role}-{index}": Host(f"{role}-{index}", role)
+            for role, count in [
+                ("coordinator", coordinator_count),
+                ("aggregator", aggregator_count),
+            ]
+            for index in range(count)
+        }
+        self._instance_numbers = itertools.count()
+        self._etcd = Process(ETCD)
+        self._network_context = contextvars.Context()
+
+    def get_hosts(self, role):
+        return [host for host in self.hosts.values() if host.role == role]
+
+    def start_host(self, host):
+        host.process, host.service = Process(host.name), None
+        self.processes.append(host.process)
+        host.process.spawn(self._run_host(host))
+
+    async def shut_down(self):
+        """End every other task, those of killed processes too. Raise the first node failure."""
+        errors = list(self.errors)
+        self.write_listeners.clear()
+        for process in self.processes:
+            process.kill()
+            process.resume()
+        await asyncio.sleep(0)
+        while tasks := asyncio.all_tasks() - {asyncio.current_task()}:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        if errors:
+            raise errors[0]
+
+    async def _run_host(self, host):
+        instance = records.create_instance(host.name, str(next(self._instance_numbers)))
+        node = records.Node(host.name, instance, host.role, host.name, host.name, host.name)
+        connection = Connection(self, host.name)
+        host.view = view = ClusterView(connection, node, NODE_TIMEOUT_SECONDS)
+        try:
+            if host.role == "coordinator":
+                urls = {other.name: other.name for other in self.get_hosts("coordinator")}
+                host.service = Coordinator(view, connection, host.disk, urls)
+                await host.service.run()
+            async with asyncio.TaskGroup() as task_group:
+                buffers = UploadBuffers(2**30, spill_directory=None)
+                host.service = Aggregator(view, connection, b"cluster key", buffers, task_group)
+                await view.run()
+        except Exception as error:
+            self.errors.append(error)
+
+    def apply_transaction(self, transaction):
+        before = self.values
+        if all(before.get(key) == value for key, value in transaction.expected.items()):
+            prefixes = tuple(transaction.delete_prefixes)
+            self.values = {k: v for k, v in before.items() if not k.startswith(prefixes)}
+            self.values.update(transaction.puts)
+            if transaction.expected:
+                for listener in self.write_listeners:
+                    listener(before, self.values)
+        prefix = transaction.read_prefix
+        return {key: self.values[key] for key in sorted(self.values) if key.startswith(prefix)}
+
+    async def send(self, source, target, handler, timeout_seconds):
+        loop = asyncio.get_running_loop()
+        reply = loop.create_future()
+
+        def deliver_reply(set_outcome, outcome):
+            if not reply.done() and (target, source) not in self.blocked_links:
+                set_outcome(outcome)
+
+        def send_reply(set_outcome, outcome):
+            self._notify_listeners(source, target)
+            self._schedule(deliver_reply, set_outcome, outcome)
+
+        async def handle():
+            try:
+                send_reply(reply.set_result, await handler())
+            except ProtocolError as error:
+                send_reply(reply.set_exception, error)
+            except Exception as error:
+                self.errors.append(error)
+
+        def deliver_request():
+            host = self.hosts.get(target)
+            if (source, target) in self.blocked_links:
+                return
+            if host is None:
+                self._etcd.spawn(handle())
+            elif host.process.is_killed or host.service is None:
+                send_reply(reply.set_exception, UnavailableError("connection refused"))
+            else:
+                host.process.spawn(handle())
+
+        self._schedule(deliver_request)
+        if self.rng.random() < self.anomaly_rate:
+            self._schedule(deliver_request, delay_seconds=self.rng.uniform(0, 5))
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await reply
+        except TimeoutError:
+            raise UnavailableError("timeout") from None
+
+    def _notify_listeners(self, source, target):
+        for listener in list(self.message_listeners):
+            listener(source, target)
+
+    def _schedule(self, callback, *arguments, delay_seconds=None):
+        if delay_seconds is None:
+            is_delayed = self.rng.random() < self.anomaly_rate
+            delay_seconds = self.rng.uniform(0, 6 if is_delayed else 0.02)
+        loop = asyncio.get_running_loop()
+        loop.call_later(delay_seconds, callback, *arguments, context=self._network_context)

@@ -1,0 +1,202 @@
+"""One seeded schedule: a cluster, its devices and its faults, then a check of every invariant."""
+
+import asyncio
+import contextlib
+import random
+from unittest import mock
+
+import msgspec
+import numpy as np
+
+from rookfl.core.config import JobConfig
+from rookfl.core.manifest import VersionRecord, decode_manifest
+from rookfl.core.rounds import NEXT_PHASES, Phase
+from rookfl.core.tensors import decode_tensors
+from rookfl.core.verification import verify_version
+from rookfl.protocol.errors import ErrorCode, UnavailableError
+from rookfl.storage import records
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.snapshot import decode_snapshot
+from tests.state_machine import faults
+from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
+from tests.state_machine.environment import Environment
+from tests.state_machine.virtual_loop import VirtualLoop
+
+FAULT_SECONDS = 20
+RECOVERY_SECONDS = 90
+DEVICE_COUNT = 8
+CONFIG = JobConfig(
+    cohort_size=6,
+    quorum=3,
+    deadline_seconds=8,
+    check_in_period_seconds=0,
+    selection_window_seconds=0.2,
+    selection_timeout_seconds=1,
+    clip_norm=2.0,
+)
+
+
+class Observer:
+    """Checks each fenced write as etcd applies it, and the clients' history at the end."""
+
+    def __init__(self, environment, history):
+        self.environment = environment
+        self.history = history
+        self.rounds = {}
+        self.versions = []
+        self.blobs = {}
+        environment.write_listeners.append(self.check_write)
+
+    def check_write(self, before, after):
+        old, new = decode_snapshot(before), decode_snapshot(after)
+        assert new.leader.term >= old.leader.term
+        if (job := new.jobs.get(JOB_ID)) is None:
+            return
+        for round_ in filter(None, [*job.ended_rounds, job.active_round, job.selecting_round]):
+            previous = self.rounds.get(round_.round_id, round_).phase
+            assert round_.phase is previous or round_.phase in NEXT_PHASES[previous]
+            self.rounds[round_.round_id] = round_
+        old_heads, new_heads = old.shard_heads.get(JOB_ID), new.shard_heads.get(JOB_ID)
+        if old_heads and new_heads:
+            if old.jobs[JOB_ID].active_round.phase is Phase.SEALED:
+                assert old_heads == new_heads, "a shard changed after the seal"
+            for old_head, new_head in zip(old_heads, new_heads, strict=True):
+                assert new_head.epoch >= old_head.epoch
+                assert new_head.sequence - old_head.sequence in (0, 1)
+                assert new_head.update_count >= old_head.update_count
+        if job.latest.version == len(self.versions):
+            self._record_publication(job.latest)
+        assert job.latest == self.versions[-1], "the head is not the last published version"
+
+    def _record_publication(self, record):
+        self.versions.append(record)
+        self.history.latest_version = record.version
+        hosts = self.environment.get_hosts("coordinator")
+        for digest in record.digests:
+            blob_id = BlobId(JOB_ID, record.version, digest)
+            # A host that is restarting may have lost its disk, and fetches this version at start.
+            holders = [h for h in hosts if blob_id in h.disk.blobs or not _is_registered(self, h)]
+            assert len(holders) > len(hosts) // 2, "a version was published on a minority"
+            self.blobs[digest] = next(filter(None, (h.disk.read_blob(blob_id) for h in hosts)))
+
+    def check_history(self, is_tolerable):
+        listed = {}
+        for parent, record in zip(self.versions, self.versions[1:], strict=False):
+            key = records.format_version_key(JOB_ID, record.version)
+            assert (
+                msgspec.msgpack.decode(self.environment.values[key], type=VersionRecord) == record
+            )
+            blobs = {digest: self.blobs[digest] for digest in parent.digests + record.digests}
+            assert verify_version(record, parent, blobs).is_rederived
+            entries = decode_manifest(blobs[record.manifest_digest]).updates
+            sent = [self.history.updates[entry.update_id] for entry in entries]
+            assert len({update.device_id for update in sent}) == len(sent) >= CONFIG.quorum
+            assert {(u.round_id, u.base_version) for u in sent} == {
+                (record.round_id, parent.version)
+            }
+            expected_sum = sum(
+                entry.weight
+                * np.rint(update.delta.astype(np.float64) * entry.scale).astype(np.int64)
+                for entry, update in zip(entries, sent, strict=True)
+            )
+            assert decode_tensors(blobs[record.sum_digest])["sum"].tolist() == expected_sum.tolist()
+            listed.update({entry.update_id: entry for entry in entries})
+
+        accepted_counts = dict.fromkeys(self.rounds, 0)
+        for update_id, update in self.history.updates.items():
+            assert len(set(update.receipts)) <= 1, "one update got different receipts"
+            assert not (update.refusals and update_id in listed), "a refused update is listed"
+            accepted_counts[update.round_id] += bool(update.receipts)
+            if update.receipts and self.rounds[update.round_id].phase is Phase.PUBLISHED:
+                assert update_id in listed, "an accepted update is missing"
+                assert listed[update_id].weight == update.receipts[0].weight
+            if ErrorCode.ROUND_ABANDONED in update.refusals:
+                assert self.rounds[update.round_id].phase is Phase.ABANDONED
+        for latest_version, version, digest in self.history.reads:
+            assert version >= latest_version, "a read was stale"
+            assert digest == self.versions[version].model_digest
+        for round_ in self.rounds.values():
+            if is_tolerable and round_.phase is Phase.ABANDONED:
+                assert "quorum" in round_.abandon_reason, round_.abandon_reason
+                assert accepted_counts[round_.round_id] <= round_.update_count < CONFIG.quorum
+
+    def has_all_blobs(self, versions):
+        return all(
+            BlobId(JOB_ID, record.version, digest) in host.disk.blobs
+            for host in self.environment.get_hosts("coordinator")
+            for record in versions
+            for digest in record.digests
+        )
+
+
+def run_schedule(seed):
+    """Return the observer of a schedule that kept every invariant."""
+    rng = random.Random(seed)
+    with (
+        mock.patch("secrets.token_hex", lambda size: f"{seed}"),
+        asyncio.Runner(loop_factory=lambda: VirtualLoop(rng)) as runner,
+    ):
+        return runner.run(_run_cluster(rng))
+
+
+async def _run_cluster(rng):
+    is_tolerable = rng.random() < 0.5
+    environment = Environment(
+        rng,
+        coordinator_count=rng.choice([3, 3, 5]),
+        aggregator_count=rng.choice([3, 4]),
+        anomaly_rate=0 if is_tolerable else rng.choice([0.003, 0.02]),
+    )
+    history = History()
+    observer = Observer(environment, history)
+    for host in environment.hosts.values():
+        environment.start_host(host)
+    try:
+        async with asyncio.timeout(FAULT_SECONDS + 3 * RECOVERY_SECONDS):
+            await _create_job(environment)
+            async with asyncio.TaskGroup() as task_group:
+                devices = [Device(environment, history, str(i)) for i in range(DEVICE_COUNT)]
+                device_tasks = [task_group.create_task(device.run()) for device in devices]
+                await _run_faults(environment, is_tolerable)
+                await _wait_for_recovery(environment, observer)
+                for task in device_tasks:
+                    task.cancel()
+    finally:
+        await environment.shut_down()
+    observer.check_history(is_tolerable)
+    return observer
+
+
+async def _create_job(environment):
+    model = {"weights": np.zeros(PARAMETER_COUNT, np.float32)}
+    while True:
+        await asyncio.sleep(0.5)
+        with contextlib.suppress(UnavailableError):
+            coordinator = environment.get_hosts("coordinator")[0].service
+            return await coordinator.create_job(JOB_ID, CONFIG, model)
+
+
+async def _run_faults(environment, is_tolerable):
+    end_time = asyncio.get_running_loop().time() + FAULT_SECONDS
+    roles = ["coordinator", "aggregator"] + ([] if is_tolerable else ["aggregator"])
+    if len(environment.get_hosts("coordinator")) == 5:
+        roles.append("coordinator")
+    injectors = [faults.inject_faults(environment, role, end_time, is_tolerable) for role in roles]
+    if not is_tolerable:
+        injectors.append(faults.inject_outages(environment, end_time))
+    await asyncio.gather(*injectors)
+    environment.anomaly_rate = 0
+
+
+async def _wait_for_recovery(environment, observer):
+    versions = list(observer.versions)
+    for _ in range(2 * RECOVERY_SECONDS):
+        if len(observer.versions) > len(versions) and observer.has_all_blobs(versions):
+            return
+        await asyncio.sleep(0.5)
+    raise AssertionError("the cluster did not publish and catch up after the faults ended")
+
+
+def _is_registered(observer, host):
+    nodes = decode_snapshot(observer.environment.values).nodes
+    return not host.process.is_killed and nodes.get(host.name) == host.view.node

@@ -1,0 +1,55 @@
+"""The real round, shard and publication logic under seeded schedules, on a virtual clock."""
+
+import dataclasses
+
+import pytest
+
+from rookfl.aggregator.shard import Shard
+from rookfl.storage.view import ClusterView
+from tests.state_machine.environment import Environment
+from tests.state_machine.schedule import run_schedule
+
+SCHEDULE_COUNT = 2000
+BATCH_SIZE = 50
+
+
+@pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, BATCH_SIZE))
+def test_schedules_keep_every_invariant(first_seed):
+    for seed in range(first_seed, first_seed + BATCH_SIZE):
+        print(f"seed {seed}")
+        assert len(run_schedule(seed).versions) > 1
+
+
+def test_schedule_is_reproducible():
+    assert run_schedule(7).versions == run_schedule(7).versions
+
+
+def _ignore_comparisons(prefix):
+    apply_transaction = Environment.apply_transaction
+
+    def apply_unfenced(environment, transaction):
+        expected = {k: v for k, v in transaction.expected.items() if not k.startswith(prefix)}
+        return apply_transaction(environment, dataclasses.replace(transaction, expected=expected))
+
+    return Environment, "apply_transaction", apply_unfenced
+
+
+async def _read_cached_snapshot(view):
+    return view.snapshot
+
+
+@pytest.mark.parametrize(
+    "defect",
+    [
+        pytest.param(_ignore_comparisons("state/shards/"), id="no shard fencing"),
+        pytest.param(_ignore_comparisons("gates/"), id="no seal fencing"),
+        pytest.param(_ignore_comparisons(("state/leader", "state/jobs/")), id="no leader fencing"),
+        pytest.param((Shard, "is_committed", Shard.has_report), id="receipt before commit"),
+        pytest.param((ClusterView, "read", _read_cached_snapshot), id="cached reads"),
+    ],
+)
+def test_schedules_detect_defect(monkeypatch, defect):
+    monkeypatch.setattr(*defect)
+    with pytest.raises(AssertionError):
+        for seed in range(SCHEDULE_COUNT):
+            run_schedule(seed)

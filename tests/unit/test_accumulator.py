@@ -1,0 +1,110 @@
+import itertools
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from hypothesis.extra.numpy import arrays
+
+from rookfl.core import kernels
+from rookfl.core.accumulator import Accumulator, NonFiniteUpdateError, is_checksum_valid
+from rookfl.core.config import MAX_COHORT_SIZE, MAX_CORRECTION_WEIGHT, JobConfig
+from tests.unit.builders import add_update, create_test_plan
+
+FINITE_FLOATS = st.floats(width=32, allow_nan=False, allow_infinity=False)
+CONFIG = JobConfig(correct_dropout=False, clip_norm=5.0)
+
+
+def accumulate(updates, size):
+    accumulator = Accumulator(size)
+    for index, delta in updates:
+        add_update(accumulator, CONFIG, index, delta, example_count=index + 1)
+    return accumulator
+
+
+@given(st.lists(arrays(np.float32, 5, elements=FINITE_FLOATS), min_size=1, max_size=8), st.data())
+def test_sum_is_independent_of_order_and_shard_count(deltas, data):
+    updates = list(enumerate(deltas))
+    shuffled = data.draw(st.permutations(updates))
+    shard_count = data.draw(st.sampled_from([1, 2, 5]))
+    merged = Accumulator(5)
+    for shard_index in range(shard_count):
+        merged.add_checkpoint(accumulate(shuffled[shard_index::shard_count], 5).encode_checkpoint())
+    expected = accumulate(updates, 5)
+    assert merged.total.tolist() == expected.total.tolist()
+    assert merged.entries == expected.entries
+    assert is_checksum_valid(merged.total, merged.entries.values())
+
+
+@given(arrays(np.float32, st.integers(1, 6), elements=FINITE_FLOATS), st.floats(1e-12, 1e12))
+def test_fixed_point_values_stay_within_the_proved_bound(delta, clip_norm):
+    config = JobConfig(correct_dropout=False, clip_norm=clip_norm)
+    accumulator = Accumulator(delta.size)
+    add_update(accumulator, config, 0, delta, example_count=1)
+    assert np.abs(accumulator.total).max() <= 2**config.fixed_point_bits
+
+
+@given(st.integers(1, MAX_COHORT_SIZE), st.integers(1, 2**31), st.booleans())
+def test_configuration_that_could_overflow_is_refused(cohort_size, max_count, correct_dropout):
+    max_weight = cohort_size * max_count * (MAX_CORRECTION_WEIGHT if correct_dropout else 1)
+    settings = {"max_example_count": max_count, "correct_dropout": correct_dropout}
+    if max_weight << 20 >= 2**63:
+        with pytest.raises(ValueError, match="max_example_count"):
+            JobConfig(cohort_size=cohort_size, quorum=1, **settings)
+    else:
+        config = JobConfig(cohort_size=cohort_size, quorum=1, **settings)
+        assert max_weight << config.fixed_point_bits < 2**63
+
+
+@pytest.mark.parametrize("size", [1, 1023, 1024, 1025, 5000])
+def test_kernels_match_numpy_across_block_boundaries(size):
+    delta = np.random.default_rng(size).normal(size=size).astype(np.float32)
+    accumulator = Accumulator(size)
+    entry = add_update(accumulator, CONFIG, 0, delta, example_count=3)
+    assert entry.norm == pytest.approx(np.linalg.norm(delta.astype(np.float64)), rel=1e-12)
+    assert np.array_equal(accumulator.total, 3 * np.rint(delta.astype(np.float64) * entry.scale))
+    assert is_checksum_valid(accumulator.total, [entry])
+
+
+@pytest.mark.parametrize(
+    ("delta", "expected"),
+    [([30, 40], [3, 4]), ([0.3, -0.4], [0.3, -0.4]), ([3e38, 3e38], [5 / 2**0.5] * 2)],
+)
+def test_delta_is_clipped_to_the_norm(delta, expected):
+    accumulator = accumulate([(0, delta)], 2)
+    assert accumulator.total / create_test_plan(CONFIG).unit_scale == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf])
+def test_non_finite_delta_leaves_no_trace(value):
+    accumulator = Accumulator(3000)
+    with pytest.raises(NonFiniteUpdateError):
+        add_update(accumulator, CONFIG, 0, [1.0] * 2999 + [value], example_count=1)
+    assert not accumulator.total.any()
+    assert not accumulator.entries
+
+
+def test_device_cannot_be_added_twice():
+    accumulator = accumulate([(0, [1.0])], 1)
+    total = accumulator.total.tolist()
+    with pytest.raises(ValueError, match="already reported"):
+        add_update(accumulator, CONFIG, 0, [2.0], example_count=1)
+    with pytest.raises(ValueError, match="already reported"):
+        accumulator.add_checkpoint(accumulator.encode_checkpoint())
+    assert accumulator.total.tolist() == total
+
+
+def test_checksum_detects_the_same_bit_flipped_in_one_or_two_values():
+    accumulator = accumulate([(0, [0.5, -1.0, 2.0, 0.0])], 4)
+    positions = [*itertools.combinations(range(4), 1), *itertools.combinations(range(4), 2)]
+    for bit, indices in itertools.product(range(64), positions):
+        corrupt = accumulator.total.copy()
+        corrupt.view(np.uint64)[list(indices)] ^= np.uint64(1 << bit)
+        assert not is_checksum_valid(corrupt, accumulator.entries.values())
+
+
+@given(arrays(np.int64, 2100, elements=st.integers(-(2**62), 2**62 - 1)), st.integers(0, 2099))
+def test_checksum_is_linear(values, shift):
+    other = np.roll(values, shift)
+    expected = kernels.compute_checksum(values) + kernels.compute_checksum(other)
+    assert kernels.compute_checksum(values + other) == expected % kernels.CHECKSUM_MODULUS

@@ -1,0 +1,34 @@
+import pytest
+
+from rookfl.core.tensors import compute_digest
+from rookfl.storage.blobs import BlobId, BlobStore
+
+
+def write_blob(store, version, content):
+    blob_id = BlobId("job", version, compute_digest(content))
+    store.write_blob(blob_id, content)
+    return blob_id
+
+
+def test_corrupt_blob_reads_as_missing_and_can_be_rewritten(tmp_path):
+    blob_id = write_blob(BlobStore(tmp_path), 1, b"model")
+    (tmp_path / "job" / "1" / blob_id.digest).write_bytes(b"modem")
+    store = BlobStore(tmp_path)
+    assert store.read_blob(blob_id) is None
+    write_blob(store, 1, b"model")
+    assert store.read_blob(blob_id) == b"model"
+
+
+def test_content_with_another_digest_is_not_stored(tmp_path):
+    with pytest.raises(OSError, match="digest"):
+        BlobStore(tmp_path).write_blob(BlobId("job", 1, compute_digest(b"model")), b"modem")
+    assert not (tmp_path / "job").exists()
+
+
+def test_only_unlisted_blobs_of_the_given_version_are_deleted(tmp_path):
+    store = BlobStore(tmp_path)
+    listed, unlisted = write_blob(store, 1, b"listed"), write_blob(store, 1, b"unlisted")
+    unpublished = write_blob(store, 2, b"unlisted")
+    assert store.retain_blobs("job", 1, [listed.digest, "0" * 64]) == {listed.digest}
+    assert store.read_blob(unlisted) is None
+    assert store.read_blob(unpublished) == b"unlisted"

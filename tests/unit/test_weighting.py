@@ -1,0 +1,71 @@
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
+from rookfl.core.manifest import LearningState, UpdateEntry
+from rookfl.core.selection import MAX_STRATUM_COUNT
+from rookfl.core.weighting import advance_learning_state, create_plan
+
+CONFIG = JobConfig()
+
+
+def run_round(state, invited_counts, completed_counts, norms=None):
+    strata = [name for name, count in completed_counts.items() for _ in range(count)]
+    entries = [
+        UpdateEntry("", "", stratum, 1, 1, norm, 1.0, 0)
+        for stratum, norm in zip(strata, norms or [1.0] * len(strata), strict=True)
+    ]
+    return advance_learning_state(state, create_plan(CONFIG, state, invited_counts), entries)
+
+
+def get_weight_ratio(state, invited_counts):
+    strata = create_plan(CONFIG, state, invited_counts).strata
+    return strata["b/0"].correction_weight / strata["a/3"].correction_weight
+
+
+def test_weight_is_inverse_to_the_completion_rate():
+    invited = {"a/3": 1000, "b/0": 1000}
+    assert get_weight_ratio(LearningState(1.0), invited) == 1
+    state = run_round(LearningState(1.0), invited, {"a/3": 900, "b/0": 150})
+    assert get_weight_ratio(state, invited) == pytest.approx(900 / 150, rel=0.02)
+
+
+def test_stratum_that_is_asleep_keeps_its_long_run_share():
+    state, even = LearningState(1.0), {"a/3": 100, "b/0": 100}
+    for _ in range(100):
+        state = run_round(state, even, even)
+    assert get_weight_ratio(state, {"a/3": 150, "b/0": 50}) == pytest.approx(3, rel=0.03)
+
+
+def test_clip_norm_follows_the_90th_percentile_and_survives_zero_deltas():
+    counts = {"a/3": 100}
+    state = run_round(LearningState(50.0), counts, counts, [index / 10 for index in range(100)])
+    assert create_plan(CONFIG, state, counts).clip_norm == 9.0
+    state = run_round(state, counts, counts, [0.0] * 100)
+    assert create_plan(CONFIG, state, counts).clip_norm == 9.0
+
+
+def test_history_keeps_a_bounded_number_of_strata():
+    state = LearningState(1.0)
+    for round_index in range(5):
+        counts = {f"locale-{round_index}-{index}/0": 1 for index in range(200)}
+        state = run_round(state, counts, counts)
+    assert len(state.strata) == MAX_STRATUM_COUNT
+
+
+STRATA = st.sampled_from(["a/0", "a/3", "b/0", "c/1"])
+
+
+@given(
+    st.lists(st.dictionaries(STRATA, st.tuples(st.integers(1, 300), st.floats(0, 1)), min_size=1))
+)
+def test_correction_weights_stay_within_the_overflow_bound(rounds):
+    state = LearningState(1.0)
+    for strata in rounds:
+        invited = {name: count for name, (count, _) in strata.items()}
+        for stratum in create_plan(CONFIG, state, invited).strata.values():
+            assert 1 <= stratum.correction_weight <= MAX_CORRECTION_WEIGHT
+        completed = {name: int(count * rate) for name, (count, rate) in strata.items()}
+        if any(completed.values()):
+            state = run_round(state, invited, completed)
