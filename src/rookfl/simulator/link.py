@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from http import HTTPStatus
-from typing import NoReturn
+from typing import NoReturn, cast
 
 from msgspec import structs
 
@@ -16,6 +16,7 @@ from rookfl.protocol.device import Assignment
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.population import Behavior, DropoutPhase
 from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.shared_model import SharedModel
 
 _CHUNK_SECONDS = 0.5
 _MAX_CHUNK_BYTES = 256 * 2**10
@@ -51,12 +52,14 @@ class Link:
         transport: Transport,
         scenario: Scenario,
         assignment: Assignment,
+        shared_model: SharedModel,
         behavior: Behavior,
         counters: Counters,
         drop_out: Callable[[], Awaitable[NoReturn]],
     ) -> None:
         self._transport = transport
         self._model = assignment.model
+        self._shared_model = shared_model
         self._behavior = behavior
         self._counters = counters
         self._drop_out = drop_out
@@ -94,13 +97,15 @@ class Link:
         fraction = self._behavior.get_dropout_fraction(DropoutPhase.DOWNLOAD)
         byte_limit = self._model.size if fraction is None else int(fraction * self._model.size)
         async for content in source:
-            view = memoryview(content)[: max(0, byte_limit - self._downloaded_bytes)]
+            offset = self._downloaded_bytes
+            view = memoryview(content)[: max(0, byte_limit - offset)]
             async for chunk in pacer.iterate_chunks(view):
                 self._downloaded_bytes += len(chunk)
                 self._counters.downloaded_bytes += len(chunk)
             if fraction is not None and self._downloaded_bytes >= byte_limit:
                 await self._drop_out()
-            yield content
+            # The SDK only hashes and joins the chunks, which works for any buffer.
+            yield cast(bytes, self._shared_model.deduplicate_chunk(offset, content))
 
     async def _iterate_upload(self, request: Request) -> AsyncIterator[memoryview]:
         pacer = Pacer(self._behavior.upload_bytes_per_second * self._speed_factor)

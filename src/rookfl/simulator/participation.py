@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.transport import Transport
-from rookfl.core.tensors import Tensors, decode_tensors
+from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import Assignment
 from rookfl.protocol.errors import ProtocolError, RefusalError, RetryableError
 from rookfl.protocol.tokens import issue_device_token
@@ -17,6 +17,7 @@ from rookfl.simulator.counters import Counters
 from rookfl.simulator.delta_sources import DeltaSource, SyntheticDeltaSource, TrainedDeltaSource
 from rookfl.simulator.link import Link
 from rookfl.simulator.population import Behavior, DropoutPhase, Phone, Population
+from rookfl.simulator.shared_model import SharedModel
 
 # A phone that retries for longer holds a task, and an outage would give every phone one.
 _CHECK_IN_RETRY_TIMEOUT_SECONDS = 10.0
@@ -61,8 +62,7 @@ class ParticipationRunner:
         is_trained = self._scenario.deltas == "trained"
         source_type = TrainedDeltaSource if is_trained else SyntheticDeltaSource
         self._delta_source: DeltaSource = source_type(population)
-        self._model_digest = ""
-        self._model: Tensors = {}
+        self._shared_model: SharedModel | None = None
 
     async def complete_assignment(
         self, phone: Phone, assignment: Assignment, on_silence: Callable[[], None]
@@ -80,10 +80,21 @@ class ParticipationRunner:
                 await asyncio.sleep(config.silent_seconds / self._scenario.time_scale)
             raise DropoutError
 
-        link = Link(self._transport, self._scenario, assignment, behavior, self._counters, drop_out)
+        if self._shared_model is None or self._shared_model.digest != assignment.model.digest:
+            self._shared_model = SharedModel(assignment.model)
+        shared_model = self._shared_model
+        link = Link(
+            self._transport,
+            self._scenario,
+            assignment,
+            shared_model,
+            behavior,
+            self._counters,
+            drop_out,
+        )
         client = self._target.create_client(phone, link)
         try:
-            model = await self._download_model(client, assignment)
+            model = await self._download_model(client, assignment, shared_model)
             if model is None:
                 return
             training_seconds = phone.example_count / phone.examples_per_second
@@ -102,17 +113,14 @@ class ParticipationRunner:
             self._counters.unknown_outcome_count += 1
 
     async def _download_model(
-        self, client: AsyncDeviceClient, assignment: Assignment
+        self, client: AsyncDeviceClient, assignment: Assignment, shared_model: SharedModel
     ) -> Tensors | None:
         try:
             content = await client.download_model(assignment.model, assignment.remaining_seconds)
         except ProtocolError:
             self._counters.failed_download_count += 1
             return None
-        # Phones share one decoded copy; 6,000 copies of the large preset would take 50 GB.
-        if assignment.model.digest != self._model_digest:
-            self._model_digest, self._model = assignment.model.digest, decode_tensors(content)
-        return self._model
+        return shared_model.decode_once(content)
 
     async def _upload_delta(
         self,
