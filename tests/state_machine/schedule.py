@@ -153,7 +153,7 @@ async def _run_cluster(rng):
         environment.start_host(host)
     try:
         async with asyncio.timeout(FAULT_SECONDS + 3 * RECOVERY_SECONDS):
-            await _create_job(environment)
+            await create_job(environment)
             async with asyncio.TaskGroup() as task_group:
                 devices = [Device(environment, history, str(i)) for i in range(DEVICE_COUNT)]
                 device_tasks = [task_group.create_task(device.run()) for device in devices]
@@ -167,7 +167,7 @@ async def _run_cluster(rng):
     return observer
 
 
-async def _create_job(environment):
+async def create_job(environment):
     model = {"weights": np.zeros(PARAMETER_COUNT, np.float32)}
     while True:
         await asyncio.sleep(0.5)

@@ -22,6 +22,8 @@ class CandidatePool:
 
     def __init__(self, round_id: int, cohort_size: int) -> None:
         self.round_id = round_id
+        # The number of times that the leader has asked for the candidates.
+        self.poll_count = 0
         self._cohort_size = cohort_size
         self._candidates: dict[bytes, _Candidate] = {}
         self._loop = asyncio.get_running_loop()

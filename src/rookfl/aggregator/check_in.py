@@ -15,7 +15,7 @@ from rookfl.protocol.device import (
     Rejection,
     RetryWindow,
 )
-from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
+from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
 from rookfl.protocol.tickets import Ticket, sign_ticket
 from rookfl.storage.records import Job, get_node_name
 from rookfl.storage.snapshot import Snapshot
@@ -36,7 +36,10 @@ class CheckInService:
 
     def get_candidates(self, job_id: str, round_id: int) -> dict[bytes, str]:
         pool = self._pools.get(job_id)
-        return pool.get_candidates() if pool and pool.round_id == round_id else {}
+        if pool is None or pool.round_id != round_id:
+            return {}
+        pool.poll_count += 1
+        return pool.get_candidates()
 
     async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         # A disconnected node would miss selections, so its devices must go elsewhere.
@@ -54,7 +57,11 @@ class CheckInService:
             job_key = self._resources.get_job_key(job)
             pseudonym = selection.compute_pseudonym(job_key, pool.round_id, device_id)
             stratum = selection.format_stratum(request.locale, request.link_class)
+            poll_count = pool.poll_count
             if not await pool.wait_for_release(pseudonym, stratum, _CANDIDATE_HOLD_SECONDS):
+                if pool.poll_count == poll_count and self._is_selection_overdue(job_id):
+                    # Candidates that the leader cannot reach would wait here forever.
+                    raise UnavailableError("the leader does not reach this aggregator")
                 return Pending()
             job = self._view.snapshot.jobs[job_id]
             if assignment := await self._find_assignment(job, device_id, request):
@@ -123,6 +130,13 @@ class CheckInService:
     def _get_open_round(self, job: Job) -> Round | None:
         round_ = job.active_round
         return round_ if round_ and is_accepting_updates(round_, self._view.get_time()) else None
+
+    def _is_selection_overdue(self, job_id: str) -> bool:
+        job = self._view.snapshot.jobs[job_id]
+        if job.active_round is not None or job.selecting_round is None:
+            return False
+        due_at = job.selecting_round.phase_started_at + job.config.selection_window_seconds
+        return self._view.get_time() > due_at + self._view.timeout_seconds
 
     def _has_slot(self, job: Job, device_id: str) -> bool:
         if job.config.check_in_period_seconds == 0:

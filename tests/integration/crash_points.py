@@ -1,0 +1,80 @@
+"""Runs a node that kills its process group at a named step: `crash_points.py FILE COMMAND...`.
+
+The first node to reach the step that FILE names replaces FILE with `FILE.reached`, and dies.
+"""
+
+import functools
+import inspect
+import os
+import runpy
+import signal
+import sys
+from pathlib import Path
+
+from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.aggregator.shard import Shard
+from rookfl.coordinator.driver import JobDriver
+from rookfl.coordinator.replication import BlobReplicator
+from rookfl.storage import records
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.view import ClusterView
+
+METHOD_STEPS = {
+    "add_update": (Shard, "add_update"),
+    "replicate_checkpoint": (CheckpointStore, "replicate_checkpoint"),
+    "put_checkpoint": (CheckpointStore, "put_checkpoint"),
+    "derive_version": (JobDriver, "_derive_version"),
+    "write_blob": (BlobStore, "write_blob"),
+    "store_publication": (BlobReplicator, "store_publication"),
+}
+COMMIT_STEPS = ["open", "shard", "draining", "drained_shard", "sealed", "published"]
+STEPS = [*METHOD_STEPS, *(f"commit_{name}" for name in COMMIT_STEPS)]
+CRASH_POINTS = [f"{side}_{step}" for step in STEPS for side in ("before", "after")]
+
+
+def get_commit_step(view, expected, puts, *arguments):
+    for record in puts.values():
+        if isinstance(record, records.Job):
+            phase = record.active_round.phase if record.active_round else "published"
+            return f"commit_{phase}"
+        if isinstance(record, records.ShardHead):
+            return "commit_drained_shard" if record.is_drained else "commit_shard"
+    return "commit_other"
+
+
+def reach_point(trigger_file, name):
+    try:
+        if trigger_file.read_text() != name:
+            return
+        trigger_file.rename(trigger_file.with_suffix(".reached"))
+    except FileNotFoundError:
+        return
+    os.killpg(0, signal.SIGKILL)
+
+
+def add_crash_points(trigger_file, owner, method_name, get_step):
+    method = getattr(owner, method_name)
+
+    def call(*arguments):
+        reach_point(trigger_file, f"before_{get_step(*arguments)}")
+        result = method(*arguments)
+        reach_point(trigger_file, f"after_{get_step(*arguments)}")
+        return result
+
+    async def call_async(*arguments):
+        reach_point(trigger_file, f"before_{get_step(*arguments)}")
+        result = await method(*arguments)
+        reach_point(trigger_file, f"after_{get_step(*arguments)}")
+        return result
+
+    wrapper = call_async if inspect.iscoroutinefunction(method) else call
+    setattr(owner, method_name, functools.wraps(method)(wrapper))
+
+
+if __name__ == "__main__":
+    trigger_file = Path(sys.argv[1])
+    for step, (owner, method_name) in METHOD_STEPS.items():
+        add_crash_points(trigger_file, owner, method_name, lambda *_, step=step: step)
+    add_crash_points(trigger_file, ClusterView, "commit", get_commit_step)
+    sys.argv = sys.argv[sys.argv.index("-m") + 1 :]
+    runpy.run_module("rookfl", run_name="__main__")

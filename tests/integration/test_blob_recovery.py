@@ -1,0 +1,67 @@
+"""Each coordinator's blob directory converges to the published history."""
+
+import asyncio
+
+import pytest
+
+from rookfl.core.config import AverageConfig
+from rookfl.core.tensors import compute_digest
+from rookfl.protocol.errors import RefusalError
+from tests.integration.harness import WAIT_TIMEOUT_SECONDS
+
+
+async def publish_versions(job, version_count):
+    for version in range(1, version_count + 1):
+        await job.open_round()
+        await job.report_updates(({"a": [version, 0], "b": [1]}, 1))
+        await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
+    return [await job.operator.get_version(job.job_id, n) for n in range(version_count + 1)]
+
+
+def get_job_directory(job, name):
+    return job.cluster.read_node_config(name).data_directory / "blobs" / job.job_id
+
+
+def list_intact_blobs(directory):
+    blobs = set()
+    for path in directory.glob("*/*"):
+        try:
+            blobs.add((int(path.parent.name), path.name, compute_digest(path.read_bytes())))
+        except FileNotFoundError:
+            continue
+    return blobs
+
+
+async def wait_for_blobs(job, digests_by_version):
+    expected = {(n, d, d) for n, digests in enumerate(digests_by_version) for d in digests}
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        for name in job.cluster.coordinator_names:
+            while list_intact_blobs(get_job_directory(job, name)) != expected:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+
+
+async def test_corrupt_and_deleted_blobs_are_repaired_without_a_read(create_job):
+    job = await create_job(1, 1)
+    records = await publish_versions(job, 2)
+    await wait_for_blobs(job, [record.digests for record in records])
+
+    first, second, _ = (get_job_directory(job, name) for name in job.cluster.coordinator_names)
+    for directory in (first, second):
+        (directory / "1" / records[1].model_digest).write_bytes(b"corrupt")
+    (first / "0" / records[0].manifest_digest).unlink()
+
+    await wait_for_blobs(job, [record.digests for record in records])
+    assert (await job.operator.verify_version(job.job_id, 1)).is_rederived
+
+
+async def test_old_sums_are_pruned_and_models_are_kept(create_job):
+    job = await create_job(1, 1, verifiable_version_count=2, optimizer=AverageConfig(momentum=0.5))
+    records = await publish_versions(job, 6)
+
+    await wait_for_blobs(
+        job, [r.digests if r.version >= 4 else r.permanent_digests for r in records]
+    )
+    results = [await job.operator.verify_version(job.job_id, version) for version in range(1, 7)]
+    assert [result.is_rederived for result in results] == [False] * 4 + [True] * 2
+    with pytest.raises(RefusalError, match="pruned"):
+        await job.operator.get_blob(job.job_id, 1, records[1].sum_digest)

@@ -1,0 +1,43 @@
+"""Fixed schedules for faults that once stalled training (journal/faults-found.md)."""
+
+import asyncio
+import random
+
+import pytest
+
+from rookfl.protocol.device import CheckIn, Pending
+from rookfl.protocol.errors import UnavailableError
+from tests.state_machine.devices import JOB_ID
+from tests.state_machine.environment import Environment
+from tests.state_machine.schedule import create_job
+from tests.state_machine.virtual_loop import VirtualLoop
+
+
+def run_scenario(scenario):
+    async def run_cluster():
+        environment = Environment(rng, coordinator_count=3, aggregator_count=3, anomaly_rate=0)
+        for host in environment.hosts.values():
+            environment.start_host(host)
+        try:
+            await create_job(environment)
+            await asyncio.sleep(1)
+            async with asyncio.timeout(600):
+                await scenario(environment)
+        finally:
+            await environment.shut_down()
+
+    rng = random.Random(0)
+    with asyncio.Runner(loop_factory=lambda: VirtualLoop(rng)) as runner:
+        runner.run(run_cluster())
+
+
+def test_candidates_leave_an_aggregator_that_the_leader_cannot_reach():
+    async def scenario(environment):
+        unreachable, reachable, _ = environment.get_hosts("aggregator")
+        for coordinator in environment.get_hosts("coordinator"):
+            environment.blocked_links.add((coordinator.name, unreachable.name))
+        assert await reachable.service.check_ins.check_in(JOB_ID, "1", CheckIn()) == Pending()
+        with pytest.raises(UnavailableError, match="leader does not reach"):
+            await unreachable.service.check_ins.check_in(JOB_ID, "2", CheckIn())
+
+    run_scenario(scenario)
