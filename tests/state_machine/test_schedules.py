@@ -34,8 +34,8 @@ def _ignore_comparisons(prefix):
     return Environment, "apply_transaction", apply_unfenced
 
 
-async def _read_cached_snapshot(view):
-    return view.snapshot
+async def _read_cached_snapshot(view, read=ClusterView.read):
+    return view.snapshot if view.snapshot.jobs else await read(view)
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,44 @@
+# Exact accumulation: int64 fixed point with a linear checksum
+
+## Problem
+
+A version must be the same bytes whatever the arrival order, shard count and failovers, and must be
+checkable against its manifest without keeping 29 GB of updates.
+
+## Options
+
+`python -m experiments.accumulation`; CPU time for one 8 MB update, median of 31, on a busy 32-core
+AMD EPYC virtual machine.
+
+| Sum | CPU ms | Float32 means that change with the order (3,600 updates of mixed magnitude, 20,000 values) |
+|---|---|---|
+| float32 | not timed | 19,555 |
+| float64, NumPy | 4.8 | 0 |
+| int64, NumPy, whole array | 9.1 | none possible |
+| int64, NumPy, in chunks | 6.3 | none possible |
+| **int64, Numba, checksum included** | **1.3** (and 0.2 for the norm) | none possible |
+
+Wrong guess: float64 was expected to show a few order-dependent means in this sample, and showed
+none. It is still only probably stable, its stored sum does change with the order, and it allows no
+exact checksum. The integer sum is also the fastest here, because the loop is fused.
+
+## Decisions
+
+- **As many bits as fit, up to 30.** A fixed 24 bits would waste range under the defaults and could
+  overflow with a large `max_example_count`. The bound is in `JobConfig.fixed_point_bits`: 6,000
+  devices × 32 examples × 4,096 is below 2^30, which leaves 33.
+- **The scale is a power of two,** so an unclipped delta with few significant bits is represented
+  exactly, and tests can state results such as (2×1 + 6×3)/4 = 5.
+- **The modulus is the prime 2^53 − 111.** Wrapping at 2^64 is free, but two flipped top bits always
+  cancel. 2^61 − 1 would not survive a JavaScript JSON parser. Coefficients have 20 bits and come
+  from a hash of the index, which avoids reading a table as large as the update; the sum is reduced
+  once per 1,024 values, so no 128-bit product is needed.
+- **No fast-math, no `pow`, no `exp`.** Verification compares digests on another machine. The norm
+  keeps 1,024 partial sums, so it vectorizes without reordering; Adam's bias correction uses
+  rational powers; the clip norm is an order statistic and not the exponential update of the
+  prototypes.
+- **The add runs on the event loop.** At 1.5 ms it is shorter than the socket reads of the same
+  update, and a synchronous add cannot be cancelled halfway or race with a checkpoint.
+- **Updates have their own parser.** The safetensors library copies each tensor and has one error
+  for everything, while devices need to know whether a body was cut or had a wrong shape. A property
+  test compares the two on mutated bodies.

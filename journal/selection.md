@@ -1,0 +1,39 @@
+# Selection: time slots, then the lowest keyed hashes
+
+## Problem
+
+6,000 of 800,000 phones must be invited, at 2,700 check-ins per second, without favouring phones that
+are fast or ask often, since both correlate with dialect. A rejection must be free.
+
+## Options
+
+Compared by reasoning; only the last was built.
+
+| Option | Flaw |
+|---|---|
+| First come, first served | Selects for latency and eagerness. |
+| Lowest keyed hashes among all who ask in the window | Asking twice gains nothing, but a phone that asks every second is in every window, and one that waits 300 s is in 1 of 60. |
+| A signed appointment in each rejection | An eager phone collects many. |
+| A keyed slot with a width; eligible while inside it | An eager phone qualifies if its slot overlaps the window, a polite one only if its single request falls inside: up to 2× apart. |
+| **A keyed instant per period; eligible if that instant falls in the selection** | The server needs no state, and asking early or often changes nothing. |
+
+The instant is drawn anew for each period. With a fixed offset, the same phones would always meet in
+a round, and some would never be selected if the round time divided the period.
+
+What remains: a phone whose request takes L seconds misses the selection if its slot is in the last
+L seconds, a relative loss of L over the window's length.
+
+## Decisions
+
+- **Any aggregator gathers candidates, and the cohort is one etcd value.** Sending candidates to
+  their shard's owner would cost each phone a second request, and iOS delays every sequential
+  background request. The cohort is 17 bytes per phone (102 KB), so the transaction that opens the
+  round also replicates it. That caps a cohort at 65,536.
+- **Check-ins are held, for up to 5 s at a time.** The leader invites only phones that are still
+  connected, and they learn the result without polling.
+- **The selection timeout starts when a quorum waits.** Counting from the start of the selection, the
+  first round after any outage would open with exactly 3,000 phones and be abandoned.
+- **The shard comes from the pseudonym's last bytes.** Its first bytes are small by construction.
+- **With pace steering off, check-ins are held during the previous round too.** They were first
+  rejected with a short retry window; the demo's 6,600 idle phones then polled at 0.7 ms of CPU each
+  and saturated 2 cores.
