@@ -40,5 +40,4 @@ text, so that costs one round of time and no data.
 ## What failed
 
 The first spill path decrypted a body in place, which the library refuses. The first full-size run
-did not notice: an unexpected error is a 500, the SDK retried, and the retry found room in memory.
-A unit test with a pool of zero bytes found it.
+passed all the same. A unit test with a pool of zero bytes found it.
