@@ -165,7 +165,8 @@ def record_history(
     seed: int = 0,
     duration_seconds: Annotated[float, typer.Option("--duration")] = 60.0,
     cohort_size: Annotated[int, typer.Option(min=10, help="The quorum is half of it.")] = 100,
-    parameter_count: Annotated[int, typer.Option(min=64)] = 4096,
+    # A smaller model commits so quickly that a crash almost never meets an uncommitted update.
+    parameter_count: Annotated[int, typer.Option(min=64)] = 65_536,
     deadline_seconds: float = 15.0,
     process_count: Annotated[int, typer.Option(min=1)] = 1,
     max_transfer_count: Annotated[
