@@ -5,9 +5,6 @@ from dataclasses import dataclass, field
 
 from rookfl.storage.signals import wait_for_event
 
-# A device that was told to check in again stays a candidate for this long.
-_RETURN_SECONDS = 2.0
-
 
 @dataclass
 class _Candidate:
@@ -18,13 +15,17 @@ class _Candidate:
 
 
 class CandidatePool:
-    """Holds at most twice `cohort_size` devices, and always the lowest pseudonyms."""
+    """Holds at most twice `cohort_size` devices, and always the lowest pseudonyms.
 
-    def __init__(self, round_id: int, cohort_size: int) -> None:
+    A device that was told to check in again stays a candidate for `return_seconds`.
+    """
+
+    def __init__(self, round_id: int, cohort_size: int, return_seconds: float) -> None:
         self.round_id = round_id
         # The number of times that the leader has asked for the candidates.
         self.poll_count = 0
         self._cohort_size = cohort_size
+        self._return_seconds = return_seconds
         self._candidates: dict[bytes, _Candidate] = {}
         self._loop = asyncio.get_running_loop()
 
@@ -46,7 +47,7 @@ class CandidatePool:
             if len(self._candidates) > 2 * self._cohort_size:
                 self._release_except(self.get_candidates())
             await wait_for_event(candidate.released, hold_seconds)
-            candidate.expires_at = self._loop.time() + _RETURN_SECONDS
+            candidate.expires_at = self._loop.time() + self._return_seconds
             return candidate.released.is_set()
         finally:
             candidate.waiter_count -= 1

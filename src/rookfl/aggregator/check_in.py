@@ -171,7 +171,9 @@ class CheckInService:
             if job_id in self._pools and self._pools[job_id].round_id != round_id:
                 self._pools.pop(job_id).release_all()
             if round_id is not None and job_id not in self._pools:
-                self._pools[job_id] = CandidatePool(round_id, job.config.cohort_size)
+                self._pools[job_id] = CandidatePool(
+                    round_id, job.config.cohort_size, self._view.timeout_seconds
+                )
         self._view.jobs_with_candidates = [
             job_id for job_id, pool in self._pools.items() if pool.has_candidates()
         ]

@@ -1,0 +1,34 @@
+import asyncio
+
+from rookfl.aggregator.candidates import CandidatePool
+
+
+async def add_candidates(pool, ranks):
+    tasks = {r: asyncio.create_task(pool.wait_for_release(bytes([r]), "en/0", 600)) for r in ranks}
+    await asyncio.sleep(0)
+    return tasks
+
+
+async def test_lower_ranks_displace_higher_ones():
+    pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=600)
+    tasks = await add_candidates(pool, [9, 3, 7, 8, 5])
+    assert list(pool.get_candidates()) == [bytes([3]), bytes([5])]
+    assert await asyncio.gather(tasks[7], tasks[8], tasks[9]) == [True] * 3
+    assert not tasks[3].done()
+    pool.release_all()
+    assert await asyncio.gather(tasks[3], tasks[5]) == [True] * 2
+
+
+async def test_disconnected_device_is_no_candidate():
+    pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=600)
+    task = (await add_candidates(pool, [1]))[1]
+    task.cancel()
+    await asyncio.wait([task])
+    assert not pool.has_candidates()
+
+
+async def test_pending_device_stays_a_candidate_for_return_seconds():
+    for return_seconds, expected in [(600, {b"1": "en/0"}), (0, {})]:
+        pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=return_seconds)
+        assert not await pool.wait_for_release(b"1", "en/0", hold_seconds=0)
+        assert pool.get_candidates() == expected
