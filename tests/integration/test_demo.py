@@ -55,11 +55,8 @@ def test_signal_stops_every_process(start_demo, tmp_path, send_signal, signal_nu
     descendants = psutil.Process(process.pid).children(recursive=True)
     # 3 coordinators, 3 etcd members, 3 aggregators and 4 simulator processes at least.
     assert len(descendants) >= 13
-    nodes = [child for child in descendants if os.getsid(child.pid) != process.pid]
     send_signal(process.pid, signal_number)
-    # The simulator processes inherit the pipes, so this call also waits for them.
-    _, errors = process.communicate(timeout=120)
-    assert process.returncode == 130
-    assert "Traceback" not in errors
-    assert [node.pid for node in nodes if identify_process(node.pid)] == []
+    assert process.wait(timeout=120) == 130
+    assert [child.pid for child in descendants if identify_process(child.pid)] == []
+    assert "Traceback" not in process.stderr.read()
     assert list(tmp_path.iterdir()) == []

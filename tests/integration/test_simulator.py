@@ -1,3 +1,4 @@
+import asyncio
 import json
 import signal
 import subprocess
@@ -9,6 +10,7 @@ import psutil
 import pytest
 
 from rookfl.client import HttpTransport, OperatorClient
+from rookfl.cluster.processes import identify_process
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
 from rookfl.core.tensors import decode_tensors, encode_tensors, flatten_tensors, get_schema
 from rookfl.simulator.language import Language
@@ -147,9 +149,10 @@ async def test_signal_leaves_no_process(
     process.send_signal(signal_number)
     if signal_number != signal.SIGKILL:
         assert read_counters(process)["accepted_count"] >= 5
-    # Every descendant inherits the pipes, so their end shows that all of them have exited.
-    process.communicate(timeout=60)
-    assert process.stderr.closed
+    async with asyncio.timeout(60):
+        while any(identify_process(child.pid) for child in descendants):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+    assert process.wait() == (-signal.SIGKILL if signal_number == signal.SIGKILL else 0)
 
 
 async def test_duration_ends_the_run(create_job, start_simulator):

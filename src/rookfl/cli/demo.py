@@ -8,7 +8,7 @@ from typing import Annotated
 import msgspec
 import typer
 
-from rookfl.cli.interrupts import treat_termination_as_interrupt
+from rookfl.cli.child_processes import manage_child_processes
 from rookfl.cli.options import CommandError, JsonOption
 
 
@@ -34,9 +34,9 @@ def run_demo(
     from rookfl.core.verification import VerificationError
     from rookfl.simulator.simulation import SimulationError
 
-    treat_termination_as_interrupt()
     plan = create_demo_plan(len(os.sched_getaffinity(0)), round_count)
     with (
+        manage_child_processes(),
         DemoDisplay(plan, use_stderr=as_json) as display,
         tempfile.TemporaryDirectory(prefix="rookfl-demo-") as directory,
         LocalCluster.create(
@@ -53,7 +53,7 @@ def run_demo(
         typer.echo(msgspec.json.encode(result))
     else:
         typer.echo(
-            f"Published {result.published_count} versions and verified {result.verified_count}, "
-            f"each with at least {result.min_update_count:,} updates. Held-out accuracy went from "
-            f"{result.initial_accuracy:.1f}% to {result.accuracy:.1f}%."
+            f"Versions: {result.published_count} published and {result.verified_count} verified, "
+            f"each with at least {result.min_update_count:,} updates. "
+            f"Held-out accuracy: {result.initial_accuracy:.1f}% to {result.accuracy:.1f}%."
         )

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from rookfl.cli.interrupts import treat_termination_as_interrupt
+from rookfl.cli.child_processes import manage_child_processes
 from rookfl.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     CaFileOption,
@@ -91,9 +91,8 @@ def simulate_phones(
         process_count or min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT),
         indices,
     )
-    treat_termination_as_interrupt()
     try:
-        with contextlib.suppress(KeyboardInterrupt):
+        with manage_child_processes(), contextlib.suppress(KeyboardInterrupt):
             asyncio.run(_run_simulation(simulation, duration_seconds))
     except SimulationError as error:
         raise CommandError(str(error)) from error

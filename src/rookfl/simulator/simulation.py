@@ -55,7 +55,7 @@ class Simulation:
         return sum_counters(process.report.counters for process in self._workers)
 
     async def run(self) -> None:
-        """Run until the job finishes or the call is cancelled. No process outlives the call."""
+        """Run until the job finishes or the call is cancelled. No worker outlives the call."""
         await self._check_target()
         worker.raise_file_limit()
         # OpenBLAS would start a thread per core in every process. It reads this when it loads.
