@@ -49,8 +49,12 @@ class ClusterView:
         self._error: UnavailableError | None = None
 
     @property
+    def _is_connected(self) -> bool:
+        return self._error is None and self._snapshot_number > 0
+
+    @property
     def is_ready(self) -> bool:
-        return self.accepts_work and self._error is None and self._detector.has_classified_all()
+        return self.accepts_work and self._is_connected and self._detector.has_classified_all()
 
     def get_time(self) -> float:
         """Return the cluster time."""
@@ -71,7 +75,7 @@ class ClusterView:
 
     def check_connection(self) -> None:
         """Raise `UnavailableError` unless the last transaction succeeded."""
-        if self._error is not None or self._snapshot_number == 0:
+        if not self._is_connected:
             raise UnavailableError(f"{self.node.name} cannot reach an etcd majority")
 
     async def read(self) -> Snapshot:
@@ -141,12 +145,14 @@ class ClusterView:
 
     def _create_heartbeat(self) -> dict[str, object]:
         # Before the first read the cluster time is unknown, and writing it would overwrite this
-        # node's last heartbeat, which may hold the highest time.
-        if self._snapshot_number == 0:
+        # node's last heartbeat, which may hold the highest time. After an error, a node whose
+        # requests reach etcd but whose replies are lost must not look alive.
+        if not self._is_connected:
             return {}
         node = self.node
-        is_ready = self.accepts_work and self._detector.has_classified_all()
-        heartbeat = Heartbeat(node.instance, self.get_time(), is_ready, self.jobs_with_candidates)
+        heartbeat = Heartbeat(
+            node.instance, self.get_time(), self.is_ready, self.jobs_with_candidates
+        )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
             puts[records.NODE_PREFIX + node.name] = node
