@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -94,6 +95,31 @@ async def test_upload_to_a_slow_reader_may_take_longer_than_the_timeout():
     async with serve_tcp(read_slowly) as url, HttpTransport(read_timeout_seconds=3) as transport:
         request = Request("PUT", url, body=bytes(block_size * block_count))
         assert await fetch_response(transport, request) == (200, b"ok")
+
+
+async def test_unanswered_tls_handshake_times_out():
+    async with (
+        serve_tcp(lambda reader, writer: asyncio.Future()) as url,
+        HttpTransport(connect_timeout_seconds=0.2) as transport,
+    ):
+        with pytest.raises(TransportError, match="Connection timeout"):
+            await fetch_response(transport, Request("GET", url.replace("http", "https")))
+
+
+async def test_overloaded_event_loop_does_not_cause_a_connect_timeout():
+    async def send_response(reader, writer):
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(OK_RESPONSE)
+
+    async with (
+        serve_tcp(send_response) as url,
+        HttpTransport(connect_timeout_seconds=0.1) as client,
+    ):
+        task = asyncio.create_task(fetch_response(client, Request("GET", url)))
+        while not task.done():
+            time.sleep(0.1)  # noqa: ASYNC251
+            await asyncio.sleep(0)
+        assert task.result() == (200, b"ok")
 
 
 async def test_iterator_exception_cuts_the_upload_at_its_offset():

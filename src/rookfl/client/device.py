@@ -43,7 +43,7 @@ from rookfl.protocol.errors import (
 
 # An update that arrived in time can be committed after the deadline, while the round drains.
 _OUTCOME_GRACE_SECONDS = 15.0
-# An abort only lets the round close sooner, so it does not justify a long wait.
+# An automatic abort only lets the round close sooner, so it does not justify a long wait.
 _ABORT_TIMEOUT_SECONDS = 5.0
 # These refusals concern the ticket's round or the delta's values, so they also apply to earlier
 # attempts of an upload. Others, such as an expired token, say nothing about those attempts.
@@ -252,7 +252,7 @@ class AsyncDeviceClient:
     async def abort_update(self, assignment: Assignment) -> UpdateStatus:
         """Return `Aborted`, or the receipt of an update that is already counted."""
         self._record_completion(assignment)
-        return await self._send_ticket("DELETE", assignment, _ABORT_TIMEOUT_SECONDS)
+        return await self._send_ticket("DELETE", assignment, self._retry_timeout_seconds)
 
     async def _send_ticket(
         self, method: str, assignment: Assignment, timeout_seconds: float
@@ -263,9 +263,10 @@ class AsyncDeviceClient:
         )
 
     async def _release_assignment(self, assignment: Assignment) -> None:
+        self._record_completion(assignment)
         # A failed abort must not replace the outcome, or the training function's exception.
         with contextlib.suppress(ProtocolError):
-            await self.abort_update(assignment)
+            await self._send_ticket("DELETE", assignment, _ABORT_TIMEOUT_SECONDS)
 
     def _get_remaining_seconds(self, assignment: Assignment) -> float:
         return max(0, self._assigned_at + assignment.remaining_seconds - time.monotonic())

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Protocol, Self
+from typing import Any, Protocol, Self
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
@@ -19,6 +19,7 @@ from rookfl.protocol.errors import UnavailableError
 DEFAULT_READ_TIMEOUT_SECONDS = MAX_HOLD_SECONDS + 4
 
 _CHUNK_BYTES = 128 * 2**10
+_TIMEOUT_STEP_COUNT = 25
 
 
 @dataclass(frozen=True, slots=True)
@@ -89,14 +90,10 @@ class HttpTransport:
     def _session(self) -> aiohttp.ClientSession:
         # A session needs a running event loop, which the constructor's caller may not have.
         return aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                limit=0, ssl=self._ssl_context or True, socket_factory=_create_socket
-            ),
+            connector=_Connector(self._ssl_context, self._connect_timeout_seconds),
             cookie_jar=aiohttp.DummyCookieJar(),
             middlewares=[_prevent_implicit_retry],
-            timeout=aiohttp.ClientTimeout(
-                connect=self._connect_timeout_seconds, sock_read=self._read_timeout_seconds
-            ),
+            timeout=aiohttp.ClientTimeout(sock_read=self._read_timeout_seconds),
         )
 
     @asynccontextmanager
@@ -119,6 +116,16 @@ class HttpTransport:
             raise _convert_error(request.url, error) from error
 
 
+class _Connector(aiohttp.TCPConnector):
+    def __init__(self, ssl_context: ssl.SSLContext | None, timeout_seconds: float) -> None:
+        super().__init__(limit=0, ssl=ssl_context or True, socket_factory=_create_socket)
+        self._connect_timeout_seconds = timeout_seconds
+
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        async with _limit_wait(self._connect_timeout_seconds):
+            return await super().connect(*arguments, **options)
+
+
 class _Body(aiohttp.Payload):
     """A request body with a timeout on each write; aiohttp has timeouts only for reads."""
 
@@ -137,7 +144,7 @@ class _Body(aiohttp.Payload):
         async for chunk in self._iterate_source():
             view = memoryview(chunk).cast("B")
             for start in range(0, len(view), _CHUNK_BYTES):
-                async with asyncio.timeout(self._timeout_seconds):
+                async with _limit_wait(self._timeout_seconds):
                     await writer.write(view[start : start + _CHUNK_BYTES])
                     await writer.drain()
 
@@ -151,6 +158,32 @@ class _Body(aiohttp.Payload):
         except Exception as error:
             self.source_error = error
             raise
+
+
+@asynccontextmanager
+async def _limit_wait(timeout_seconds: float) -> AsyncIterator[None]:
+    """Like `asyncio.timeout`, but a delay of this process's event loop counts as one step.
+
+    Connecting takes several loop iterations. With a plain timeout, a process that runs thousands
+    of devices would time out on healthy servers, and its retries would sustain the overload.
+    """
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+
+    def count_steps(remaining_count: int) -> None:
+        nonlocal timer
+        if remaining_count == 0:
+            timeout.reschedule(0)
+        else:
+            timer = loop.call_later(step_seconds, count_steps, remaining_count - 1)
+
+    step_seconds = timeout_seconds / _TIMEOUT_STEP_COUNT
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(step_seconds, count_steps, _TIMEOUT_STEP_COUNT - 1)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 async def _iterate_response(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
