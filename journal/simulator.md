@@ -75,3 +75,5 @@ it would delay freeing any 8 MB body that a reference cycle holds.
 - On two cores shared with another load, no round opened for three minutes. A held check-in returns
   after 5 s, and the phone stayed a candidate for only 2 s more. Starved phones took longer to come
   back, so too few were present at any one moment.
+  The 2 s are now `node_timeout_seconds`, which the demo raises on small machines. The demo then
+  published a round on one shared core, in 161 s.
