@@ -16,6 +16,7 @@ UPDATE_ID_HEADER = "Rookfl-Update-Id"
 BASE_VERSION_HEADER = "Rookfl-Base-Version"
 BASE_DIGEST_HEADER = "Rookfl-Base-Digest"
 EXAMPLE_COUNT_HEADER = "Rookfl-Example-Count"
+UPLOAD_OFFSET_HEADER = "Rookfl-Upload-Offset"
 HIGHEST_VERSION_PARAMETER = "highest_version"
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.
@@ -78,9 +79,14 @@ class Receipt(Struct, frozen=True, tag_field="status", tag="accepted"):
 
 
 class Missing(Struct, frozen=True, tag_field="status", tag="missing"):
-    """The shard holds no update for the ticket, and still accepts one."""
+    """The shard holds no update for the ticket, and still accepts one.
+
+    It stores the first `received_size` bytes of the body of `update_id`, so that upload can resume.
+    """
 
     remaining_seconds: float
+    update_id: str | None = None
+    received_size: NonNegativeInt = 0
 
 
 class Aborted(Struct, frozen=True, tag_field="status", tag="aborted"):

@@ -33,6 +33,7 @@ class ErrorCode(enum.StrEnum):
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
     UNAVAILABLE = "unavailable"
     WRONG_NODE = "wrong_node"
+    WRONG_OFFSET = "wrong_offset"
     VERSION_BEHIND = "version_behind"
 
 
@@ -63,6 +64,7 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.INVALID_EXAMPLE_COUNT: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.WRONG_NODE: HTTPStatus.SERVICE_UNAVAILABLE,
+    ErrorCode.WRONG_OFFSET: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.VERSION_BEHIND: HTTPStatus.SERVICE_UNAVAILABLE,
 }
 
