@@ -13,7 +13,8 @@ from dataclasses import dataclass
 import numpy as np
 import safetensors.numpy
 
-from rookfl.core.config import AdamConfig, JobConfig
+from benchmarks.reference_optimizers import compute_reference_step
+from rookfl.core.config import JobConfig
 from rookfl.core.manifest import Manifest, RoundPlan, UpdateEntry
 
 _FLOAT32_EPSILON = 2.0**-23
@@ -59,9 +60,12 @@ class ReferenceModel:
         self._config = config
         self._thread_count = thread_count
         self._parent = decode_flat_model(initial_model)
-        self._moments = (np.zeros_like(self._parent), np.zeros_like(self._parent))
+        self._shapes = {
+            name: tensor.shape for name, tensor in safetensors.numpy.load(initial_model).items()
+        }
+        self._moments: dict = {}
         self._step_count = 0
-        for name in safetensors.numpy.load(initial_model):
+        for name in self._shapes:
             if any(fnmatch.fnmatchcase(name, pattern) for pattern in config.averaged_tensors):
                 raise ValueError(f"the reference does not support the averaged tensor {name!r}")
 
@@ -125,22 +129,13 @@ class ReferenceModel:
                 total[span] += weight * np.rint(delta[span].astype(np.float64) * entry.scale)
         return total, errors
 
-    def _compute_step(self, mean: np.ndarray) -> tuple[np.ndarray, tuple[np.ndarray, np.ndarray]]:
+    def _compute_step(self, mean: np.ndarray) -> tuple[np.ndarray, dict]:
         """Return the change to the model and the next moments."""
-        optimizer = self._config.optimizer
-        first, second = self._moments
-        if not isinstance(optimizer, AdamConfig):
-            first = optimizer.momentum * first + mean
-            return optimizer.learning_rate * first, (first, second)
-        step_number = self._step_count + 1
-        first = optimizer.beta1 * first + (1 - optimizer.beta1) * mean
-        second = optimizer.beta2 * second + (1 - optimizer.beta2) * mean**2
-        rate = (
-            optimizer.learning_rate
-            * min(1.0, step_number / optimizer.warmup_rounds)
-            * max(optimizer.min_rate_fraction, 1 - self._step_count / optimizer.decay_rounds)
+        return compute_reference_step(
+            self._config.optimizer,
+            self._shapes,
+            self._parent,
+            self._moments,
+            mean,
+            self._step_count + 1,
         )
-        corrected_first = first / (1 - optimizer.beta1**step_number)
-        corrected_second = second / (1 - optimizer.beta2**step_number)
-        step = rate * corrected_first / (np.sqrt(corrected_second) + optimizer.epsilon)
-        return step, (first, second)

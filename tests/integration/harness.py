@@ -27,7 +27,9 @@ def decode_values(content):
 def create_config(cohort_size, quorum, **changes):
     """Plain weighted averaging. A round waits for the full cohort and for every report."""
     settings = {
+        "max_cohort_size": cohort_size,
         "deadline_seconds": 500,
+        "close_tail_fraction": 0,
         "check_in_period_seconds": 0,
         "selection_window_seconds": 0.1,
         "selection_timeout_seconds": 500,

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from rookfl.client import Outcome, RefusalError, TrainingResult
-from rookfl.core.config import AdamConfig, JobConfig
+from rookfl.core.config import DEFAULT_TRAINING, AdamConfig, JobConfig
 from rookfl.core.rounds import Phase
 from rookfl.protocol.device import Aborted, Assignment, Missing
 from tests.integration.harness import Device, encode_values, list_update_ids
@@ -95,7 +95,7 @@ async def test_repeated_check_in_returns_the_same_assignment(create_job):
         assert (reply.ticket, reply.model.digest, reply.training) == (
             device.assignment.ticket,
             device.assignment.model.digest,
-            {"epochs": 3},
+            DEFAULT_TRAINING | {"epochs": 3},
         )
     assert not isinstance(await Device(job, "not-invited").client.check_in(), Assignment)
 

@@ -90,7 +90,9 @@ async def test_phones_train_the_model(operator, job_id, create_job, start_simula
 
 
 async def test_each_fault_occurs_and_versions_verify(operator, job_id, create_job, start_simulator):
-    await create_job(FOREIGN_MODEL, cohort_size=200, quorum=20, deadline_seconds=6, max_version=2)
+    # A late upload is sent after the deadline, so the job must not finish earlier.
+    timing = {"deadline_seconds": 6, "close_tail_fraction": 0}
+    await create_job(FOREIGN_MODEL, cohort_size=200, quorum=20, max_version=2, **timing)
     process = start_simulator(
         """
         available_count = 260

@@ -48,11 +48,12 @@ def test_fixed_point_values_stay_within_the_proved_bound(delta, clip_norm):
 def test_configuration_that_could_overflow_is_refused(cohort_size, max_count, correct_dropout):
     max_weight = cohort_size * max_count * (MAX_CORRECTION_WEIGHT if correct_dropout else 1)
     settings = {"max_example_count": max_count, "correct_dropout": correct_dropout}
+    settings["max_cohort_size"] = cohort_size
     if max_weight << 20 >= 2**63:
         with pytest.raises(ValueError, match="max_example_count"):
-            JobConfig(cohort_size=cohort_size, quorum=1, **settings)
+            JobConfig(cohort_size=1, quorum=1, **settings)
     else:
-        config = JobConfig(cohort_size=cohort_size, quorum=1, **settings)
+        config = JobConfig(cohort_size=1, quorum=1, **settings)
         assert max_weight << config.fixed_point_bits < 2**63
 
 

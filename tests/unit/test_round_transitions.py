@@ -58,4 +58,4 @@ def test_selection_overlaps_the_end_of_the_round():
     [(6000, 0, True), (5999, 29, False), (3000, 30, True), (2999, 300, False)],
 )
 def test_short_cohort_opens_only_after_the_timeout(candidate_count, quorum_seconds, expected):
-    assert rounds.is_selection_complete(CONFIG, candidate_count, quorum_seconds) is expected
+    assert rounds.is_selection_complete(CONFIG, candidate_count, quorum_seconds, 6000) is expected

@@ -24,8 +24,8 @@ class CandidatePool:
         self.round_id = round_id
         # The number of times that the leader has asked for the candidates.
         self.poll_count = 0
-        self._cohort_size = cohort_size
         self._return_seconds = return_seconds
+        self.cohort_size = cohort_size
         self._candidates: dict[bytes, _Candidate] = {}
         self._loop = asyncio.get_running_loop()
 
@@ -37,14 +37,14 @@ class CandidatePool:
         """Return the strata of the lowest `cohort_size` pseudonyms whose devices still wait."""
         now = self._loop.time()
         present = sorted(key for key, value in self._candidates.items() if _is_present(value, now))
-        return {key: self._candidates[key].stratum for key in present[: self._cohort_size]}
+        return {key: self._candidates[key].stratum for key in present[: self.cohort_size]}
 
     async def wait_for_release(self, pseudonym: bytes, stratum: str, hold_seconds: float) -> bool:
         """Add a candidate. Return True once the selection ends or lower ranks displace it."""
         candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum))
         candidate.waiter_count += 1
         try:
-            if len(self._candidates) > 2 * self._cohort_size:
+            if len(self._candidates) > 2 * self.cohort_size:
                 self._release_except(self.get_candidates())
             await wait_for_event(candidate.released, hold_seconds)
             candidate.expires_at = self._loop.time() + self._return_seconds

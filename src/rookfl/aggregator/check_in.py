@@ -123,7 +123,7 @@ class CheckInService:
             model=self._describe_model(job.job_id, context.base),
             update_url=format_update_url(snapshot, ticket),
             remaining_seconds=max(0.0, round_.deadline - self._view.get_time()),
-            training=context.config.training,
+            training=context.config.assigned_training,
             retry=self._get_retry_window(job, device_id),
         )
 
@@ -170,9 +170,11 @@ class CheckInService:
             round_id = job.next_round_id
             if job_id in self._pools and self._pools[job_id].round_id != round_id:
                 self._pools.pop(job_id).release_all()
-            if round_id is not None and job_id not in self._pools:
+            if job_id in self._pools:
+                self._pools[job_id].cohort_size = job.cohort_size
+            elif round_id is not None:
                 self._pools[job_id] = CandidatePool(
-                    round_id, job.config.cohort_size, self._view.timeout_seconds
+                    round_id, job.cohort_size, self._view.timeout_seconds
                 )
         self._view.jobs_with_candidates = [
             job_id for job_id, pool in self._pools.items() if pool.has_candidates()

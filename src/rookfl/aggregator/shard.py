@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -175,6 +176,9 @@ class Shard:
             head,
             sequence=head.sequence + 1,
             update_count=len(self._accumulator.entries),
+            stratum_update_counts=dict(
+                Counter(entry.stratum for entry in self._accumulator.entries.values())
+            ),
             abort_count=len(self._accumulator.aborted),
         )
         digest = await asyncio.to_thread(compute_digest, content)

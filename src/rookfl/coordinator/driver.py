@@ -13,6 +13,7 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from rookfl.coordinator import transitions
+from rookfl.coordinator.arrivals import ArrivalMonitor
 from rookfl.coordinator.replication import BlobReplicator
 from rookfl.core import rounds, tensors
 from rookfl.core.accumulator import Accumulator
@@ -54,6 +55,7 @@ class JobDriver:
         self._task_group = task_group
         self._job_id = job_id
         self._loop = asyncio.get_running_loop()
+        self._arrivals = ArrivalMonitor(view, job_id)
         self._quorum_reached_at: float | None = None
         self._holders_missing_since: float | None = None
 
@@ -65,6 +67,7 @@ class JobDriver:
                 await self._run_step(snapshot, job)
                 self.failing_since = None
             except UnavailableError as error:
+                self._arrivals.discard_samples()
                 if not self._view.is_ready:
                     self.failing_since = self._holders_missing_since = None
                 elif self.failing_since is None:
@@ -103,10 +106,12 @@ class JobDriver:
             return
         self._quorum_reached_at = self._quorum_reached_at or self._loop.time()
         quorum_seconds = self._loop.time() - self._quorum_reached_at
-        if not rounds.is_selection_complete(config, len(candidates), quorum_seconds):
+        if not rounds.is_selection_complete(
+            config, len(candidates), quorum_seconds, job.cohort_size
+        ):
             return
 
-        cohort = select_cohort(candidates, config.cohort_size)
+        cohort = select_cohort(candidates, job.cohort_size)
         invited_counts = Counter(cohort.decode_members().values())
         digest = job.latest.manifest_digest
         blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
@@ -161,12 +166,14 @@ class JobDriver:
         now = self._view.get_time()
         progress = snapshot.get_progress(job.job_id)
         heads = snapshot.shard_heads[job.job_id]
+        tail_fraction = await self._arrivals.measure_tail_fraction(snapshot, active, now)
+        state = active, job.config, progress, now, tail_fraction
         if reason := self._find_lost_shard(snapshot, heads):
             await self._abandon_round(snapshot, job, active, reason)
-        elif rounds.is_round_due(active, job.config, progress, now):
+        elif rounds.is_round_due(*state):
             draining = transitions.advance_active_round(job, active, Phase.DRAINING, now)
             await self._commit_job(snapshot, draining)
-        elif not job.selecting_round and rounds.is_selection_due(active, job.config, progress, now):
+        elif not job.selecting_round and rounds.is_selection_due(*state):
             await self._commit_job(snapshot, transitions.start_selection(job, active, now))
         else:
             await self._reassign_shards(snapshot, job, heads)

@@ -6,6 +6,7 @@ from rookfl.cluster.config import OPERATOR_TOKEN_FILE, CoordinatorConfig
 from rookfl.cluster.etcd_member import EtcdMember
 from rookfl.coordinator.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.service import Coordinator
+from rookfl.core.optimizers import compile_optimizers
 from rookfl.protocol.config_files import read_secret
 from rookfl.server.http import create_token_middleware
 from rookfl.server.runtime import create_runtime
@@ -15,6 +16,7 @@ from rookfl.storage.blobs import BlobStore
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until cancelled. An unexpected error in a background task ends the process."""
     operator_token = read_secret(config.secrets_directory / OPERATOR_TOKEN_FILE)
+    compile_optimizers()
     async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
         store = BlobStore(config.data_directory / "blobs")
         coordinator = Coordinator(runtime.view, runtime.transport, store, config.coordinators)

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
-from rookfl.core.rounds import Phase, Round, advance_round
+from rookfl.core.rounds import Phase, Round, advance_round, get_next_cohort_size
 from rookfl.storage.records import FORMAT_VERSION, Job, Node, ShardHead
 
 _SERVED_VERSION_COUNT = 4
@@ -22,6 +22,7 @@ def create_job(job_id: str, salt: str, config: JobConfig, record: VersionRecord,
         config=config,
         recent_versions=[record],
         selecting_round=Round(1, Phase.SELECTING, now),
+        cohort_size=config.cohort_size,
     )
 
 
@@ -65,7 +66,8 @@ def advance_active_round(job: Job, active: Round, phase: Phase, now: float) -> J
 def publish_round(
     job: Job, active: Round, record: VersionRecord, update_count: int, now: float
 ) -> Job:
-    job = _end_round(job, advance_round(active, Phase.PUBLISHED, now, update_count=update_count))
+    round_ = advance_round(active, Phase.PUBLISHED, now, update_count=update_count)
+    job = _end_round(job, active, round_)
     is_last = record.version == job.config.max_version
     return structs.replace(
         job,
@@ -78,7 +80,7 @@ def abandon_round(job: Job, active: Round, reason: str, update_count: int, now: 
     round_ = advance_round(
         active, Phase.ABANDONED, now, update_count=update_count, abandon_reason=reason
     )
-    return _end_round(job, round_)
+    return _end_round(job, active, round_)
 
 
 def reassign_shard(
@@ -90,7 +92,11 @@ def reassign_shard(
     return structs.replace(head, epoch=head.epoch + 1, owner=owner)
 
 
-def _end_round(job: Job, ended: Round) -> Job:
+def _end_round(job: Job, active: Round, ended: Round) -> Job:
+    # The update count of a round that a fault ended before its seal says nothing about dropout.
+    if active.phase is Phase.SEALED:
+        cohort_size = get_next_cohort_size(job.config, ended.invited_count, ended.update_count)
+        job = structs.replace(job, cohort_size=cohort_size)
     return structs.replace(
         start_selection(job, ended, ended.phase_started_at),
         active_round=None,

@@ -44,15 +44,31 @@ class AdamConfig(Settings, frozen=True, tag_field="kind", tag="adam"):
     min_rate_fraction: Fraction = 0.05
 
 
-OptimizerConfig = AverageConfig | AdamConfig
+class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):
+    """Whitened steps whose size is `learning_rate` times the RMS of each tensor."""
+
+    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 0.7
+    beta1: DecayRate = 0.6
+    beta2: DecayRate = 0.6
+    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.1
+    decay_rounds: PositiveInt = 27
+    tail_rate_fraction: Fraction = 0.07
+
+
+OptimizerConfig = AverageConfig | AdamConfig | WhitenedConfig
+
+# Devices receive these keys unless the job's `training` table sets them.
+DEFAULT_TRAINING: TrainingSettings = {"proximal_mu": 0.1, "max_step_count": 4}
 
 
 class JobConfig(Settings, frozen=True):
     """The contents of `job.toml`. docs/configuration.md describes each key."""
 
     cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] = 6000
+    max_cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] | None = None
     quorum: PositiveInt = 3000
     deadline_seconds: Seconds = 150.0
+    close_tail_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.15
     goal_count: PositiveInt | None = None
     max_version: PositiveInt | None = None
 
@@ -64,7 +80,7 @@ class JobConfig(Settings, frozen=True):
     max_example_count: PositiveInt = 32
     clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = 100.0
     adaptive_clipping: bool = True
-    optimizer: OptimizerConfig = AdamConfig()
+    optimizer: OptimizerConfig = WhitenedConfig()
     averaged_tensors: tuple[str, ...] = (
         "*running_mean",
         "*running_var",
@@ -80,6 +96,10 @@ class JobConfig(Settings, frozen=True):
     def __post_init__(self) -> None:
         if self.quorum > self.cohort_size:
             raise ValueError(f"quorum ({self.quorum}) exceeds cohort_size ({self.cohort_size})")
+        if self.cohort_size > self.invitation_limit:
+            raise ValueError(
+                f"cohort_size ({self.cohort_size}) exceeds max_cohort_size ({self.max_cohort_size})"
+            )
         if self.goal_count is not None and not self.quorum <= self.goal_count <= self.cohort_size:
             raise ValueError(
                 f"goal_count ({self.goal_count}) must be between quorum ({self.quorum}) "
@@ -87,10 +107,19 @@ class JobConfig(Settings, frozen=True):
             )
         if self.fixed_point_bits < MIN_FIXED_POINT_BITS:
             raise ValueError(
-                f"cohort_size ({self.cohort_size}) and max_example_count "
+                f"max_cohort_size ({self.invitation_limit}) and max_example_count "
                 f"({self.max_example_count}) leave {self.fixed_point_bits} fixed-point bits in "
                 f"the int64 sum, and {MIN_FIXED_POINT_BITS} are required; lower one of them"
             )
+
+    @property
+    def invitation_limit(self) -> int:
+        """`max_cohort_size`, which defaults to twice `cohort_size`."""
+        return self.max_cohort_size or min(2 * self.cohort_size, MAX_COHORT_SIZE)
+
+    @property
+    def assigned_training(self) -> TrainingSettings:
+        return DEFAULT_TRAINING | self.training
 
     @property
     def fixed_point_bits(self) -> int:
@@ -100,5 +129,5 @@ class JobConfig(Settings, frozen=True):
         below 2**(W.bit_length() + b) <= 2**63.
         """
         max_correction = MAX_CORRECTION_WEIGHT if self.correct_dropout else 1
-        max_total_weight = self.cohort_size * self.max_example_count * max_correction
+        max_total_weight = self.invitation_limit * self.max_example_count * max_correction
         return min(MAX_FIXED_POINT_BITS, 63 - max_total_weight.bit_length())

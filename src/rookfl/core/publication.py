@@ -79,7 +79,7 @@ def derive_version(
         state = tensors.decode_tensors(parent_blobs[parent.optimizer_digest])
 
     mean_delta = total / (sum(entry.weight for entry in updates) * plan.unit_scale)
-    step, state = compute_step(config.optimizer, state, mean_delta, parent.version + 1)
+    step, state = compute_step(config.optimizer, state, model, mean_delta, parent.version + 1)
     # An adaptive step on a normalization statistic can make a variance negative.
     for name, span in tensors.iterate_slices(schema):
         if any(fnmatchcase(name, pattern) for pattern in config.averaged_tensors):

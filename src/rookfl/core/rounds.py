@@ -1,6 +1,7 @@
 """The round state machine: its records, legal transitions and timing decisions."""
 
 import enum
+import math
 
 from msgspec import Struct, structs
 
@@ -8,6 +9,13 @@ from rookfl.core.config import JobConfig
 
 # Selection of the next cohort starts when this fraction of the closing count has reported.
 _SELECTION_START_FRACTION = 0.95
+# It also starts when the tail fraction is within this factor of `close_tail_fraction`.
+_SELECTION_START_TAIL_FACTOR = 2.0
+# The expected number of updates is kept this many standard deviations above the quorum. The
+# completion rate comes from a single attempt, which doubles the variance.
+_QUORUM_MARGIN = 6.0
+_COHORT_SHRINK_FACTOR = 0.95
+_GROWTH_WINDOW_COUNT = 4
 
 
 class Phase(enum.StrEnum):
@@ -70,28 +78,65 @@ def is_accepting_updates(round_: Round, now: float) -> bool:
     return round_.phase is Phase.OPEN and now < round_.deadline
 
 
-def is_round_due(round_: Round, config: JobConfig, progress: Progress, now: float) -> bool:
-    """Return whether the open round should close."""
-    return now >= round_.deadline or _get_closing_fraction(round_, config, progress) >= 1
+def is_round_due(
+    round_: Round, config: JobConfig, progress: Progress, now: float, tail_fraction: float = 1.0
+) -> bool:
+    """Return whether the open round should close. `ArrivalHistory` gives `tail_fraction`."""
+    return (
+        now >= round_.deadline
+        or _get_closing_fraction(round_, config, progress) >= 1
+        or _has_coverage(config, progress, tail_fraction)
+    )
 
 
-def is_selection_due(round_: Round, config: JobConfig, progress: Progress, now: float) -> bool:
+def is_selection_due(
+    round_: Round, config: JobConfig, progress: Progress, now: float, tail_fraction: float = 1.0
+) -> bool:
     """Return whether `round_` is near enough to its end to gather the next round's candidates."""
     return (
         round_.phase is not Phase.OPEN
         or now >= round_.deadline - config.selection_window_seconds
         or _get_closing_fraction(round_, config, progress) >= _SELECTION_START_FRACTION
+        or _has_coverage(config, progress, tail_fraction / _SELECTION_START_TAIL_FACTOR)
     )
 
 
-def is_selection_complete(config: JobConfig, candidate_count: int, quorum_seconds: float) -> bool:
+def is_selection_complete(
+    config: JobConfig, candidate_count: int, quorum_seconds: float, cohort_size: int
+) -> bool:
     """Return whether to open a round whose candidates have filled a quorum for `quorum_seconds`.
 
     The timeout starts at the quorum and not with the selection. Otherwise the first round after
     an outage would open with a bare quorum, and any dropout would abandon it.
     """
-    has_timed_out = quorum_seconds >= config.selection_timeout_seconds
-    return candidate_count >= (config.quorum if has_timed_out else config.cohort_size)
+    if quorum_seconds >= config.selection_timeout_seconds:
+        return candidate_count >= config.quorum
+    # A job may have no more devices than its configured cohort, so the wait for more is short.
+    if quorum_seconds >= _GROWTH_WINDOW_COUNT * config.selection_window_seconds:
+        return candidate_count >= config.cohort_size
+    return candidate_count >= cohort_size
+
+
+def get_next_cohort_size(config: JobConfig, invited_count: int, update_count: int) -> int:
+    """Return how many devices to invite after an attempt with these counts."""
+    if config.goal_count is not None and update_count >= config.goal_count:
+        # The goal cut the attempt short, so its counts understate the completion rate.
+        size = int(_COHORT_SHRINK_FACTOR * invited_count)
+    elif update_count:
+        rate = update_count / invited_count
+        margin = _QUORUM_MARGIN * math.sqrt(config.quorum * (1 - rate))
+        size = math.ceil((config.quorum + margin) / rate)
+    else:
+        size = config.invitation_limit
+    return min(max(size, config.cohort_size), config.invitation_limit)
+
+
+def _has_coverage(config: JobConfig, progress: Progress, tail_fraction: float) -> bool:
+    return (
+        config.goal_count is None
+        and progress.update_count >= config.quorum
+        and tail_fraction < config.close_tail_fraction
+    )
 
 
 def _get_closing_fraction(round_: Round, config: JobConfig, progress: Progress) -> float:

@@ -87,7 +87,9 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         f"{len(updates)} updates are listed; the quorum is {config.quorum}",
     )
     invited_counts = Counter({name: stratum.invited_count for name, stratum in plan.strata.items()})
-    _require(invited_counts.total() <= config.cohort_size, "invitations exceed cohort_size")
+    _require(
+        invited_counts.total() <= config.invitation_limit, "invitations exceed max_cohort_size"
+    )
     _require(
         Counter(entry.stratum for entry in updates) <= invited_counts,
         "a stratum has more updates than invitations",

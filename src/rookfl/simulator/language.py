@@ -93,6 +93,23 @@ class Language:
         text = np.array(words[_DISCARDED_WORD_COUNT:], np.int64)
         return np.stack([text[:-2], text[1:-1], text[2:]], axis=1)
 
+    def compute_successor_probabilities(self, dialect: int) -> NDArray[np.float64]:
+        """Return P(next word | parity of the first word, second word), averaged over users."""
+        own_words = get_own_words(dialect)
+        source_probabilities = np.diff([0, *_SOURCE_BOUNDS, 1])
+        *row_probabilities, slang_probability, unigram_probability = source_probabilities
+        unigram = np.zeros(VOCABULARY_SIZE)
+        unigram[:SHARED_WORD_COUNT] = _SHARED_ZIPF.probabilities
+        unigram *= 1 - _OWN_WORD_PROBABILITY
+        unigram[own_words] = _OWN_WORD_PROBABILITY * np.array(_OWN_ZIPF.probabilities)
+        slang = (unigram > 0) / np.count_nonzero(unigram)
+        background = slang_probability * slang + unigram_probability * unigram
+        probabilities = np.zeros((2, VOCABULARY_SIZE, VOCABULARY_SIZE))
+        for context, row in self._tables[dialect].items():
+            probabilities[context] = background
+            probabilities[context][row] += row_probabilities
+        return probabilities
+
     def generate_held_out_set(self, split: str = "test") -> list[Examples]:
         """Return, per dialect, 8 examples from each of 256 users who own no phone.
 

@@ -1,6 +1,8 @@
 """The next-word model: an embedding of two context words, one ReLU layer and a softmax."""
 
+import itertools
 import math
+from collections.abc import Iterator
 from typing import Annotated, Literal
 
 import msgspec
@@ -27,6 +29,7 @@ class SgdSettings(Struct, frozen=True):
     learning_rate: LearningRate = 0.2
     batch_size: PositiveInt = 16
     epoch_count: PositiveInt = 1
+    max_step_count: PositiveInt = 2**31
     proximal_mu: Annotated[float, Meta(ge=0, le=1e3)] = 0.0
 
 
@@ -104,17 +107,35 @@ def apply_sgd_step(
         model[name] -= gradient
 
 
+def count_trained_examples(example_count: int, settings: SgdSettings) -> int:
+    """Return the total size of the batches of `iterate_batches`."""
+    batch_count = math.ceil(example_count / settings.batch_size)
+    epoch_count, step_count = divmod(settings.max_step_count, batch_count)
+    if epoch_count >= settings.epoch_count:
+        return settings.epoch_count * example_count
+    return epoch_count * example_count + step_count * example_count // batch_count
+
+
+def iterate_batches(
+    example_count: int, settings: SgdSettings, seed: int
+) -> Iterator[NDArray[np.int64]]:
+    """Yield the example indices of each step. An epoch's batches differ in size by at most 1."""
+    generator = np.random.default_rng(seed)
+    batch_count = math.ceil(example_count / settings.batch_size)
+    bounds = [index * example_count // batch_count for index in range(batch_count + 1)]
+    orders = (generator.permutation(example_count) for _ in range(settings.epoch_count))
+    batches = (order[start:stop] for order in orders for start, stop in itertools.pairwise(bounds))
+    return itertools.islice(batches, settings.max_step_count)
+
+
 def train_model(
     base_model: Tensors, examples: Examples, settings: SgdSettings, seed: int
 ) -> Tensors:
     """Return the delta of minibatch SGD from `base_model`. `seed` fixes the example order."""
     # If `model` aliased `base_model`, the proximal term and the delta would always be zero.
     model = {name: tensor.copy() for name, tensor in base_model.items()}
-    generator = np.random.default_rng(seed)
-    batch_count = math.ceil(len(examples) / settings.batch_size)
-    for _ in range(settings.epoch_count):
-        for batch in np.array_split(examples[generator.permutation(len(examples))], batch_count):
-            apply_sgd_step(model, base_model, compute_gradients(model, batch), settings)
+    for indices in iterate_batches(len(examples), settings, seed):
+        apply_sgd_step(model, base_model, compute_gradients(model, examples[indices]), settings)
     for name, tensor in model.items():
         tensor -= base_model[name]
     return model

@@ -16,6 +16,7 @@ from rookfl.protocol.tokens import issue_device_token
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.delta_sources import DeltaSource, SyntheticDeltaSource, TrainedDeltaSource
 from rookfl.simulator.link import Link
+from rookfl.simulator.model import count_trained_examples, parse_sgd_settings
 from rookfl.simulator.population import Behavior, DropoutPhase, Phone, Population
 from rookfl.simulator.shared_model import SharedModel
 
@@ -97,7 +98,9 @@ class ParticipationRunner:
             model = await self._download_model(client, assignment, shared_model)
             if model is None:
                 return
-            training_seconds = phone.example_count / phone.examples_per_second
+            settings = parse_sgd_settings(assignment.training)
+            trained_count = count_trained_examples(phone.example_count, settings)
+            training_seconds = trained_count / phone.examples_per_second
             fraction = behavior.get_dropout_fraction(DropoutPhase.TRAINING)
             training_seconds *= 1 if fraction is None else fraction
             # The delta is computed after the delay, so that it does not occupy memory during it.

@@ -57,6 +57,8 @@ class Job(Struct, frozen=True, kw_only=True):
     # The versions that aggregators serve, oldest first.
     recent_versions: list[VersionRecord]
     selecting_round: Round | None
+    # How many devices the next round invites.
+    cohort_size: int
     active_round: Round | None = None
     ended_rounds: list[Round] = msgspec.field(default_factory=list)
 
@@ -111,6 +113,7 @@ class ShardHead(Struct, frozen=True, kw_only=True):
     # The instances that hold the checkpoint. Before the first one: those alive at the opening.
     holders: list[str]
     update_count: int = 0
+    stratum_update_counts: dict[str, int] = msgspec.field(default_factory=dict)
     abort_count: int = 0
     is_drained: bool = False
 

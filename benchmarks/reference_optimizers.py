@@ -1,0 +1,65 @@
+"""The server optimizers as the documentation defines them, in float64 with BLAS and LAPACK."""
+
+import math
+
+import numpy as np
+
+from rookfl.core.config import AdamConfig, AverageConfig
+
+
+def compute_reference_step(optimizer, shapes, parent, moments, mean, step_number):
+    """Return the change to the flat model `parent`, and the next moments."""
+    if isinstance(optimizer, AverageConfig):
+        velocity = optimizer.momentum * moments.get("velocity", 0) + mean
+        return optimizer.learning_rate * velocity, {"velocity": velocity}
+    next_moments = {}
+
+    def update_moment(key, value, beta):
+        moment = beta * moments.get(key, 0) + (1 - beta) * value
+        # Moments are stored in float32, and a matrix inverse amplifies that rounding.
+        next_moments[key] = moment.astype(np.float32).astype(np.float64)
+        return moment / (1 - beta**step_number)
+
+    linear_decay = 1 - (step_number - 1) / optimizer.decay_rounds
+    if isinstance(optimizer, AdamConfig):
+        first = update_moment("first", mean, optimizer.beta1)
+        second = update_moment("second", mean**2, optimizer.beta2)
+        rate = optimizer.learning_rate * min(1, step_number / optimizer.warmup_rounds)
+        rate *= max(optimizer.min_rate_fraction, linear_decay)
+        return rate * first / (np.sqrt(second) + optimizer.epsilon), next_moments
+
+    tail = optimizer.tail_rate_fraction * min(1, optimizer.decay_rounds / step_number) ** 0.5
+    rate = optimizer.learning_rate * max(tail, linear_decay)
+    rate /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
+    steps, start = [], 0
+    for name, shape in sorted(shapes.items()):
+        span = slice(start, start := start + math.prod(shape))
+        sides = [(math.prod(shape[:i]), math.prod(shape[i:])) for i in range(len(shape) + 1)]
+        delta = mean[span].reshape(min(sides, key=sum))
+        is_wide = delta.shape[0] < delta.shape[1]
+        direction = _compute_direction(
+            optimizer, name, delta.T if is_wide else delta, update_moment
+        )
+        scale = np.sqrt(np.mean(parent[span] ** 2))
+        if scale == 0 or min(delta.shape) == 1:
+            scale = max(scale, 0.1)
+        steps.append(rate * scale * (direction.T if is_wide else direction).ravel())
+    return np.concatenate(steps), next_moments
+
+
+def _compute_direction(optimizer, name, delta, update_moment):
+    normalized = _divide_rows(delta, np.mean(delta**2, axis=1, keepdims=True))
+    whitened = np.empty(delta.shape)
+    for start in range(0, delta.shape[1], 64):
+        columns = slice(start, start + 64)
+        block = normalized[:, columns]
+        gram = update_moment((name, start), block.T @ block, optimizer.beta2)
+        damped = gram / (np.mean(np.diag(gram)) or 1) + optimizer.damping * np.eye(len(gram))
+        whitened[:, columns] = delta[:, columns] @ np.linalg.inv(damped)
+    powers = np.mean(whitened**2, axis=1, keepdims=True)
+    second = update_moment((name, "second"), powers, optimizer.beta2)
+    return update_moment((name, "first"), _divide_rows(whitened, second), optimizer.beta1)
+
+
+def _divide_rows(matrix, powers):
+    return matrix / np.sqrt(np.where(powers > 0, powers, 1))

@@ -1,0 +1,66 @@
+"""The measure behind the early close: how much of a round's weight is still arriving.
+
+It uses no completion rate from earlier rounds. An early close lowers those rates, so a rule that
+compared against them would close earlier in every round (journal/close-rule.md).
+"""
+
+from collections import Counter, deque
+from collections.abc import Mapping
+
+from rookfl.core.manifest import RoundPlan
+from rookfl.core.selection import get_link_class
+
+# The window is this fraction of the round's age, so the rule has no time constant to tune.
+_WINDOW_FRACTION = 0.2
+# Smaller strata are pooled by link class, because they often have no update by chance.
+_MIN_GROUP_SIZE = 100
+# A group that received more than this fraction of its updates in the window has just started.
+_MAX_GROUP_TAIL_FRACTION = 0.5
+# With no arrival among n, the 95% confidence bound of the rate is 3 / n.
+_CONFIDENCE_COUNT = 3
+
+
+class ArrivalHistory:
+    """Samples of one round's committed update counts."""
+
+    def __init__(self, plan: RoundPlan) -> None:
+        self._groups = {
+            name: name if stratum.invited_count >= _MIN_GROUP_SIZE else str(get_link_class(name))
+            for name, stratum in plan.strata.items()
+        }
+        self._invited_counts = self._sum_groups(
+            {name: stratum.invited_count for name, stratum in plan.strata.items()}
+        )
+        self._samples: deque[tuple[float, Counter[str]]] = deque()
+
+    def add_sample(self, round_age: float, update_counts: Mapping[str, int]) -> None:
+        """Record the count per stratum, `round_age` seconds after the round opened."""
+        self._samples.append((round_age, self._sum_groups(update_counts)))
+        while len(self._samples) > 1 and self._samples[1][0] <= _get_window_start(round_age):
+            self._samples.popleft()
+
+    def get_tail_fraction(self) -> float:
+        """Return the fraction of a group's updates that arrived in the window, averaged by size.
+
+        The result is 1 if the samples do not span the window, or if a group has hardly started.
+        """
+        (first_age, earlier_counts), (round_age, counts) = self._samples[0], self._samples[-1]
+        if first_age > _get_window_start(round_age) or not counts.total():
+            return 1.0
+        tail_fraction = _CONFIDENCE_COUNT / counts.total()
+        for group, invited_count in self._invited_counts.items():
+            fraction = 1 - earlier_counts[group] / counts[group] if counts[group] else 1.0
+            if fraction > _MAX_GROUP_TAIL_FRACTION and invited_count >= _MIN_GROUP_SIZE:
+                return 1.0
+            tail_fraction += fraction * invited_count / self._invited_counts.total()
+        return min(tail_fraction, 1.0)
+
+    def _sum_groups(self, counts: Mapping[str, int]) -> Counter[str]:
+        totals: Counter[str] = Counter()
+        for name, count in counts.items():
+            totals[self._groups[name]] += count
+        return totals
+
+
+def _get_window_start(round_age: float) -> float:
+    return (1 - _WINDOW_FRACTION) * round_age

@@ -1,0 +1,81 @@
+import hashlib
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from benchmarks.reference_optimizers import compute_reference_step
+from rookfl.core.config import WhitenedConfig
+from rookfl.core.optimizers import compute_step, get_whitened_learning_rate
+from rookfl.core.tensors import flatten_tensors, get_schema
+
+CONFIG = WhitenedConfig(
+    learning_rate=0.5, beta1=0.55, beta2=0.7, damping=1e-4, decay_rounds=4, tail_rate_fraction=0.1
+)
+SHAPES = st.one_of(
+    st.lists(st.integers(1, 5), max_size=4).map(tuple), st.sampled_from([(70, 130), (150, 65)])
+)
+
+
+def compute_first_step(tensor, delta):
+    model = {"w": np.array(tensor, np.float32)}
+    step, _ = compute_step(CONFIG, {}, model, np.array(delta, np.float64).ravel(), 1)
+    return step.reshape(model["w"].shape)
+
+
+@settings(derandomize=True, deadline=None, max_examples=30)
+@given(st.lists(SHAPES, min_size=1, max_size=6), st.integers(0, 2**32))
+def test_steps_match_the_independent_reference(shapes, seed):
+    generator, config = np.random.default_rng(seed), WhitenedConfig(decay_rounds=2)
+    model = {
+        f"t{index}": generator.normal(size=shape).astype(np.float32)
+        for index, shape in enumerate(shapes)
+    }
+    parent, state, moments = flatten_tensors(model).astype(np.float64), {}, {}
+    for step_number in range(1, 5):
+        mean = generator.normal(size=parent.size) * (generator.random(parent.size) < 0.7)
+        step, state = compute_step(config, state, model, mean, step_number)
+        expected, moments = compute_reference_step(
+            config, get_schema(model), parent, moments, mean, step_number
+        )
+        np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
+
+
+def test_step_has_the_same_bits_on_every_machine():
+    values = (np.arange(100 * 70) ** 2 % 1009 - 500) / 997
+    model, state = {"w": values.reshape(100, 70).astype(np.float32)}, {}
+    for step_number in (1, 2):
+        step, state = compute_step(CONFIG, state, model, np.roll(values, step_number), step_number)
+    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == "0bb3d0367565e11f"
+
+
+@pytest.mark.parametrize("delta_scale", [1e-9, 1, 1e9])
+def test_step_size_follows_the_tensor_and_not_the_delta(delta_scale):
+    delta = delta_scale * np.array([[1, 2], [30, -1], [0.1, 0.7]])
+    step = compute_first_step(np.full((3, 2), 0.04), delta)
+    assert np.sqrt((step**2).mean(axis=1)) == pytest.approx([0.5 * 0.04] * 3)
+
+
+def test_direction_that_all_rows_share_is_suppressed():
+    step = compute_first_step(np.ones((2, 2)), [[1.1, 0.9], [0.9, 1.1]])
+    assert np.sign(step).tolist() == [[1, -1], [-1, 1]]
+
+
+def test_parameters_without_a_delta_do_not_move():
+    assert not compute_first_step(np.ones((3, 2)), np.zeros((3, 2))).any()
+    assert not compute_first_step(np.ones((3, 2)), [[1, 2], [0, 0], [3, 1]])[1].any()
+
+
+def test_tensor_that_starts_at_zero_moves():
+    assert compute_first_step([0, 0], [3, -1]) == pytest.approx([0.5 * 0.1, -0.5 * 0.1])
+    assert compute_first_step(np.zeros((2, 2)), [[1, 0], [0, 1]]).any()
+
+
+def test_empty_tensor_is_skipped():
+    assert compute_first_step(np.zeros((0, 3)), []).size == 0
+
+
+def test_rate_decays_linearly_and_then_with_the_inverse_square_root():
+    rates = [get_whitened_learning_rate(CONFIG, step_number) for step_number in (1, 3, 16, 400)]
+    assert rates == pytest.approx([0.5, 0.25, 0.05 / 2, 0.05 / 10])
