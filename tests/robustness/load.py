@@ -191,6 +191,7 @@ def record_history(
     )
     config = JobConfig(
         cohort_size=cohort_size,
+        max_cohort_size=cohort_size,
         quorum=cohort_size // 2,
         goal_count=cohort_size * 65 // 100,
         deadline_seconds=deadline_seconds,

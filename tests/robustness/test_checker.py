@@ -14,7 +14,7 @@ from benchmarks.reference import decode_flat_model
 from rookfl.cluster.file_lock import lock_file
 from rookfl.core.manifest import decode_manifest, encode_manifest
 from rookfl.core.optimizers import compute_step
-from rookfl.core.tensors import encode_tensors, split_vector
+from rookfl.core.tensors import decode_tensors, encode_tensors, split_vector
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import create_delta
 from tests.robustness.history import Exchange, LoadEnd, MemorySample, Run, read_history
@@ -59,7 +59,7 @@ def replace_model(history, entries):
     )
     unit_scale = decode_manifest(history.manifests[1]).plan.unit_scale
     mean = total / (sum(entry.weight for entry in entries) * unit_scale)
-    step, _ = compute_step(run.config.optimizer, {}, mean, 1)
+    step, _ = compute_step(run.config.optimizer, {}, decode_tensors(history.models[0]), mean, 1)
     parameters = (decode_flat_model(history.models[0]) + step).astype(np.float32)
     model = encode_tensors(split_vector(parameters, create_schema(run.parameter_count)))
     return dataclasses.replace(history, models=[history.models[0], model, *history.models[2:]])
