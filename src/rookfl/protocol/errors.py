@@ -29,6 +29,7 @@ class ErrorCode(enum.StrEnum):
     WRONG_TENSOR_NAMES = "wrong_tensor_names"
     WRONG_TENSOR_SHAPE = "wrong_tensor_shape"
     WRONG_TENSOR_DTYPE = "wrong_tensor_dtype"
+    INVALID_ENCODING = "invalid_encoding"
     NON_FINITE_UPDATE = "non_finite_update"
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
     UNAVAILABLE = "unavailable"
@@ -60,6 +61,7 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.WRONG_TENSOR_NAMES: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.WRONG_TENSOR_SHAPE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.WRONG_TENSOR_DTYPE: HTTPStatus.UNPROCESSABLE_ENTITY,
+    ErrorCode.INVALID_ENCODING: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.NON_FINITE_UPDATE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.INVALID_EXAMPLE_COUNT: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,

@@ -12,13 +12,17 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from rookfl.core.tensors import FloatVector, Schema
+from rookfl.core.quantization import CODE_BITS, Blocks, get_blocks_shape, get_scales
+from rookfl.core.quantization_kernels import dequantize_into
+from rookfl.core.tensors import FloatVector, Schema, count_parameters, iterate_slices
+from rookfl.protocol.encodings import LENGTH_SIZE, METADATA_KEY, Quantization, parse_quantization
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
-_LENGTH_SIZE = 8
 _EXTRA_HEADER_BYTES = 64 * 1024
-_DTYPE_NAME = "F32"
-_DTYPE = np.dtype("<f4")
+_ITEM_SIZES = {"F32": 4, "U8": 1}
+_FLOAT32 = np.dtype("<f4")
+_NO_QUANTIZATION = Quantization("float32", {})
+_JSON_ERRORS = (msgspec.DecodeError, UnicodeError, RecursionError)
 
 
 class _TensorHeader(Struct, frozen=True):
@@ -29,41 +33,78 @@ class _TensorHeader(Struct, frozen=True):
 
 def get_max_update_size(model: bytes) -> int:
     """Return the body size limit, which leaves room for a header that is formatted differently."""
-    return len(model) + int.from_bytes(model[:_LENGTH_SIZE], "little") + _EXTRA_HEADER_BYTES
+    return len(model) + int.from_bytes(model[:LENGTH_SIZE], "little") + _EXTRA_HEADER_BYTES
 
 
 def decode_update(body: memoryview, schema: Schema) -> FloatVector:
-    """Return the flat delta, which may share memory with `body`. Values are not checked."""
-    headers, data = _split_body(body)
-    _check_schema(headers, schema)
+    """Return the flat delta, which may share memory with `body` and may hold NaN or infinity."""
+    header_text, data = _split_body(body)
+    headers = _parse_tensor_headers(header_text)
+    quantization = _parse_quantization(header_text, schema)
+    _check_schema(headers, schema, quantization)
     _check_layout(headers, data_size=len(data), body_size=len(body))
     spans = [headers[name].data_offsets for name in sorted(schema)]
-    if all(left[1] == right[0] for left, right in itertools.pairwise(spans)):
-        return np.require(np.frombuffer(data, _DTYPE), requirements=["ALIGNED", "WRITEABLE"])
-    return np.concatenate([np.frombuffer(data[start:end], _DTYPE) for start, end in spans])
+    if not quantization.shapes and all(a[1] == b[0] for a, b in itertools.pairwise(spans)):
+        return np.require(np.frombuffer(data, _FLOAT32), requirements=["ALIGNED", "WRITEABLE"])
+    delta = np.empty(count_parameters(schema), np.float32)
+    for (name, span), (start, end) in zip(iterate_slices(schema), spans, strict=True):
+        if name in quantization.shapes:
+            blocks = np.frombuffer(data[start:end], np.uint8).reshape(headers[name].shape)
+            _check_scales(name, blocks)
+            dequantize_into(blocks, quantization.encoding, delta[span])
+        else:
+            delta[span] = np.frombuffer(data[start:end], _FLOAT32)
+    return delta
 
 
-def _split_body(body: memoryview) -> tuple[dict[str, _TensorHeader], memoryview]:
-    if bytes(body[_LENGTH_SIZE : _LENGTH_SIZE + 1]) not in (b"", b"{"):
+def _split_body(body: memoryview) -> tuple[memoryview, memoryview]:
+    if bytes(body[LENGTH_SIZE : LENGTH_SIZE + 1]) not in (b"", b"{"):
         raise _create_malformed_error("the header does not start with '{' at byte 8")
-    data_start = _LENGTH_SIZE + int.from_bytes(body[:_LENGTH_SIZE], "little")
+    data_start = LENGTH_SIZE + int.from_bytes(body[:LENGTH_SIZE], "little")
     if len(body) < data_start:
         raise RefusalError(
             ErrorCode.TRUNCATED_BODY,
             f"the body has {len(body)} bytes; expected {data_start} for the header alone",
         )
+    return body[LENGTH_SIZE:data_start], body[data_start:]
+
+
+def _parse_tensor_headers(header_text: memoryview) -> dict[str, _TensorHeader]:
     try:
-        fields = msgspec.json.decode(body[_LENGTH_SIZE:data_start], type=dict[str, msgspec.Raw])
+        fields = msgspec.json.decode(header_text, type=dict[str, msgspec.Raw])
         fields.pop("__metadata__", None)
-        headers = {
+        return {
             name: msgspec.json.decode(field, type=_TensorHeader) for name, field in fields.items()
         }
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+    except _JSON_ERRORS as error:
         raise _create_malformed_error(f"the header is invalid: {error}") from error
-    return headers, body[data_start:]
 
 
-def _check_schema(headers: dict[str, _TensorHeader], schema: Schema) -> None:
+def _parse_quantization(header_text: memoryview, schema: Schema) -> Quantization:
+    try:
+        quantization = parse_quantization(header_text)
+    except _JSON_ERRORS as error:
+        message = f"__metadata__ or its key {METADATA_KEY} is invalid: {error}"
+        raise RefusalError(ErrorCode.INVALID_ENCODING, message) from error
+    if quantization is None:
+        return _NO_QUANTIZATION
+    if quantization.encoding not in CODE_BITS:
+        raise RefusalError(
+            ErrorCode.INVALID_ENCODING,
+            f"the encoding is {reprlib.repr(quantization.encoding)}; "
+            f"expected one of {', '.join(CODE_BITS)}",
+        )
+    if unknown_names := quantization.shapes.keys() - schema.keys():
+        raise RefusalError(
+            ErrorCode.WRONG_TENSOR_NAMES,
+            f"{METADATA_KEY} lists unexpected tensors: {reprlib.repr(sorted(unknown_names))}",
+        )
+    return quantization
+
+
+def _check_schema(
+    headers: dict[str, _TensorHeader], schema: Schema, quantization: Quantization
+) -> None:
     if headers.keys() != schema.keys():
         raise RefusalError(
             ErrorCode.WRONG_TENSOR_NAMES,
@@ -71,23 +112,33 @@ def _check_schema(headers: dict[str, _TensorHeader], schema: Schema) -> None:
             f"unexpected tensors: {reprlib.repr(sorted(headers.keys() - schema.keys()))}",
         )
     for name, header in headers.items():
-        if header.dtype != _DTYPE_NAME:
+        expected_dtype = "U8" if name in quantization.shapes else "F32"
+        if header.dtype != expected_dtype:
             raise RefusalError(
                 ErrorCode.WRONG_TENSOR_DTYPE,
-                f"tensor {name!r} has dtype {reprlib.repr(header.dtype)}; expected {_DTYPE_NAME}",
+                f"tensor {name!r} has dtype {reprlib.repr(header.dtype)}; "
+                f"expected {expected_dtype}",
             )
-        if header.shape != schema[name]:
-            raise RefusalError(
-                ErrorCode.WRONG_TENSOR_SHAPE,
-                f"tensor {name!r} has shape {reprlib.repr(list(header.shape))}; "
-                f"expected {list(schema[name])}",
+        _check_shape(f"tensor {name!r}", quantization.shapes.get(name, header.shape), schema[name])
+        if name in quantization.shapes:
+            blocks_shape = get_blocks_shape(math.prod(schema[name]), quantization.encoding)
+            _check_shape(
+                f"the {quantization.encoding} data of {name!r}", header.shape, blocks_shape
             )
+
+
+def _check_shape(subject: str, shape: tuple[int, ...], expected_shape: tuple[int, ...]) -> None:
+    if shape != expected_shape:
+        raise RefusalError(
+            ErrorCode.WRONG_TENSOR_SHAPE,
+            f"{subject} has shape {reprlib.repr(list(shape))}; expected {list(expected_shape)}",
+        )
 
 
 def _check_layout(headers: dict[str, _TensorHeader], data_size: int, body_size: int) -> None:
     end = 0
     for name, header in sorted(headers.items(), key=lambda item: item[1].data_offsets):
-        expected_offsets = (end, end + _DTYPE.itemsize * math.prod(header.shape))
+        expected_offsets = (end, end + _ITEM_SIZES[header.dtype] * math.prod(header.shape))
         if header.data_offsets != expected_offsets:
             raise _create_malformed_error(
                 f"tensor {name!r} has data_offsets {reprlib.repr(list(header.data_offsets))}; "
@@ -98,6 +149,19 @@ def _check_layout(headers: dict[str, _TensorHeader], data_size: int, body_size: 
         raise RefusalError(
             ErrorCode.TRUNCATED_BODY if data_size < end else ErrorCode.OVERSIZED_BODY,
             f"the body has {body_size} bytes; expected {body_size - data_size + end}",
+        )
+
+
+def _check_scales(name: str, blocks: Blocks) -> None:
+    scales = get_scales(blocks).flatten()
+    is_valid = np.isfinite(scales) & (scales >= 0)
+    if not is_valid.all():
+        index = int(is_valid.argmin())
+        is_finite = math.isfinite(scales[index])
+        raise RefusalError(
+            ErrorCode.INVALID_ENCODING if is_finite else ErrorCode.NON_FINITE_UPDATE,
+            f"block {index} of tensor {name!r} has a {'negative' if is_finite else 'non-finite'} "
+            "scale; expected a finite value of at least 0",
         )
 
 

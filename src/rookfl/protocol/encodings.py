@@ -1,0 +1,88 @@
+"""safetensors files whose large tensors are quantized (docs/protocol.md, "Encodings")."""
+
+import math
+from collections.abc import Collection, Sequence
+from fnmatch import fnmatchcase
+
+import msgspec
+import numpy as np
+import safetensors.numpy
+from msgspec import Struct
+
+from rookfl.core.quantization import Encoding, dequantize_values, quantize_values
+from rookfl.core.tensors import Schema, Tensors, decode_tensors, encode_tensors
+
+# safetensors writes several metadata keys in a random order, which would change a file's digest.
+METADATA_KEY = "rookfl.quantization.v1"
+LENGTH_SIZE = 8
+
+# A smaller tensor, such as a bias or a normalization gain, would save too few bytes.
+_MIN_QUANTIZED_SIZE = 1024
+
+
+class Quantization(Struct, frozen=True):
+    """The JSON value of `METADATA_KEY`: the original shape of each quantized tensor."""
+
+    encoding: str
+    shapes: Schema
+
+
+class _Header(Struct, frozen=True):
+    metadata: dict[str, object] | None = msgspec.field(name="__metadata__", default=None)
+
+
+def find_exact_tensors(schema: Schema, patterns: Sequence[str]) -> tuple[str, ...]:
+    """Return the names that match one of `patterns` and would otherwise be quantized."""
+    return tuple(
+        name
+        for name in select_quantized_tensors(schema, ())
+        if any(fnmatchcase(name, pattern) for pattern in patterns)
+    )
+
+
+def select_quantized_tensors(schema: Schema, exact_tensors: Collection[str]) -> Schema:
+    return {
+        name: schema[name]
+        for name in sorted(schema)
+        if math.prod(schema[name]) >= _MIN_QUANTIZED_SIZE and name not in exact_tensors
+    }
+
+
+def encode_quantized(
+    tensors: Tensors,
+    encoding: Encoding,
+    exact_tensors: Collection[str] = (),
+    generator: np.random.Generator | None = None,
+) -> bytes:
+    """Encode a delta with a `generator`, and a model without one, which is deterministic."""
+    schema = {name: tensor.shape for name, tensor in tensors.items()}
+    shapes = select_quantized_tensors(schema, exact_tensors)
+    if encoding == "float32" or not shapes:
+        return encode_tensors(tensors)
+    stored_tensors = {
+        name: quantize_values(tensor.ravel(), encoding, generator)
+        if name in shapes
+        else np.asarray(tensor, order="C")
+        for name, tensor in sorted(tensors.items())
+    }
+    metadata = {METADATA_KEY: msgspec.json.encode(Quantization(encoding, shapes)).decode()}
+    return safetensors.numpy.save(stored_tensors, metadata)
+
+
+def decode_quantized(content: bytes) -> Tensors:
+    """Return the float32 tensors of a trusted file in any encoding."""
+    tensors = decode_tensors(content)
+    header_size = int.from_bytes(content[:LENGTH_SIZE], "little")
+    if quantization := parse_quantization(content[LENGTH_SIZE : LENGTH_SIZE + header_size]):
+        for name, shape in quantization.shapes.items():
+            values = dequantize_values(tensors[name], quantization.encoding, math.prod(shape))
+            tensors[name] = values.reshape(shape)
+    return tensors
+
+
+def parse_quantization(header: bytes | memoryview) -> Quantization | None:
+    """Read a safetensors JSON header. Raises `msgspec.DecodeError`."""
+    metadata = msgspec.json.decode(header, type=_Header).metadata or {}
+    if METADATA_KEY not in metadata:
+        return None
+    return msgspec.json.decode(msgspec.convert(metadata[METADATA_KEY], str), type=Quantization)
