@@ -180,7 +180,7 @@ def run_benchmark(
     cohort_size: Annotated[
         int, typer.Option(min=10, help="60% upload, 10% are cut, and the quorum is 50%.")
     ] = 6000,
-    parameter_count: Annotated[int, typer.Option(min=64)] = 2_097_152,
+    parameter_count: Annotated[int, typer.Option(min=1024)] = 2_097_152,
     aggregator_count: Annotated[int, typer.Option(min=2)] = max(3, min(8, _CORE_COUNT // 4)),
     load_process_count: Annotated[int, typer.Option(min=1)] = max(2, _CORE_COUNT // 2),
     use_tls: Annotated[bool, typer.Option("--tls")] = False,
@@ -196,6 +196,8 @@ def run_benchmark(
         check_in_period_seconds=0,
         selection_window_seconds=0.2,
         selection_timeout_seconds=_ROUND_TIMEOUT_SECONDS,
+        upload_encoding="float32",
+        download_encoding="float32",
     )
     process_count = min(load_process_count, config.goal_count)
     with (

@@ -22,6 +22,7 @@ from rookfl.simulator.synthetic_deltas import SyntheticDeltas
 
 JOB_ID = "capacity"
 
+_COLUMN_COUNT = 128
 _TRANSFERS_PER_PROCESS = 8
 # A saturated 2-core machine delays replies far beyond a phone's usual timeout.
 _TIMEOUT_SECONDS = 300.0
@@ -58,8 +59,10 @@ class LoadSettings:
 
 
 def create_schema(parameter_count: int) -> Schema:
-    bias_count = parameter_count // 16
-    return {"bias": (bias_count,), "weight": (parameter_count - bias_count,)}
+    """A matrix and a vector, which the default optimizer treats differently."""
+    row_count = parameter_count // (_COLUMN_COUNT + 1)
+    bias_count = parameter_count - row_count * _COLUMN_COUNT
+    return {"bias": (bias_count,), "weight": (row_count, _COLUMN_COUNT)}
 
 
 def create_initial_model(parameter_count: int, seed: int) -> bytes:

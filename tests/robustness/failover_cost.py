@@ -1,5 +1,6 @@
 """What each fault cost, as the clients saw it."""
 
+import math
 import statistics
 from collections import defaultdict
 from urllib.parse import urlsplit
@@ -72,13 +73,13 @@ def _find_shard_gaps(attempt: Attempt) -> list[Interval]:
         is_verdict = reply.get("status") in ("accepted", "aborted") or (
             reply.get("retryable") is False
         )
-        if is_verdict and first_upload_times.get(exchange.client, exchange.end) <= exchange.start:
+        if is_verdict and first_upload_times.get(exchange.client, math.inf) <= exchange.start:
             assignment = attempt.assignments[exchange.client][0].reply
             wait = (min(exchange.end, attempt.end), first_upload_times.pop(exchange.client))
             waits[urlsplit(assignment["update_url"]).netloc].append(wait)
     gaps = []
     for shard_waits in waits.values():
-        earliest_start = float("inf")
+        earliest_start = math.inf
         for position in reversed(range(len(shard_waits))):
             end, start = shard_waits[position]
             earliest_start = min(earliest_start, start)

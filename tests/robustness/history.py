@@ -84,7 +84,7 @@ class RoundIntent(Event, frozen=True):
 
 
 class LoadEnd(Event, frozen=True):
-    """The phones join no round after this time."""
+    """The phones join one more round after this time."""
 
     time: float
 

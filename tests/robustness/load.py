@@ -1,23 +1,25 @@
 """Runs phones and readers against a running cluster, and records the history.
 
 Usage: python -m tests.robustness.load HISTORY_DIRECTORY --device-url URL ... --operator-url URL ...
-The load ends after --duration or on SIGTERM. It then finishes the open round and saves every
+The load ends after --duration or on SIGTERM. It then runs one more round and saves every
 published manifest and model.
 """
 
 import asyncio
+import logging
 import multiprocessing
 import random
 import resource
 import secrets
 import signal
+import threading
 from contextlib import suppress
 from dataclasses import dataclass
-from multiprocessing.synchronize import Event
 from pathlib import Path
 from typing import Annotated
 
 import typer
+import uvloop
 
 from benchmarks.instant_phones import create_initial_model, create_schema
 from rookfl.client.operator import OperatorClient
@@ -25,13 +27,15 @@ from rookfl.client.transport import HttpTransport
 from rookfl.core.config import JobConfig
 from rookfl.core.verification import VerificationError
 from rookfl.protocol.config_files import read_secret
+from rookfl.protocol.device import MAX_HOLD_SECONDS
 from rookfl.protocol.errors import ProtocolError
 from tests.robustness.history import Finding, HistoryWriter, LoadEnd, Run, get_time, write_version
-from tests.robustness.phones import INELIGIBLE_CLIENT, Fleet, Phone
+from tests.robustness.phones import INELIGIBLE_CLIENT, Fleet, Phone, SharedRounds
 from tests.robustness.readers import run_readers
 from tests.robustness.recording import Recorder, RecordingTransport
 
 _PHONES_PER_INVITATION = 1.5
+_START_INTERVAL_SECONDS = 0.004
 
 
 @dataclass(frozen=True)
@@ -42,7 +46,6 @@ class LoadSettings:
     operator_urls: list[str]
     operator_token: str
     ca_file: Path | None
-    duration_seconds: float
     process_count: int
     max_transfer_count: int
     request_timeout_seconds: float
@@ -59,46 +62,50 @@ async def create_job(settings: LoadSettings, run: Run) -> None:
         await operator.create_job(run.job_id, run.config, model)
 
 
-async def generate_load(settings: LoadSettings, run: Run, index: int, stop_event: Event) -> None:
+async def generate_load(settings: LoadSettings, run: Run, index: int, rounds: SharedRounds) -> None:
     writer = HistoryWriter(settings.history_directory, f"load-{index}")
-    async with HttpTransport(settings.ca_file) as transport:
+    timeout_seconds = settings.request_timeout_seconds
+    async with HttpTransport(
+        settings.ca_file,
+        connect_timeout_seconds=timeout_seconds,
+        read_timeout_seconds=MAX_HOLD_SECONDS + timeout_seconds,
+    ) as transport:
         recorder = Recorder(
             transport,
             writer,
             create_schema(run.parameter_count),
             random.Random(f"{run.seed}/{index}"),
-            settings.request_timeout_seconds,
+            timeout_seconds,
         )
         try:
             async with asyncio.TaskGroup() as group:
-                fleet = _start_clients(settings, run, recorder, group, index)
-                while get_time() < run.start + settings.duration_seconds:
-                    if stop_event.is_set():
-                        break
+                await _start_clients(settings, run, recorder, group, index, rounds)
+                while not rounds.final_round_id:  # noqa: ASYNC110 (another process sets it)
                     await asyncio.sleep(0.1)
-                writer.write_event(LoadEnd(time=get_time()))
-                fleet.is_stopping = True
-                await _wait_for_round_end(settings, run, recorder, fleet.highest_round_id)
+                await _wait_for_round_end(settings, run, recorder, rounds.final_round_id)
                 raise _LoadEndedError
         except* _LoadEndedError:
             pass
 
 
-def _start_clients(
-    settings: LoadSettings, run: Run, recorder: Recorder, group: asyncio.TaskGroup, index: int
-) -> Fleet:
+async def _start_clients(
+    settings: LoadSettings,
+    run: Run,
+    recorder: Recorder,
+    group: asyncio.TaskGroup,
+    index: int,
+    rounds: SharedRounds,
+) -> None:
     fleet = Fleet(
         run,
         recorder,
         settings.device_urls,
         group,
+        rounds,
         index,
         settings.process_count,
         settings.max_transfer_count,
     )
-    phone_count = int(_PHONES_PER_INVITATION * run.config.cohort_size)
-    for number in range(index, phone_count, settings.process_count):
-        group.create_task(Phone(fleet, f"phone-{number}", settings.device_key).run_rounds())
     if index == 0:
         group.create_task(Phone(fleet, INELIGIBLE_CLIENT, secrets.token_hex(32)).run_rounds())
         readers = run_readers(
@@ -110,7 +117,11 @@ def _start_clients(
             settings.operator_token,
         )
         group.create_task(readers)
-    return fleet
+    phone_count = int(_PHONES_PER_INVITATION * run.config.cohort_size)
+    for number in range(index, phone_count, settings.process_count):
+        group.create_task(Phone(fleet, f"phone-{number}", settings.device_key).run_rounds())
+        # Thousands of simultaneous TLS handshakes in one load process would all time out.
+        await asyncio.sleep(_START_INTERVAL_SECONDS)
 
 
 async def _wait_for_round_end(
@@ -119,11 +130,11 @@ async def _wait_for_round_end(
     transport = RecordingTransport(recorder, "operator")
     operator = OperatorClient(settings.operator_urls, settings.operator_token, transport)
     try:
-        async with asyncio.timeout(2 * run.config.deadline_seconds + 30):
+        async with asyncio.timeout(4 * run.config.deadline_seconds + 30):
             while True:
                 with suppress(ProtocolError):
-                    active_round = (await operator.get_job(run.job_id)).active_round
-                    if active_round is None or active_round.round_id > round_id:
+                    ended_rounds = (await operator.get_job(run.job_id)).ended_rounds
+                    if any(round_.round_id >= round_id for round_ in ended_rounds):
                         return
                 await asyncio.sleep(0.2)
     except TimeoutError:
@@ -166,7 +177,7 @@ def record_history(
     duration_seconds: Annotated[float, typer.Option("--duration")] = 60.0,
     cohort_size: Annotated[int, typer.Option(min=10, help="The quorum is half of it.")] = 100,
     # A smaller model commits so quickly that a crash almost never meets an uncommitted update.
-    parameter_count: Annotated[int, typer.Option(min=64)] = 65_536,
+    parameter_count: Annotated[int, typer.Option(min=1024)] = 65_536,
     deadline_seconds: float = 15.0,
     process_count: Annotated[int, typer.Option(min=1)] = 1,
     max_transfer_count: Annotated[
@@ -184,7 +195,6 @@ def record_history(
         operator_urls,
         read_secret(operator_token_file),
         ca_file,
-        duration_seconds,
         process_count,
         max_transfer_count,
         request_timeout_seconds,
@@ -209,19 +219,28 @@ def record_history(
         start=get_time(),
     )
     context = multiprocessing.get_context("fork")
-    stop_event = context.Event()
+    rounds = context.RawValue(SharedRounds)
+    stop_event = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop_event.set())
     history_directory.mkdir(parents=True, exist_ok=True)
+    logging.basicConfig(filename=history_directory / "load.log")
+    logging.captureWarnings(True)
     writer = HistoryWriter(history_directory, "run")
     writer.write_event(run)
     asyncio.run(create_job(settings, run))
 
     def run_process(index: int) -> None:
-        asyncio.run(generate_load(settings, run, index, stop_event))
+        uvloop.run(generate_load(settings, run, index, rounds))
 
     processes = [context.Process(target=run_process, args=(i,)) for i in range(process_count)]
     for process in processes:
         process.start()
+    while get_time() < run.start + duration_seconds and all(p.is_alive() for p in processes):
+        if stop_event.wait(0.1):
+            break
+    writer.write_event(LoadEnd(time=get_time()))
+    # No process has joined this round yet, so all of them agree on where to stop.
+    rounds.final_round_id = rounds.highest_round_id + 1
     for process in processes:
         process.join()
     if any(process.exitcode for process in processes):

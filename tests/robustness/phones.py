@@ -1,6 +1,7 @@
 """Phones that follow the protocol most of the time, and otherwise misuse it."""
 
 import asyncio
+import ctypes
 import random
 import secrets
 from collections import Counter
@@ -35,6 +36,12 @@ _MAX_TRAINING_SECONDS = 1.5
 _MISUSE_RETRY_SECONDS = 0.5
 
 
+class SharedRounds(ctypes.Structure):
+    """In memory that all load processes share. `final_round_id` is 0 until the load ends."""
+
+    _fields_ = (("highest_round_id", ctypes.c_int64), ("final_round_id", ctypes.c_int64))
+
+
 class Fleet:
     """What the phones of one load process share."""
 
@@ -44,6 +51,7 @@ class Fleet:
         recorder: Recorder,
         device_urls: list[str],
         group: asyncio.TaskGroup,
+        rounds: SharedRounds,
         process_index: int,
         process_count: int,
         max_transfer_count: int,
@@ -53,8 +61,7 @@ class Fleet:
         self.device_urls = device_urls
         self.group = group
         self.transfer_slots = asyncio.Semaphore(max_transfer_count)
-        self.highest_round_id = 0
-        self.is_stopping = False
+        self.rounds = rounds
         # Of any phone. Another phone presents its ticket.
         self.last_assignment: Assignment | None = None
         self._process_index = process_index
@@ -62,12 +69,12 @@ class Fleet:
         self._uploader_counts: Counter[int] = Counter()
 
     def choose_action(self, round_id: int) -> str:
-        """Return what the next invited phone does: upload, abort, vanish or upload_late."""
+        """Return what the next invited phone does: upload, race, abort, vanish or upload_late."""
         [kind] = random.Random(f"{self.run.seed}/{round_id}").choices(
             list(_ROUND_KIND_WEIGHTS), list(_ROUND_KIND_WEIGHTS.values())
         )
-        if round_id > self.highest_round_id:
-            self.highest_round_id = round_id
+        if round_id > self.rounds.highest_round_id:
+            self.rounds.highest_round_id = round_id
             self.recorder.writer.write_event(RoundIntent(round_id=round_id, kind=kind))
         generator = self.recorder.generator
         if kind is RoundKind.NORMAL:
@@ -112,7 +119,7 @@ class Phone:
             except ProtocolError:
                 await asyncio.sleep(1)
                 continue
-            if fleet.is_stopping and assignment.round_id > fleet.highest_round_id:
+            if 0 < fleet.rounds.final_round_id < assignment.round_id:
                 return
             await self._complete_assignment(assignment)
             self._client.completed_round_id = assignment.round_id

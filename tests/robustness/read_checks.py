@@ -6,6 +6,8 @@ import itertools
 import re
 from collections.abc import Iterable
 
+from rookfl.core.tensors import decode_tensors
+from rookfl.protocol.encodings import encode_quantized
 from tests.robustness.history import Exchange, LoadEnd, MemorySample, RoundKind
 from tests.robustness.index import HistoryIndex
 from tests.robustness.update_checks import FAILOVER_SECONDS, Violations
@@ -63,7 +65,11 @@ def check_freshness(index: HistoryIndex) -> Violations:
 def check_downloads(index: HistoryIndex) -> Violations:
     """P13 and P17: published content is never denied, and no other content is served."""
     history = index.history
+    encoding = index.run.config.download_encoding
+    copies = [encode_quantized(decode_tensors(model), encoding) for model in history.models]
+    copy_digests = list(map(_compute_digest, copies))
     contents = {_compute_digest(content): content for content in history.models + history.manifests}
+    contents.update(zip(copy_digests, copies, strict=True))
 
     @functools.cache
     def compute_range_digest(digest: str, start: int, size: int) -> str:
@@ -89,7 +95,9 @@ def check_downloads(index: HistoryIndex) -> Violations:
                 latest = min(
                     index.get_highest_version_before(exchange.end), len(history.models) - 1
                 )
-                is_published = exchange.url.endswith(index.manifests[latest].model_digest)
+                is_published = exchange.url.endswith(
+                    (index.manifests[latest].model_digest, copy_digests[latest])
+                )
             if is_published or exchange.reply["code"] == "unknown_job":
                 yield "P13", f"{subject} was refused with {exchange.reply['code']}"
 

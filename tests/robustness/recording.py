@@ -12,8 +12,9 @@ import msgspec
 
 from rookfl.client.transport import Request, Response, Transport, TransportError
 from rookfl.core.tensors import Schema
+from rookfl.protocol import device as wire
 from tests.robustness.deltas import describe_payload
-from tests.robustness.history import Exchange, HistoryWriter, get_time
+from tests.robustness.history import Exchange, HistoryWriter, Payload, get_time
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,7 @@ class RecordingTransport:
         self._recorder = recorder
         self._client = client
         self._failure_probability = failure_probability
+        self._payloads: dict[str, Payload] = {}
 
     @asynccontextmanager
     async def send_request(self, request: Request) -> AsyncIterator[Response]:
@@ -46,7 +48,7 @@ class RecordingTransport:
             fields["request"] = msgspec.json.decode(request.body)
             timeout_seconds = None
         elif request.method == "PUT":
-            fields["payload"] = describe_payload(request.body, self._recorder.schema)
+            fields["payload"] = self._describe_upload(request)
             request = replace(request, body=self._iterate_upload(request.body, fields))
 
         response, content = None, bytearray()
@@ -68,6 +70,13 @@ class RecordingTransport:
                 fields |= _describe_reply(request, response.status, content)
             self._recorder.writer.write_event(Exchange(client=self._client, **fields))
         yield replace(response, chunks=self._iterate_reply(content))
+
+    def _describe_upload(self, request: Request) -> Payload:
+        """A resumed upload stands for the whole body, so a wrong splice breaks P1."""
+        update_id = request.headers[wire.UPDATE_ID_HEADER]
+        if int(request.headers.get(wire.UPLOAD_OFFSET_HEADER, 0)) == 0:
+            self._payloads[update_id] = describe_payload(request.body, self._recorder.schema)
+        return self._payloads[update_id]
 
     def _draw_cut_position(self, size: int) -> int | None:
         generator = self._recorder.generator

@@ -15,6 +15,7 @@ from rookfl.cluster.file_lock import lock_file
 from rookfl.core.manifest import decode_manifest, encode_manifest
 from rookfl.core.optimizers import compute_step
 from rookfl.core.tensors import decode_tensors, encode_tensors, split_vector
+from rookfl.protocol import device as wire
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import create_delta
 from tests.robustness.history import Exchange, LoadEnd, MemorySample, Run, read_history
@@ -65,6 +66,18 @@ def replace_model(history, entries):
     return dataclasses.replace(history, models=[history.models[0], model, *history.models[2:]])
 
 
+def change_listed_upload(history, change):
+    """Apply `change` to every upload of one update that version 1 lists."""
+    update_id = get_entries(history)[0].update_id
+    events = [
+        change(event)
+        if isinstance(event, Exchange) and event.headers.get(wire.UPDATE_ID_HEADER) == update_id
+        else event
+        for event in history.events
+    ]
+    return dataclasses.replace(history, events=events)
+
+
 def add_event(history, event):
     return dataclasses.replace(history, events=[*history.events, event])
 
@@ -110,7 +123,9 @@ def test_listed_update_missing_from_the_sum_is_caught(history):
 
 
 def test_accepted_update_missing_from_sum_and_manifest_is_caught(history):
-    entries = get_entries(history)[1:]
+    round_id = decode_manifest(history.manifests[1]).round_id
+    accepted_id = min(HistoryIndex(history).attempts[round_id].accepted_ids)
+    entries = [entry for entry in get_entries(history) if entry.update_id != accepted_id]
 
     report = check_history(replace_entries(replace_model(history, entries), entries))
 
@@ -152,18 +167,43 @@ def test_read_outside_the_final_history_is_caught(history, changes, promise):
     assert promise in get_broken_promises(broken)
 
 
-@pytest.mark.parametrize("promise", ["P3", "P6", "P7"])
-def test_listed_invalid_upload_is_caught(history, promise):
-    upload = next(
-        uploads[0]
-        for uploads in HistoryIndex(history).uploads_by_id.values()
-        if all(upload.defect and upload.defect[0] == promise for upload in uploads)
+@pytest.mark.parametrize(
+    ("header", "value", "promise"),
+    [
+        (wire.TICKET_HEADER, "forged", "P3"),
+        (wire.BASE_VERSION_HEADER, "7", "P7"),
+        (wire.EXAMPLE_COUNT_HEADER, "0", "P3"),
+    ],
+)
+def test_listed_upload_with_invalid_header_is_caught(history, header, value, promise):
+    broken = change_listed_upload(
+        history, lambda upload: replace(upload, headers=upload.headers | {header: value})
     )
-    entries = get_entries(history)
-
-    broken = replace_entries(history, [*entries, replace(entries[0], update_id=upload.update_id)])
 
     assert promise in get_broken_promises(broken)
+
+
+def test_listed_upload_that_was_cut_is_caught(history):
+    broken = change_listed_upload(
+        history, lambda upload: replace(upload, payload=replace(upload.payload, sent_time=None))
+    )
+
+    assert "P4" in get_broken_promises(broken)
+
+
+def test_update_listed_in_another_round_is_caught(history):
+    later_entry = decode_manifest(history.manifests[2]).updates[0]
+    entries = get_entries(history)
+
+    moved_entry = replace(entries[0], update_id=later_entry.update_id)
+
+    assert "P6" in get_broken_promises(replace_entries(history, [*entries, moved_entry]))
+
+
+def test_listed_upload_that_began_after_the_deadline_is_caught(history):
+    broken = change_listed_upload(history, lambda upload: replace(upload, start=upload.start + 30))
+
+    assert "P11" in get_broken_promises(broken)
 
 
 def test_cluster_that_stops_answering_is_caught(history):

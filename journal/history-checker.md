@@ -1,0 +1,94 @@
+# Checking the promises from a recorded history
+
+## Problem
+
+A lost or repeated update changes a model by about one part in 3,600, and a stale read lasts
+milliseconds. Neither shows in accuracy or in a log. `rookfl verify` trusts the stored sum and the
+manifest, so it cannot tell whether they match what the phones sent. The check has to use only what
+clients sent and received.
+
+## Design
+
+| Entry point | Job |
+|---|---|
+| `python -m tests.robustness.load` | Phones and readers against any running cluster; writes the history |
+| `python -m tests.robustness.faults` | Starts a private cluster and the load, and injects faults |
+| `python -m tests.robustness.checker` | A pure function of one or more histories |
+| `python -m tests.robustness` | The last two in sequence |
+
+A transport wrapper writes each exchange as a line of JSON, on one monotonic clock. The update ID
+seeds the delta, and the wrapper stores a CRC of the tensors that it was given, so the checker can
+regenerate each delta and know that it is the one that was sent. Whether an upload was valid is
+derived from its recorded ticket, headers and body, not from what the phone meant to do.
+
+Phones cut uploads, lose replies, race an upload against an abort or a second payload, and send
+foreign, forged and old tickets, wrong bases, NaN and late updates. In 16% of rounds exactly a
+quorum uploads, or one phone fewer. Readers do not wait for earlier replies, so a paused node wakes
+up to requests that began after a newer publication.
+
+Faults from another tool are added as a file of lines such as
+`{"type":"Fault","kind":"power_loss","start":1799329654.4,"end":1799329658.4,"is_tolerated":false}`
+in the history directory, in Unix time.
+
+## The tolerance
+
+The reference (`benchmarks/reference.py`) keeps its own optimizer state from version 0.
+
+| Option | Result |
+|---|---|
+| Unrounded float64 mean, with a tolerance for the fixed-point error | Rejected on paper: where the mean is near zero, Adam multiplies an error by up to learning rate / epsilon = 300,000 |
+| Repeat the declared `rint` with a recomputed scale | Rejected on paper: a last-bit difference in a norm can flip a rounding |
+| Check the declared scale to 1e-9, then repeat `rint` with it | Chosen. The tolerance is one float32 step of the parameter plus 2^-20 of the largest step |
+
+Every comparison also recomputes the step without the round's least influential update, and fails
+if that would pass. At full size with Adam, the served model was at 0.42 of the tolerance, and
+leaving out one update gave 99,000 times the tolerance or more.
+
+## Partitions
+
+Each node has a network namespace on one bridge, inside a user namespace, so runs share no address
+and leave nothing behind. A routing rule sends the packets to drop to a hardware address that does
+not exist. A blackhole route would fail the sender's call at once, and a TCP proxy would go on
+acknowledging data. One-way packet loss stalls TCP in both directions, so there is a second kind of
+one-way fault that drops only packets to listening ports.
+
+## Can it fail?
+
+`tests/robustness/test_checker.py` writes defects into a real history. That tests the checker but
+not the workload, so three defects were also put into copies of the servers.
+
+| Defect in the server | Run | Result |
+|---|---|---|
+| Reads use the last snapshot | 13 random faults | 391 violations (P13, P15, P16) |
+| Only the leader stores a version before publishing it | 14 random faults | 5 violations (P14) |
+| `accepted` is sent before the commit | 15 random faults, 4,096 parameters | **missed** |
+| same | 10 random faults of another seed, 4,096 parameters | 24 lost updates |
+| same | 12 kills of a failure domain, 4,096 parameters | **missed** |
+| same | 12 kills of a failure domain, 65,536 parameters | 4 lost updates |
+
+The wrong guess was that the smallest model gives the most rounds and so the best test. The commit
+interval grows with the model, and at 4 ms a crash almost never meets an uncommitted update. The
+default is now 65,536 parameters (62 ms), for 6% more CPU time. Likewise, faults of under 9 s hide
+a cluster that only waits for the fault to end, so 5% of them outlast the deadline.
+
+## What it found
+
+- An aggregator that reached etcd but that the leader could not call held its check-ins as
+  `pending` for as long as the fault lasted. Selection waited for its timeout and invited 76 of
+  100 phones; no version appeared for 32.7 s.
+- With TLS, an aggregator used about 285 KiB per open connection: 1,166 MiB at 3,580 connections.
+- In the load itself: 2,250 simultaneous TLS handshakes per process all timed out, and were retried
+  for 150 s. Phones now start 4 ms apart.
+
+## Limits
+
+- Data directories are tmpfs, so that they can fill up. A kill loses no unsynced write, and no
+  disk is slow. Power loss needs separate machines.
+- The wall clock offset applies to `time.time` in a node, not to etcd.
+- One fault, or one pair, is recovered from before the next begins.
+- P23 is a fixed bound of 1 GiB plus 128 models per node. Only full-size rounds send enough bytes
+  to test it. P22 checks header names, check-in fields and tensor names.
+- Gaps per fault are reported, not asserted. A violation needs 15 s without a read, two deadlines
+  plus 5 s without a version, or an abandoned attempt that had a timely quorum.
+- With several load processes each takes an equal share of an exact quorum, and one that got too
+  few invitations makes that round fall short.
