@@ -204,7 +204,9 @@ async def test_ticket_of_an_abandoned_attempt_is_refused_on_the_same_base(create
 async def test_forged_ticket_is_refused(job):
     device = job.devices[0]
     claims = jwt.decode(device.assignment.ticket, options={"verify_signature": False})
-    heavier_ticket = jwt.encode(claims | {"correction_weight": 1000}, job.cluster.device_key)
+    heavier_ticket = jwt.encode(
+        claims | {"correction_weight": 1000}, jwt.Key.from_secret(job.cluster.device_key)
+    )
     signature = device.assignment.ticket.rpartition(".")[2]
     for ticket in (
         "not-a-ticket",

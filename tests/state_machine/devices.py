@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -33,6 +34,18 @@ class History:
     # (the latest version when the read began, the version read, its digest)
     reads: list = field(default_factory=list)
     latest_version: int = 0
+
+
+class SlowBody:
+    size = None
+
+    def __init__(self, content, delay_seconds):
+        self._content = io.BytesIO(content)
+        self._delay_seconds = delay_seconds
+
+    async def read_into(self, target):
+        await asyncio.sleep(self._delay_seconds)
+        return self._content.readinto(target)
 
 
 class Device:
@@ -95,26 +108,19 @@ class Device:
         sent = self._history.updates[update_id]
         body = encode_tensors({"weights": sent.delta})
 
-        async def iterate_chunks():
-            yield body[:20]
-            await asyncio.sleep(self._rng.uniform(0, 0.5))
-            yield body[20:]
-
         async def upload(service):
             ticket = await self._check_ticket(service, assignment)
+            offset = 0
             if self._rng.random() < 0.3:
                 status = await service.updates.get_status(ticket)
-                if (
-                    not isinstance(status, Missing)
-                    and getattr(status, "update_id", "") == update_id
-                ):
-                    return status
-            base = assignment.model
+                if getattr(status, "update_id", None) == update_id:
+                    if not isinstance(status, Missing):
+                        return status
+                    offset = status.received_size
+            base, rest = assignment.model, SlowBody(body[offset:], self._rng.uniform(0, 0.25))
             return await service.updates.upload_update(
                 ticket,
-                Upload(
-                    update_id, base.version, base.digest, sent.example_count, None, iterate_chunks()
-                ),
+                Upload(update_id, base.version, base.digest, sent.example_count, offset, rest),
             )
 
         url = assignment.update_url

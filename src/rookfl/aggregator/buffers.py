@@ -2,81 +2,159 @@
 
 import asyncio
 import contextlib
+import os
 import secrets
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
+import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from rookfl.aggregator.http.bodies import Body
 from rookfl.protocol.errors import UnavailableError
 
-_SPILL_BLOCK_SIZE = 64 * 1024
-# Complete bodies that are being read back from disk use memory outside the pool.
-_MAX_CONCURRENT_READS = 4
+# A cut upload loses the block that was in transfer.
+_MEMORY_BLOCK_SIZE = 2**20
+_SPILL_BLOCK_SIZE = 128 * 1024
+# Complete bodies that are being read back from disk use memory beyond the limit.
+_MAX_CONCURRENT_READS = 2
 
 
 class UploadBuffers:
     def __init__(self, memory_limit: int, spill_directory: Path) -> None:
+        self.spill_directory = spill_directory
+        self.read_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_READS)
+        # The bodies in memory that no request is writing, oldest first.
+        self.suspended_bodies: dict[MemoryBody, None] = {}
         self._memory_limit = memory_limit
-        self._spill_directory = spill_directory
         self._reserved_size = 0
-        self._free_buffers: list[bytearray] = []
-        self._read_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_READS)
+        self._free_buffers: list[memoryview] = []
 
-    @contextlib.asynccontextmanager
-    async def receive_body(
-        self, chunks: AsyncIterator[bytes], max_size: int
-    ) -> AsyncIterator[memoryview]:
-        """Yield the concatenation of `chunks`, whose total size is at most `max_size`."""
-        if self._reserved_size + max_size > self._memory_limit:
-            async with self._spill_body(chunks) as body:
-                yield body
-            return
-        buffer = self._reserve_buffer(max_size)
-        try:
-            view, size = memoryview(buffer), 0
-            async for chunk in chunks:
-                view[size : size + len(chunk)] = chunk
-                size += len(chunk)
-            yield view[:size]
-        finally:
-            self._reserved_size -= max_size
-            self._free_buffers.append(buffer)
+    def create_body(self, capacity: int) -> "PartialBody":
+        """A suspended body gives way to a new one, since most cut uploads are never resumed."""
+        while self._reserved_size + capacity > self._memory_limit and self.suspended_bodies:
+            next(iter(self.suspended_bodies)).close()
+        if self._reserved_size + capacity > self._memory_limit:
+            with _convert_disk_errors():
+                return SpilledBody(self, capacity)
+        return MemoryBody(self, capacity)
 
-    def _reserve_buffer(self, size: int) -> bytearray:
+    def reserve_buffer(self, size: int) -> memoryview:
         self._reserved_size += size
         free_buffers = self._free_buffers
         for index in reversed(range(len(free_buffers))):
             if len(free_buffers[index]) == size:
                 return free_buffers.pop(index)
-        while self._reserved_size + sum(map(len, free_buffers)) > self._memory_limit:
+        while (
+            free_buffers and self._reserved_size + sum(map(len, free_buffers)) > self._memory_limit
+        ):
             free_buffers.pop(0)
-        return bytearray(size)
+        # NumPy asks for huge pages, which makes both the socket copy and the add faster.
+        return np.empty(size, np.uint8).data
+
+    def release_buffer(self, buffer: memoryview) -> None:
+        self._reserved_size -= len(buffer)
+        self._free_buffers.append(buffer)
+
+
+class MemoryBody:
+    def __init__(self, buffers: UploadBuffers, capacity: int) -> None:
+        self.size = 0
+        self._buffers = buffers
+        self._buffer = buffers.reserve_buffer(capacity)
+
+    async def append_body(self, body: Body) -> None:
+        """Read until `body` ends or the capacity is reached. Cancellation keeps whole blocks."""
+        self._buffers.suspended_bodies.pop(self, None)
+        while size := await body.read_into(self._buffer[self.size :][:_MEMORY_BLOCK_SIZE]):
+            self.size += size
 
     @contextlib.asynccontextmanager
-    async def _spill_body(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[memoryview]:
+    async def read_content(self) -> AsyncIterator[memoryview]:
+        yield self._buffer[: self.size]
+
+    def suspend(self) -> None:
+        self._buffers.suspended_bodies[self] = None
+
+    def close(self) -> None:
+        self._buffers.suspended_bodies.pop(self, None)
+        if self._buffer:
+            self._buffers.release_buffer(self._buffer)
+        self.size, self._buffer = 0, memoryview(b"")
+
+
+class SpilledBody:
+    """Has the methods of `MemoryBody`. The disk is used only from threads, one call at a time."""
+
+    def __init__(self, buffers: UploadBuffers, capacity: int) -> None:
+        self.size = 0
+        self._buffers = buffers
+        self._capacity = capacity
         # The key encrypts one file and exists only in memory, so a fixed nonce is safe.
-        cipher = Cipher(algorithms.AES(secrets.token_bytes(32)), modes.CTR(bytes(16)))
-        encryptor, block = cipher.encryptor(), bytearray()
-        try:
-            with tempfile.TemporaryFile(dir=self._spill_directory) as file:
-                async for chunk in chunks:
-                    block += encryptor.update(chunk)
-                    if len(block) >= _SPILL_BLOCK_SIZE:
-                        await asyncio.to_thread(file.write, block)
-                        block = bytearray()
+        self._cipher = Cipher(algorithms.AES(secrets.token_bytes(32)), modes.CTR(bytes(16)))
+        self._encryptor = self._cipher.encryptor()
+        self._file = tempfile.TemporaryFile(dir=buffers.spill_directory)  # noqa: SIM115
+        self._disk_call: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._disk_call.set_result(None)
 
-                def read_body() -> bytearray:
-                    file.write(block)
-                    body = bytearray(file.tell())
-                    file.seek(0)
-                    cipher.decryptor().update_into(file.read(), body)
-                    return body
+    async def append_body(self, body: Body) -> None:
+        await self._wait_for_disk()
+        block = np.empty(_SPILL_BLOCK_SIZE, np.uint8).data
+        while size := await body.read_into(block[: self._capacity - self.size]):
+            self.size += size
+            self._disk_call = asyncio.create_task(
+                asyncio.to_thread(self._write_block, block[:size])
+            )
+            await self._wait_for_disk()
 
-                async with self._read_semaphore:
-                    yield memoryview(await asyncio.to_thread(read_body))
-        except (ConnectionError, TimeoutError):
-            raise
-        except OSError as error:
-            raise UnavailableError(f"cannot buffer the upload: {error.strerror}") from error
+    @contextlib.asynccontextmanager
+    async def read_content(self) -> AsyncIterator[memoryview]:
+        async with self._buffers.read_semaphore:
+            buffer = self._buffers.reserve_buffer(self._capacity)
+            self._disk_call = asyncio.create_task(asyncio.to_thread(self._read_blocks, buffer))
+            try:
+                await self._wait_for_disk()
+                yield buffer[: self.size]
+            finally:
+                # A cancelled request must not free the buffer while the thread still writes to it.
+                self._disk_call.add_done_callback(lambda _: self._buffers.release_buffer(buffer))
+
+    def suspend(self) -> None:
+        """A file can wait until the round closes."""
+
+    def close(self) -> None:
+        self.size = 0
+        self._disk_call.add_done_callback(self._close_file)
+
+    async def _wait_for_disk(self) -> None:
+        with _convert_disk_errors():
+            await asyncio.shield(self._disk_call)
+
+    def _write_block(self, block: memoryview) -> None:
+        self._file.write(self._encryptor.update(block))
+        self._file.flush()
+
+    def _read_blocks(self, buffer: memoryview) -> None:
+        decryptor, offset = self._cipher.decryptor(), 0
+        while block := os.pread(self._file.fileno(), _MEMORY_BLOCK_SIZE, offset):
+            offset += decryptor.update_into(block, buffer[offset:])
+
+    def _close_file(self, disk_call: asyncio.Future[None]) -> None:
+        def close_file() -> None:
+            # Closing flushes again, which repeats the error of a failed write.
+            with contextlib.suppress(OSError):
+                self._file.close()
+
+        asyncio.get_running_loop().run_in_executor(None, close_file)
+
+
+PartialBody = MemoryBody | SpilledBody
+
+
+@contextlib.contextmanager
+def _convert_disk_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"cannot buffer the upload: {error.strerror}") from error

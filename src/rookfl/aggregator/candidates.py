@@ -42,7 +42,7 @@ class CandidatePool:
     async def wait_for_release(self, pseudonym: bytes, stratum: str, hold_seconds: float) -> bool:
         """Add a candidate. Return True once the selection ends or lower ranks displace it."""
         candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum))
-        candidate.waiter_count += 1
+        candidate.waiter_count, candidate.expires_at = candidate.waiter_count + 1, 0.0
         try:
             if len(self._candidates) > 2 * self.cohort_size:
                 self._release_except(self.get_candidates())

@@ -3,7 +3,8 @@
 import asyncio
 
 from rookfl.aggregator.buffers import UploadBuffers
-from rookfl.aggregator.routes import MAX_CHECK_IN_SIZE, DeviceRoutes
+from rookfl.aggregator.http.server import serve_requests
+from rookfl.aggregator.routes import DeviceRoutes
 from rookfl.aggregator.service import Aggregator
 from rookfl.cluster.config import DEVICE_KEY_FILE, AggregatorConfig
 from rookfl.protocol.config_files import read_secret
@@ -19,10 +20,10 @@ async def run_aggregator(config: AggregatorConfig) -> None:
         aggregator = Aggregator(
             runtime.view, runtime.transport, runtime.cluster_key, buffers, task_group
         )
-        listeners = runtime.serve(
-            routes=DeviceRoutes(aggregator, device_key).create_routes(),
-            max_body_size=MAX_CHECK_IN_SIZE,
-            handle_peer_request=aggregator.handle_peer_request,
-        )
-        async with listeners, task_group:
+        routes = DeviceRoutes(aggregator, device_key, runtime.check_readiness)
+        async with (
+            runtime.serve_peers(aggregator.handle_peer_request),
+            serve_requests(config.listener, config.tls, routes.handle_request),
+            task_group,
+        ):
             await runtime.view.run()

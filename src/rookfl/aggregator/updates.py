@@ -7,9 +7,11 @@ from dataclasses import dataclass
 
 from rookfl.aggregator.buffers import UploadBuffers
 from rookfl.aggregator.check_in import format_update_url
+from rookfl.aggregator.http.bodies import Body
 from rookfl.aggregator.resources import JobResources
 from rookfl.aggregator.shard import Shard
 from rookfl.aggregator.shard_manager import ShardManager
+from rookfl.aggregator.transfers import Transfer
 from rookfl.core.accumulator import NonFiniteUpdateError
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import is_accepting_updates
@@ -22,8 +24,6 @@ from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
-_BODY_IDLE_SECONDS = 60.0
-
 
 @dataclass(frozen=True)
 class Upload:
@@ -31,9 +31,9 @@ class Upload:
     base_version: int
     base_digest: str
     example_count: int
-    # The decoded size, if the request declares it.
-    size: int | None
-    chunks: AsyncIterator[bytes]
+    # The position in the update at which `body` starts.
+    offset: int
+    body: Body
 
 
 class UpdateService:
@@ -48,9 +48,8 @@ class UpdateService:
         self._resources = resources
         self._shards = shards
         self._buffers = buffers
-        # The bodies in transfer, at most one per ticket. Expiring the timeout interrupts one.
-        self._transfers: dict[Shard, dict[str, asyncio.Timeout]] = {}
-        view.listeners.append(self._interrupt_closed_transfers)
+        self._transfers: dict[Shard, dict[str, Transfer]] = {}
+        view.listeners.append(self._close_late_transfers)
 
     async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
         job_key = self._resources.get_job_key(await self._view.get_job(job_id))
@@ -69,7 +68,7 @@ class UpdateService:
             await self._receive_update(outcome, ticket, upload)
             outcome = await self._resolve_ticket(ticket, waits_for_transfer=True)
         if isinstance(outcome, Shard):
-            raise UnavailableError("the upload stalled, or another upload replaced it")
+            raise UnavailableError("another upload with this ticket replaced this one")
         if isinstance(outcome, Aborted):
             raise RefusalError(ErrorCode.UPDATE_ABORTED, "the device aborted this ticket")
         if outcome.update_id != upload.update_id:
@@ -85,11 +84,14 @@ class UpdateService:
             return outcome
         round_ = self._view.snapshot.jobs[ticket.job_id].active_round
         assert round_ is not None
-        return Missing(max(0.0, round_.deadline - self._view.get_time()))
+        remaining_seconds = max(0.0, round_.deadline - self._view.get_time())
+        if transfer := self._transfers.get(outcome, {}).get(ticket.pseudonym):
+            return Missing(remaining_seconds, transfer.update_id, transfer.received_size)
+        return Missing(remaining_seconds)
 
     async def abort_update(self, ticket: Ticket) -> Receipt | Aborted:
         while isinstance(outcome := await self._resolve_ticket(ticket), Shard):
-            self._interrupt_transfer(outcome, ticket.pseudonym)
+            self._close_transfer(outcome, ticket.pseudonym)
             outcome.add_abort(ticket)
         return outcome
 
@@ -111,8 +113,9 @@ class UpdateService:
                     if shard.has_report(ticket.pseudonym):
                         await shard.changed.wait()
                         continue
-                    is_in_transfer = ticket.pseudonym in self._transfers.get(shard, {})
-                    if shard.is_accepting and not (waits_for_transfer and is_in_transfer):
+                    transfer = self._transfers.get(shard, {}).get(ticket.pseudonym)
+                    is_waiting = waits_for_transfer and transfer is not None and transfer.is_active
+                    if shard.is_accepting and not is_waiting:
                         return shard
                 if not has_read:
                     await self._view.read()
@@ -148,37 +151,49 @@ class UpdateService:
         raise RefusalError(ErrorCode.ROUND_ABANDONED, f"round {ticket.round_id} was abandoned")
 
     async def _receive_update(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
-        """Add the body to `shard`, unless the transfer stalls or is interrupted."""
-        max_size = shard.context.max_update_size
-        if upload.size is not None and upload.size > max_size:
-            raise _create_oversized_error(shard)
-        self._interrupt_transfer(shard, ticket.pseudonym)
+        """Add the update to `shard`, unless the transfer is interrupted."""
+        context = shard.context
+
+        def check_size(size: int) -> None:
+            if size > context.max_update_size:
+                raise RefusalError(
+                    ErrorCode.OVERSIZED_BODY,
+                    f"the body exceeds {context.max_update_size} bytes; "
+                    f"expected {context.base.model_size}",
+                )
+
+        def add_update(content: memoryview) -> None:
+            check_size(len(content))
+            if shard.is_accepting and not shard.has_report(ticket.pseudonym):
+                delta = decode_update(content, context.schema)
+                shard.add_update(ticket, upload.update_id, upload.example_count, delta)
+
+        check_size(upload.offset + (upload.body.size or 0))
         transfers = self._transfers.setdefault(shard, {})
-        chunks = _limit_body(upload.chunks, shard)
+        if ticket.pseudonym not in transfers:
+            transfers[ticket.pseudonym] = Transfer(self._buffers)
         try:
-            async with asyncio.timeout(None) as interruption:
-                transfers[ticket.pseudonym] = interruption
-                async with self._buffers.receive_body(chunks, max_size) as body:
-                    if shard.is_accepting and not shard.has_report(ticket.pseudonym):
-                        delta = decode_update(body, shard.context.schema)
-                        shard.add_update(ticket, upload.update_id, upload.example_count, delta)
-        except TimeoutError:
-            return
+            # One byte beyond the limit tells an oversized body from one that just fits.
+            await transfers[ticket.pseudonym].receive_body(
+                upload.update_id,
+                upload.offset,
+                upload.body,
+                context.max_update_size + 1,
+                add_update,
+            )
         except NonFiniteUpdateError as error:
             raise RefusalError(ErrorCode.NON_FINITE_UPDATE, str(error)) from error
-        finally:
-            if transfers.get(ticket.pseudonym) is interruption:
-                del transfers[ticket.pseudonym]
+        if shard.has_report(ticket.pseudonym):
+            self._close_transfer(shard, ticket.pseudonym)
 
-    def _interrupt_transfer(self, shard: Shard, pseudonym: str) -> None:
-        if interruption := self._transfers.get(shard, {}).pop(pseudonym, None):
-            interruption.reschedule(0)
+    def _close_transfer(self, shard: Shard, pseudonym: str) -> None:
+        if transfer := self._transfers.get(shard, {}).pop(pseudonym, None):
+            transfer.close()
 
-    def _interrupt_closed_transfers(self, snapshot: Snapshot) -> None:
+    def _close_late_transfers(self, snapshot: Snapshot) -> None:
         for shard in [shard for shard in self._transfers if not shard.is_accepting]:
-            for pseudonym in list(self._transfers[shard]):
-                self._interrupt_transfer(shard, pseudonym)
-            del self._transfers[shard]
+            for transfer in self._transfers.pop(shard).values():
+                transfer.close()
 
 
 @contextlib.asynccontextmanager
@@ -189,27 +204,6 @@ async def limit_hold_time() -> AsyncIterator[None]:
             yield
     except TimeoutError:
         raise UnavailableError(f"no definite answer within {MAX_HOLD_SECONDS} s") from None
-
-
-async def _limit_body(chunks: AsyncIterator[bytes], shard: Shard) -> AsyncIterator[bytes]:
-    size = 0
-    while True:
-        async with asyncio.timeout(_BODY_IDLE_SECONDS):
-            chunk = await anext(chunks, None)
-        if chunk is None:
-            return
-        size += len(chunk)
-        if size > shard.context.max_update_size:
-            raise _create_oversized_error(shard)
-        yield chunk
-
-
-def _create_oversized_error(shard: Shard) -> RefusalError:
-    return RefusalError(
-        ErrorCode.OVERSIZED_BODY,
-        f"the body exceeds {shard.context.max_update_size} bytes; "
-        f"expected {shard.context.base.model_size}",
-    )
 
 
 def _check_base(ticket: Ticket, upload: Upload) -> None:

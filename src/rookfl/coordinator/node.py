@@ -2,13 +2,17 @@
 
 import asyncio
 
+from aiohttp import web
+
 from rookfl.cluster.config import OPERATOR_TOKEN_FILE, CoordinatorConfig
 from rookfl.cluster.etcd_member import EtcdMember
 from rookfl.coordinator.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.optimizers import compile_optimizers
 from rookfl.protocol.config_files import read_secret
-from rookfl.server.http import create_token_middleware
+from rookfl.protocol.errors import UnavailableError
+from rookfl.server.http import create_json_response, create_token_middleware, serve_routes
+from rookfl.server.listener import READY_PATH
 from rookfl.server.runtime import create_runtime
 from rookfl.storage.blobs import BlobStore
 
@@ -21,15 +25,23 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         store = BlobStore(config.data_directory / "blobs")
         coordinator = Coordinator(runtime.view, runtime.transport, store, config.coordinators)
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
-        listeners = runtime.serve(
-            routes=OperatorRoutes(coordinator).create_routes(),
-            middlewares=[create_token_middleware(operator_token, "operator token")],
-            max_body_size=MAX_REQUEST_SIZE,
-            handle_peer_request=coordinator.handle_peer_request,
-            peer_routes=member.routes if member else (),
-            is_ready=lambda: member is None or member.is_voting,
-        )
-        async with listeners, asyncio.TaskGroup() as task_group:
+
+        async def get_readiness(request: web.Request) -> web.Response:
+            if member and not member.is_voting:
+                raise UnavailableError(f"the etcd member of {config.name} is not a voter")
+            return create_json_response(runtime.check_readiness())
+
+        async with (
+            runtime.serve_peers(coordinator.handle_peer_request, member.routes if member else ()),
+            serve_routes(
+                config.listener,
+                config.tls,
+                [web.get(READY_PATH, get_readiness), *OperatorRoutes(coordinator).create_routes()],
+                create_token_middleware(operator_token, "operator token"),
+                MAX_REQUEST_SIZE,
+            ),
+            asyncio.TaskGroup() as task_group,
+        ):
             if member:
                 task_group.create_task(member.run())
             await coordinator.run()

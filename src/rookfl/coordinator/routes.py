@@ -14,7 +14,8 @@ from rookfl.core.tensors import MAX_MODEL_BYTES, InvalidModelError, import_model
 from rookfl.protocol import operator
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
-from rookfl.server.http import create_json_response, parse_integer
+from rookfl.server.http import create_json_response
+from rookfl.server.listener import parse_integer
 from rookfl.storage.blobs import BlobId
 from rookfl.storage.records import Job, get_node_name
 from rookfl.storage.snapshot import Snapshot

@@ -2,13 +2,12 @@
 
 import contextlib
 import secrets
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass
 
 import aiohttp
 import msgspec
 from aiohttp import web
-from aiohttp.typedefs import Middleware
 
 from rookfl.cluster.config import CLUSTER_KEY_FILE, NodeConfig
 from rookfl.core.kernels import compile_kernels
@@ -18,8 +17,6 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import Role
 from rookfl.protocol.tickets import derive_key
 from rookfl.server.http import (
-    READY_PATH,
-    create_json_response,
     create_token_middleware,
     serve_routes,
 )
@@ -41,45 +38,28 @@ class NodeRuntime:
     view: ClusterView
     transport: HttpPeerTransport
 
-    @contextlib.asynccontextmanager
-    async def serve(
-        self,
-        *,
-        routes: Iterable[web.AbstractRouteDef],
-        middlewares: Sequence[Middleware] = (),
-        max_body_size: int,
-        handle_peer_request: Callable[[PeerRequest], Awaitable[bytes]],
-        peer_routes: Iterable[web.AbstractRouteDef] = (),
-        is_ready: Callable[[], bool] = lambda: True,
-    ) -> AsyncIterator[None]:
-        """Run the public listener and the peer listener for the duration of the context."""
+    def check_readiness(self) -> dict[str, str]:
+        view = self.view
+        if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
+            raise UnavailableError(f"{view.node.name} is not ready")
+        return {"status": "ready"}
 
+    def serve_peers(
+        self,
+        handle_peer_request: Callable[[PeerRequest], Awaitable[bytes]],
+        routes: Iterable[web.AbstractRouteDef] = (),
+    ) -> contextlib.AbstractAsyncContextManager[None]:
         async def post_peer_request(request: web.Request) -> web.Response:
             message = msgspec.msgpack.decode(await request.read(), type=PeerRequest)
             return web.Response(body=await handle_peer_request(message))
 
-        async def get_readiness(request: web.Request) -> web.Response:
-            view = self.view
-            is_registered = view.node.instance in view.snapshot.get_ready_nodes()
-            if not (view.is_ready and is_registered and is_ready()):
-                raise UnavailableError(f"{view.node.name} is not ready")
-            return create_json_response({"status": "ready"})
-
-        config = self.config
-        ready_route = web.get(READY_PATH, get_readiness)
-        async with (
-            serve_routes(
-                config.peer_listener,
-                config.peer_tls,
-                [ready_route, web.post(PEER_PATH, post_peer_request), *peer_routes],
-                [create_token_middleware(self.peer_token, "peer token")],
-                _MAX_PEER_BODY_SIZE,
-            ),
-            serve_routes(
-                config.listener, config.tls, [ready_route, *routes], middlewares, max_body_size
-            ),
-        ):
-            yield
+        return serve_routes(
+            self.config.peer_listener,
+            self.config.peer_tls,
+            [web.post(PEER_PATH, post_peer_request), *routes],
+            create_token_middleware(self.peer_token, "peer token"),
+            _MAX_PEER_BODY_SIZE,
+        )
 
 
 @contextlib.asynccontextmanager

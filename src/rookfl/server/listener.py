@@ -1,0 +1,42 @@
+"""What every HTTP listener needs: its socket, and the parsing of credentials and numbers."""
+
+import re
+import socket
+import ssl
+
+from rookfl.cluster.config import ListenerConfig, TlsConfig
+from rookfl.protocol.config_files import ConfigError
+from rookfl.protocol.errors import ErrorCode, RefusalError
+
+READY_PATH = "/health/ready"
+BACKLOG = 16_384
+
+# Without this limit the kernel buffers megabytes of the model for every slow download.
+_MAX_UNSENT_BYTES = 256 * 1024
+
+
+def open_listener(
+    listener: ListenerConfig, tls: TlsConfig | None
+) -> tuple[socket.socket, ssl.SSLContext | None]:
+    try:
+        ssl_context = tls.create_server_context() if tls else None
+        family = socket.AF_INET6 if ":" in listener.host else socket.AF_INET
+        server_socket = socket.create_server((listener.host, listener.port), family=family)
+    except OSError as error:
+        raise ConfigError(f"cannot listen on {listener.host}:{listener.port}: {error}") from error
+    server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+    return server_socket, ssl_context
+
+
+def parse_bearer_token(authorization: str) -> str:
+    scheme, _, token = authorization.partition(" ")
+    if scheme.lower() != "bearer":
+        raise RefusalError(ErrorCode.UNAUTHENTICATED, "the request has no bearer token")
+    return token.strip()
+
+
+def parse_integer(text: str, name: str, code: ErrorCode = ErrorCode.INVALID_REQUEST) -> int:
+    if not re.fullmatch(r"[0-9]{1,16}", text) or int(text) >= 2**53:
+        message = f"{name} is {text[:40]!r}; expected a decimal integer below 2^53 with no sign"
+        raise RefusalError(code, message)
+    return int(text)

@@ -1,0 +1,144 @@
+import asyncio
+import io
+import random
+from pathlib import Path
+
+import pytest
+
+from rookfl.aggregator.buffers import UploadBuffers
+from rookfl.aggregator.transfers import Transfer
+from rookfl.protocol.errors import RetryableError, UnavailableError
+
+CAPACITY = 3 * 2**20
+CONTENT = random.Random(0).randbytes(CAPACITY - 1000)
+MEMORY_LIMITS = pytest.mark.parametrize("memory_limit", [0, CAPACITY], ids=["disk", "memory"])
+
+
+class SourceBody:
+    """With `is_cut`, falls silent once it cannot fill a read."""
+
+    size = None
+
+    def __init__(self, content, is_cut=False):
+        self.is_silent = asyncio.Event()
+        self._content = io.BytesIO(content)
+        self._is_cut = is_cut
+
+    async def read_into(self, target):
+        await asyncio.sleep(0)
+        size = self._content.readinto(target)
+        if self._is_cut and size < len(target):
+            self.is_silent.set()
+            await asyncio.Future()
+        return size
+
+
+async def receive(transfer, body, offset=0, update_id="a", capacity=CAPACITY):
+    """Return the complete update, or None after an interruption."""
+    contents = [None]
+    await transfer.receive_body(
+        update_id, offset, body, capacity, lambda c: contents.append(bytes(c))
+    )
+    return contents[-1]
+
+
+async def start_silent_upload(transfer, content=CONTENT[:2_500_000]):
+    body = SourceBody(content, is_cut=True)
+    task = asyncio.create_task(receive(transfer, body))
+    await body.is_silent.wait()
+    return task
+
+
+async def cut_upload(transfer):
+    task = await start_silent_upload(transfer)
+    task.cancel()
+    await asyncio.wait([task])
+
+
+def list_open_files(directory):
+    links = list(Path("/proc/self/fd").iterdir())
+    return [link for link in links if link.resolve().parent == directory]
+
+
+async def wait_until_closed(directory):
+    async with asyncio.timeout(60):
+        while list_open_files(directory):  # noqa: ASYNC110
+            await asyncio.sleep(0.01)
+
+
+async def test_concurrent_bodies_beyond_the_memory_limit_stay_intact(tmp_path):
+    buffers = UploadBuffers(memory_limit=900_000, spill_directory=tmp_path)
+
+    async def is_intact(seed):
+        rng = random.Random(seed)
+        content = rng.randbytes(rng.randrange(400_000))
+        capacity = 400_000 + seed % 2
+        return await receive(Transfer(buffers), SourceBody(content), capacity=capacity) == content
+
+    for _ in range(2):
+        assert all(await asyncio.gather(*map(is_intact, range(40))))
+    await wait_until_closed(tmp_path)
+
+
+async def test_spilled_body_is_encrypted_and_unlinked(tmp_path):
+    transfer = Transfer(UploadBuffers(0, tmp_path))
+    task = await start_silent_upload(transfer, b"private delta " * 20_000)
+    [stored] = [link.read_bytes() for link in list_open_files(tmp_path)]
+    assert len(stored) > 200_000
+    assert b"private" not in stored
+    assert not list(tmp_path.iterdir())
+    transfer.close()
+    assert await task is None
+    await wait_until_closed(tmp_path)
+
+
+@MEMORY_LIMITS
+@pytest.mark.parametrize("overlap_size", [0, 100_001])
+async def test_cut_upload_resumes(tmp_path, memory_limit, overlap_size):
+    transfer = Transfer(UploadBuffers(memory_limit, tmp_path))
+    await cut_upload(transfer)
+    assert 2**21 <= transfer.received_size <= 2_500_000
+    offset = transfer.received_size - overlap_size
+    assert await receive(transfer, SourceBody(CONTENT[offset:]), offset) == CONTENT
+
+
+@MEMORY_LIMITS
+@pytest.mark.parametrize("offset", [0, 2**20])
+async def test_new_request_takes_over_from_a_silent_one(tmp_path, memory_limit, offset):
+    transfer = Transfer(UploadBuffers(memory_limit, tmp_path))
+    silent_task = await start_silent_upload(transfer)
+    assert await receive(transfer, SourceBody(CONTENT[offset:]), offset) == CONTENT
+    assert await silent_task is None
+
+
+@MEMORY_LIMITS
+@pytest.mark.parametrize(("update_id", "offset"), [("a", 2_500_001), ("b", 1)])
+async def test_bytes_that_are_not_stored_cannot_be_skipped(
+    tmp_path, memory_limit, update_id, offset
+):
+    transfer = Transfer(UploadBuffers(memory_limit, tmp_path))
+    await cut_upload(transfer)
+    with pytest.raises(RetryableError, match="wrong_offset"):
+        await receive(transfer, SourceBody(CONTENT[offset:]), offset, update_id)
+    transfer.close()
+
+
+async def test_suspended_body_gives_its_memory_to_a_new_upload(tmp_path):
+    buffers = UploadBuffers(CAPACITY, tmp_path / "missing")
+    suspended = Transfer(buffers)
+    await cut_upload(suspended)
+    assert await receive(Transfer(buffers), SourceBody(CONTENT[::-1])) == CONTENT[::-1]
+    with pytest.raises(RetryableError, match="wrong_offset"):
+        await receive(suspended, SourceBody(CONTENT[1:]), offset=1)
+    assert await receive(suspended, SourceBody(CONTENT)) == CONTENT
+
+
+@MEMORY_LIMITS
+async def test_reading_stops_at_the_capacity(tmp_path, memory_limit):
+    transfer = Transfer(UploadBuffers(memory_limit, tmp_path))
+    assert await receive(transfer, SourceBody(CONTENT), capacity=200_000) == CONTENT[:200_000]
+
+
+async def test_disk_failure_is_retryable(tmp_path):
+    with pytest.raises(UnavailableError, match="cannot buffer the upload"):
+        await receive(Transfer(UploadBuffers(0, tmp_path / "missing")), SourceBody(b"x"))
