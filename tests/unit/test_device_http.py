@@ -17,8 +17,9 @@ from hypothesis import strategies as st
 from rookfl.aggregator.http import stream as stream_module
 from rookfl.aggregator.http.bodies import read_body
 from rookfl.aggregator.http.messages import Response, create_json_response
-from rookfl.aggregator.http.server import serve_connection
+from rookfl.aggregator.http.server import serve_connection, serve_requests
 from rookfl.aggregator.http.stream import Stream
+from rookfl.cluster.config import ListenerConfig
 
 MAX_SIZE = 2**20
 LARGE_CONTENT = random.Random(0).randbytes(MAX_SIZE)
@@ -175,8 +176,24 @@ async def test_pipelined_head_and_upgrade_requests_keep_their_order():
     "sent", [b"", b"GET / HT", build_request(LARGE_CONTENT)[:500_000]], ids=["idle", "head", "body"]
 )
 async def test_silent_connection_is_closed(monkeypatch, sent):
-    monkeypatch.setattr(stream_module, "IDLE_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(stream_module, "HEAD_TIMEOUT_SECONDS", 0.2)
+    monkeypatch.setattr(stream_module, "TRANSFER_TIMEOUT_SECONDS", 0.4)
     async with connect() as (reader, writer):
         writer.write(sent)
         with contextlib.suppress(ConnectionResetError):
             assert await reader.read() == b""
+
+
+async def test_connections_beyond_the_descriptor_limit_get_a_retryable_error(monkeypatch):
+    monkeypatch.setattr("resource.getrlimit", lambda resource: (5, 5))
+    with socket.create_server(("127.77.0.1", 0)) as probe:
+        host, port = probe.getsockname()
+    async with serve_requests(ListenerConfig(port, "http://test", host), None, handle_request):
+        statuses, writers = [], []
+        for _ in range(5):
+            reader, writer = await asyncio.open_connection(host, port)
+            writers.append(writer)
+            if len(writers) < 5:
+                writer.write(build_request(b"x"))
+            statuses.append((await read_response(reader))[0])
+        assert statuses == [200] * 4 + [503]

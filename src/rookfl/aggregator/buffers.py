@@ -14,9 +14,10 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from rookfl.aggregator.http.bodies import Body
 from rookfl.protocol.errors import UnavailableError
 
-# A cut upload loses the block that was in transfer.
-_MEMORY_BLOCK_SIZE = 2**20
+# A cut upload loses the block that was in transfer. Each block costs a task switch.
 _SPILL_BLOCK_SIZE = 128 * 1024
+_MEMORY_BLOCK_COUNT = 8
+_READ_BLOCK_SIZE = 256 * 1024
 # Complete bodies that are being read back from disk use memory beyond the limit.
 _MAX_CONCURRENT_READS = 2
 
@@ -67,7 +68,8 @@ class MemoryBody:
     async def append_body(self, body: Body) -> None:
         """Read until `body` ends or the capacity is reached. Cancellation keeps whole blocks."""
         self._buffers.suspended_bodies.pop(self, None)
-        while size := await body.read_into(self._buffer[self.size :][:_MEMORY_BLOCK_SIZE]):
+        block_size = max(_SPILL_BLOCK_SIZE, len(self._buffer) // _MEMORY_BLOCK_COUNT)
+        while size := await body.read_into(self._buffer[self.size :][:block_size]):
             self.size += size
 
     @contextlib.asynccontextmanager
@@ -137,7 +139,7 @@ class SpilledBody:
 
     def _read_blocks(self, buffer: memoryview) -> None:
         decryptor, offset = self._cipher.decryptor(), 0
-        while block := os.pread(self._file.fileno(), _MEMORY_BLOCK_SIZE, offset):
+        while block := os.pread(self._file.fileno(), _READ_BLOCK_SIZE, offset):
             offset += decryptor.update_into(block, buffer[offset:])
 
     def _close_file(self, disk_call: asyncio.Future[None]) -> None:

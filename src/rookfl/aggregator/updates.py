@@ -168,17 +168,19 @@ class UpdateService:
                 delta = decode_update(content, context.schema)
                 shard.add_update(ticket, upload.update_id, upload.example_count, delta)
 
-        check_size(upload.offset + (upload.body.size or 0))
+        declared_size = None if upload.body.size is None else upload.offset + upload.body.size
+        check_size(declared_size or 0)
+        # One byte beyond the limit tells an oversized body from one that just fits.
+        capacity = (declared_size or context.max_update_size) + 1
         transfers = self._transfers.setdefault(shard, {})
         if ticket.pseudonym not in transfers:
             transfers[ticket.pseudonym] = Transfer(self._buffers)
         try:
-            # One byte beyond the limit tells an oversized body from one that just fits.
             await transfers[ticket.pseudonym].receive_body(
                 upload.update_id,
                 upload.offset,
                 upload.body,
-                context.max_update_size + 1,
+                capacity,
                 add_update,
             )
         except NonFiniteUpdateError as error:

@@ -19,6 +19,8 @@ from rookfl.protocol.errors import UnavailableError
 DEFAULT_READ_TIMEOUT_SECONDS = MAX_HOLD_SECONDS + 4
 
 _CHUNK_BYTES = 128 * 2**10
+# An aggregator closes a connection that has been idle for 10 s.
+_KEEPALIVE_SECONDS = 8.0
 _TIMEOUT_STEP_COUNT = 25
 
 
@@ -118,7 +120,12 @@ class HttpTransport:
 
 class _Connector(aiohttp.TCPConnector):
     def __init__(self, ssl_context: ssl.SSLContext | None, timeout_seconds: float) -> None:
-        super().__init__(limit=0, ssl=ssl_context or True, socket_factory=_create_socket)
+        super().__init__(
+            limit=0,
+            keepalive_timeout=_KEEPALIVE_SECONDS,
+            ssl=ssl_context or True,
+            socket_factory=_create_socket,
+        )
         self._connect_timeout_seconds = timeout_seconds
 
     async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:

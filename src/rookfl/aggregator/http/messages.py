@@ -108,6 +108,7 @@ def format_response_head(response: Response, is_keep_alive: bool) -> bytes:
 
 
 async def _receive_head(stream: Stream) -> bytearray:
+    stream.is_between_requests = True
     while True:
         # Some clients send an empty line after a body.
         while stream.pending.startswith(b"\r\n"):
@@ -116,6 +117,8 @@ async def _receive_head(stream: Stream) -> bytearray:
         if end >= 0:
             head = stream.pending[: end + 4]
             del stream.pending[: end + 4]
+            stream.is_between_requests = False
+            stream.record_activity()
             return head
         if len(stream.pending) >= MAX_HEAD_SIZE:
             raise _create_request_error(f"the request's head exceeds {MAX_HEAD_SIZE} bytes")

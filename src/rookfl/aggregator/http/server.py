@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import resource
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from rookfl.aggregator.http.messages import (
@@ -28,6 +29,8 @@ logger = logging.getLogger(__name__)
 Handler = Callable[[Request], Awaitable[Response]]
 
 _LINGER_SECONDS = 120.0
+# The other descriptors are left for etcd, peers and spilled uploads.
+_CONNECTION_SHARE = 0.8
 
 
 @contextlib.asynccontextmanager
@@ -36,8 +39,13 @@ async def serve_requests(
 ) -> AsyncIterator[None]:
     """Listen for the duration of the context. A handler is cancelled if its client disconnects."""
     streams: set[Stream] = set()
+    max_connection_count = _CONNECTION_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
 
     async def serve_stream(stream: Stream) -> None:
+        if len(streams) >= max_connection_count:
+            response = _create_error_response(UnavailableError("too many open connections"))
+            await stream.send(format_response_head(response, is_keep_alive=False), response.body)
+            return
         streams.add(stream)
         try:
             await serve_connection(stream, handler)

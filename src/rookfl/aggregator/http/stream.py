@@ -5,7 +5,9 @@ import socket
 from collections.abc import Callable, Coroutine
 from typing import Any, cast
 
-IDLE_TIMEOUT_SECONDS = 60.0
+# For a request's head, counted from the previous response. Phones keep idle connections for minutes.
+HEAD_TIMEOUT_SECONDS = 10.0
+TRANSFER_TIMEOUT_SECONDS = 60.0
 
 _MAX_PENDING_SIZE = 64 * 1024
 _TLS_CHUNK_SIZE = 128 * 1024
@@ -26,6 +28,7 @@ class Stream(asyncio.BufferedProtocol):
     def __init__(self, serve: Callable[["Stream"], Coroutine[Any, Any, None]]) -> None:
         # Received bytes that the task has not consumed.
         self.pending = bytearray()
+        self.is_between_requests = True
         self._serve = serve
         self._loop = asyncio.get_running_loop()
         self._waiter: asyncio.Future[None] | None = None
@@ -39,7 +42,7 @@ class Stream(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._timer = self._loop.call_later(IDLE_TIMEOUT_SECONDS / 4, self._check_activity)
+        self._timer = self._loop.call_later(HEAD_TIMEOUT_SECONDS / 2, self._check_activity)
         self._task = self._loop.create_task(self._serve(self))
         self._task.add_done_callback(lambda _: self._transport.close())
 
@@ -142,7 +145,9 @@ class Stream(asyncio.BufferedProtocol):
         if is_server_busy or unsent_size != self._unsent_size:
             self._unsent_size = unsent_size
             self.record_activity()
-        if self._loop.time() - self._active_at > IDLE_TIMEOUT_SECONDS:
+        is_between_requests = self.is_between_requests and unsent_size == 0
+        timeout_seconds = HEAD_TIMEOUT_SECONDS if is_between_requests else TRANSFER_TIMEOUT_SECONDS
+        if self._loop.time() - self._active_at > timeout_seconds:
             self.abort()
         else:
-            self._timer = self._loop.call_later(IDLE_TIMEOUT_SECONDS / 4, self._check_activity)
+            self._timer = self._loop.call_later(HEAD_TIMEOUT_SECONDS / 2, self._check_activity)
