@@ -7,7 +7,7 @@ from typing import get_args
 
 import numpy as np
 
-from rookfl.core.quantization import Encoding
+from rookfl.core.config import Encoding
 from rookfl.core.tensors import flatten_tensors, get_schema
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.protocol.updates import decode_update

@@ -36,6 +36,8 @@ def create_config(cohort_size, quorum, **changes):
         "correct_dropout": False,
         "adaptive_clipping": False,
         "optimizer": AverageConfig(),
+        "upload_encoding": "float32",
+        "download_encoding": "float32",
     }
     return JobConfig(cohort_size=cohort_size, quorum=quorum, **settings | changes)
 

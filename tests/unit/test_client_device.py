@@ -300,3 +300,26 @@ def test_version_range_is_inclusive_and_never_empty(first, last):
     else:
         with pytest.raises(typer.BadParameter):
             parse_version_range(f"{first}-{last}")
+
+
+async def read_request_body(request):
+    if isinstance(request.body, bytes):
+        return request.body
+    return b"".join([chunk async for chunk in request.body])
+
+
+@pytest.mark.parametrize(
+    "content", [b"abcdefgh", [b"ab", np.frombuffer(b"cdef", "f4").data, b"gh"]]
+)
+async def test_upload_resumes_only_its_own_prefix(content):
+    client, transport = create_client(
+        *(LOST, Missing(50, "update", 3)),
+        *(ErrorReply("wrong_offset", "message", retryable=True), Missing(50, "other", 5)),
+        *(LOST, Missing(50, "update", 8)),
+        RECEIPT,
+    )
+    await client.upload_update(ASSIGNMENT, content, 1, "update")
+    assert [
+        (request.headers.get("Rookfl-Upload-Offset"), await read_request_body(request))
+        for request in transport.requests[::2]
+    ] == [(None, b"abcdefgh"), ("3", b"defgh"), (None, b"abcdefgh"), ("8", b"")]

@@ -23,6 +23,9 @@ from rookfl.storage.view import ClusterView
 
 # The rest of the hold limit is left for loading the round once it opens.
 _CANDIDATE_HOLD_SECONDS = device.MAX_HOLD_SECONDS - 3
+# In multiples of node_timeout_seconds. Few devices leave between `pending` and their next check-in,
+# but after a failover thousands need this long to return, and all must be present at one time.
+_RETURN_FACTOR = 10
 # The width of a retry window, as a fraction of the selection window.
 _RETRY_WINDOW_FRACTION = 0.05
 
@@ -73,12 +76,23 @@ class CheckInService:
         return self._describe_model(job_id, job.latest)
 
     async def load_published_model(self, job_id: str, digest: str) -> bytes:
-        record = _find_version(await self._view.get_job(job_id), digest)
-        record = record or _find_version(await self._view.read_job(job_id), digest)
-        if record is None:
+        """Return a recent version's model, or its quantized copy."""
+        content = await self._find_model(await self._view.get_job(job_id), digest)
+        content = content or await self._find_model(await self._view.read_job(job_id), digest)
+        if content is None:
             message = f"no recent version of job {job_id!r} has this digest"
             raise RefusalError(ErrorCode.NOT_FOUND, message)
-        return await self._resources.load_model(job_id, record)
+        return content
+
+    async def _find_model(self, job: Job, digest: str) -> bytes | None:
+        for record in reversed(job.recent_versions):
+            if record.model_digest == digest:
+                return await self._resources.load_model(job.job_id, record)
+        for record in reversed(job.recent_versions):
+            quantized = await self._resources.load_quantized_model(job.job_id, record)
+            if quantized and quantized.digest == digest:
+                return quantized.content
+        return None
 
     async def _read_job(self, job_id: str, highest_version: int) -> Job:
         job = await self._view.read_job(job_id)
@@ -101,6 +115,10 @@ class CheckInService:
         stratum = context.members.get(pseudonym)
         if stratum is None:
             return None
+        quantized_model = None
+        if context.config.download_encoding in request.encodings:
+            quantized_model = await self._describe_quantized_model(job.job_id, context.base)
+        upload_encoding = context.config.upload_encoding
 
         # An assignment names the latest version, so the round must be open in a fresh read.
         snapshot = await self._view.read()
@@ -125,6 +143,9 @@ class CheckInService:
             remaining_seconds=max(0.0, round_.deadline - self._view.get_time()),
             training=context.config.assigned_training,
             retry=self._get_retry_window(job, device_id),
+            quantized_model=quantized_model,
+            upload_encoding=upload_encoding if upload_encoding in request.encodings else "float32",
+            exact_tensors=context.exact_tensors,
         )
 
     def _get_open_round(self, job: Job) -> Round | None:
@@ -161,9 +182,20 @@ class CheckInService:
         )
 
     def _describe_model(self, job_id: str, record: VersionRecord) -> ModelVersion:
-        path = device.MODEL_PATH.format(job_id=job_id, digest=record.model_digest)
-        url = self._view.node.url + path
+        url = self._format_model_url(job_id, record.model_digest)
         return ModelVersion(record.version, record.model_digest, record.model_size, url)
+
+    async def _describe_quantized_model(
+        self, job_id: str, record: VersionRecord
+    ) -> ModelVersion | None:
+        quantized = await self._resources.load_quantized_model(job_id, record)
+        if quantized is None:
+            return None
+        url = self._format_model_url(job_id, quantized.digest)
+        return ModelVersion(record.version, quantized.digest, len(quantized.content), url)
+
+    def _format_model_url(self, job_id: str, digest: str) -> str:
+        return self._view.node.url + device.MODEL_PATH.format(job_id=job_id, digest=digest)
 
     def _update_pools(self, snapshot: Snapshot) -> None:
         for job_id, job in snapshot.jobs.items():
@@ -174,7 +206,7 @@ class CheckInService:
                 self._pools[job_id].cohort_size = job.cohort_size
             elif round_id is not None:
                 self._pools[job_id] = CandidatePool(
-                    round_id, job.cohort_size, self._view.timeout_seconds
+                    round_id, job.cohort_size, _RETURN_FACTOR * self._view.timeout_seconds
                 )
         self._view.jobs_with_candidates = [
             job_id for job_id, pool in self._pools.items() if pool.has_candidates()
@@ -186,7 +218,3 @@ def format_update_url(snapshot: Snapshot, ticket: Ticket) -> str:
     owner = snapshot.shard_heads[ticket.job_id][ticket.shard_index].owner
     path = device.UPDATE_PATH.format(job_id=ticket.job_id, round_id=ticket.round_id)
     return snapshot.nodes[get_node_name(owner)].url + path
-
-
-def _find_version(job: Job, digest: str) -> VersionRecord | None:
-    return next((r for r in reversed(job.recent_versions) if r.model_digest == digest), None)

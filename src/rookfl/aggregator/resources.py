@@ -1,5 +1,6 @@
 """An aggregator's caches of immutable data: job keys, models, cohorts and manifests."""
 
+import asyncio
 from dataclasses import dataclass
 
 from async_lru import alru_cache
@@ -7,6 +8,7 @@ from async_lru import alru_cache
 from rookfl.core import tensors
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.protocol.encodings import encode_quantized, find_exact_tensors, select_quantized_tensors
 from rookfl.protocol.tickets import derive_key
 from rookfl.protocol.updates import get_max_update_size
 from rookfl.storage.blobs import BlobId
@@ -26,6 +28,15 @@ class RoundContext:
     members: dict[bytes, str]
     schema: tensors.Schema
     max_update_size: int
+    exact_tensors: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class QuantizedModel:
+    """A published model in the job's `download_encoding`. Every aggregator derives equal bytes."""
+
+    digest: str
+    content: bytes
 
 
 class JobResources:
@@ -36,6 +47,7 @@ class JobResources:
         self._transport = transport
         self._cluster_key = cluster_key
         self.load_model = alru_cache(_CACHE_SIZE)(self._fetch_model)
+        self.load_quantized_model = alru_cache(2 * _CACHE_SIZE)(self._derive_quantized_model)
         self.load_entries = alru_cache(_CACHE_SIZE)(self._fetch_entries)
         self.load_round = alru_cache(4 * _CACHE_SIZE)(self._fetch_round)
 
@@ -44,6 +56,25 @@ class JobResources:
 
     async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
         return await self._fetch_blob(BlobId(job_id, record.version, record.model_digest))
+
+    async def _derive_quantized_model(
+        self, job_id: str, record: VersionRecord
+    ) -> QuantizedModel | None:
+        """Return None if the copy would equal the model."""
+        config = self._view.snapshot.jobs[job_id].config
+        if config.download_encoding == "float32":
+            return None
+        model = tensors.decode_tensors(await self.load_model(job_id, record))
+        schema = tensors.get_schema(model)
+        exact_tensors = find_exact_tensors(schema, config.averaged_tensors)
+        if not select_quantized_tensors(schema, exact_tensors):
+            return None
+
+        def quantize_model() -> QuantizedModel:
+            content = encode_quantized(model, config.download_encoding, exact_tensors)
+            return QuantizedModel(tensors.compute_digest(content), content)
+
+        return await asyncio.to_thread(quantize_model)
 
     async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
         content = await self._fetch_blob(BlobId(job_id, record.version, record.manifest_digest))
@@ -54,13 +85,15 @@ class JobResources:
         # The invitation exists only while the round is active, so `job.latest` is its base.
         invitation = await self._view.read_invitation(job_id, round_id)
         model = await self.load_model(job_id, job.latest)
+        schema = tensors.get_schema(tensors.decode_tensors(model))
         return RoundContext(
             config=job.config,
             base=job.latest,
             plan=invitation.plan,
             members=invitation.cohort.decode_members(),
-            schema=tensors.get_schema(tensors.decode_tensors(model)),
+            schema=schema,
             max_update_size=get_max_update_size(model),
+            exact_tensors=find_exact_tensors(schema, job.config.averaged_tensors),
         )
 
     async def _fetch_blob(self, blob_id: BlobId) -> bytes:

@@ -3,8 +3,9 @@
 from rookfl.client.blocking import DeviceClient
 from rookfl.client.device import AsyncDeviceClient, Outcome, RoundResult
 from rookfl.client.operator import OperatorClient
-from rookfl.client.training import TrainingFunction, TrainingResult
+from rookfl.client.training import TrainingFunction, TrainingResult, encode_delta
 from rookfl.client.transport import HttpTransport, Request, Response, Transport, TransportError
+from rookfl.protocol.encodings import decode_quantized
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
 from rookfl.protocol.tokens import issue_device_token
 
@@ -25,5 +26,7 @@ __all__ = [
     "TrainingResult",
     "Transport",
     "TransportError",
+    "decode_quantized",
+    "encode_delta",
     "issue_device_token",
 ]

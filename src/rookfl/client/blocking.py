@@ -11,8 +11,9 @@ from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
 from rookfl.client.training import TrainingFunction, TrainingResult
 from rookfl.client.transport import HttpTransport
 from rookfl.core.config import TrainingSettings
-from rookfl.core.tensors import Tensors, decode_tensors
+from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import ModelVersion
+from rookfl.protocol.encodings import decode_quantized
 
 
 class DeviceClient:
@@ -66,7 +67,7 @@ class DeviceClient:
         return self._runner.run(self._client.get_latest_version())
 
     def download_tensors(self, model: ModelVersion) -> Tensors:
-        return decode_tensors(self._runner.run(self._client.download_model(model)))
+        return decode_quantized(self._runner.run(self._client.download_model(model)))
 
     def close(self) -> None:
         self._runner.run(self._transport.close())

@@ -21,12 +21,14 @@ from rookfl.client.failover import (
 )
 from rookfl.client.training import TrainingFunction, compute_update
 from rookfl.client.transport import Transport
+from rookfl.core.quantization import CODE_BITS
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import (
     Aborted,
     Assignment,
     CheckIn,
     CheckInReply,
+    Missing,
     ModelVersion,
     Pending,
     Receipt,
@@ -121,13 +123,13 @@ class AsyncDeviceClient:
         """Download, train and upload. An exception in `train` aborts and then propagates."""
         try:
             model_content = await self.download_model(
-                assignment.model, self._get_remaining_seconds(assignment)
+                assignment.download, self._get_remaining_seconds(assignment)
             )
         except ProtocolError as error:
             await self._release_assignment(assignment)
             return RoundResult(Outcome.DECLINED, assignment, error=error)
         try:
-            update = await compute_update(train, model_content, assignment.training)
+            update = await compute_update(train, model_content, assignment)
         except Exception:
             await self._release_assignment(assignment)
             raise
@@ -149,7 +151,13 @@ class AsyncDeviceClient:
     async def check_in(self) -> CheckInReply:
         """Check in now, regardless of the last retry window."""
         body = msgspec.json.encode(
-            CheckIn(self.locale, self.link_class, self.highest_version, self.completed_round_id)
+            CheckIn(
+                self.locale,
+                self.link_class,
+                self.highest_version,
+                self.completed_round_id,
+                tuple(CODE_BITS),
+            )
         )
 
         async def attempt_check_in(url: str) -> CheckInReply:
@@ -200,7 +208,7 @@ class AsyncDeviceClient:
         example_count: int,
         update_id: str | None = None,
     ) -> Receipt:
-        """Upload a safetensors delta. To repeat a call for one delta, pass one `update_id`.
+        """Upload a safetensors delta. To repeat a call with equal bytes, pass one `update_id`.
 
         `RefusalError` means that the update is not counted, and `RetryableError` that it may be.
         """
@@ -217,6 +225,7 @@ class AsyncDeviceClient:
 
         async def attempt_upload(url: str) -> Receipt:
             nonlocal has_unknown_attempt
+            headers, body = upload_headers, delta_content
             # A status request costs less than a body that is already counted or too late.
             if has_unknown_attempt or self._get_remaining_seconds(assignment) == 0:
                 status = await self._client.send_message(
@@ -224,10 +233,11 @@ class AsyncDeviceClient:
                 )
                 if receipt := _match_receipt(status, update_id):
                     return receipt
+                if isinstance(status, Missing) and status.update_id == update_id:
+                    headers = {**headers, wire.UPLOAD_OFFSET_HEADER: str(status.received_size)}
+                    body = _skip_bytes(body, status.received_size)
             try:
-                return await self._client.send_message(
-                    "PUT", url, Receipt, upload_headers, delta_content
-                )
+                return await self._client.send_message("PUT", url, Receipt, headers, body)
             except RetryableError:
                 has_unknown_attempt = True
                 raise
@@ -282,6 +292,17 @@ class AsyncDeviceClient:
                 f"highest_version is {self.highest_version}",
             )
         self.highest_version = model.version
+
+
+def _skip_bytes(content: Content, byte_count: int) -> Content:
+    if isinstance(content, bytes):
+        return content[byte_count:]
+    remaining_buffers = []
+    for buffer in content:
+        view = memoryview(buffer).cast("B")
+        remaining_buffers.append(view[byte_count:])
+        byte_count = max(0, byte_count - len(view))
+    return remaining_buffers
 
 
 def _match_receipt(status: UpdateStatus, update_id: str) -> Receipt | None:

@@ -10,7 +10,9 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from rookfl.core.config import TrainingSettings
-from rookfl.core.tensors import Tensors, decode_tensors, encode_tensors
+from rookfl.core.tensors import Tensors
+from rookfl.protocol.device import Assignment
+from rookfl.protocol.encodings import decode_quantized, encode_quantized
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,10 +31,10 @@ TrainingFunction = Callable[
 
 
 async def compute_update(
-    train: TrainingFunction, model_content: bytes, settings: TrainingSettings
+    train: TrainingFunction, model_content: bytes, assignment: Assignment
 ) -> tuple[bytes, int] | None:
     """Return the encoded delta and the example count, or None if `train` declines."""
-    arguments = decode_tensors(model_content), dict(settings)
+    arguments = decode_quantized(model_content), dict(assignment.training)
     returned: object
     if inspect.iscoroutinefunction(train):
         returned = train(*arguments)
@@ -54,10 +56,17 @@ async def compute_update(
     if result.example_count == 0:
         return None
     # The base is decoded again because `train` may have modified its argument.
-    return _encode_delta(result, decode_tensors(model_content)), int(result.example_count)
+    delta = _compute_delta(result, decode_quantized(model_content))
+    return encode_delta(delta, assignment), int(result.example_count)
 
 
-def _encode_delta(result: TrainingResult, base: Tensors) -> bytes:
+def encode_delta(delta: Tensors, assignment: Assignment, seed: int | None = None) -> bytes:
+    """Return an upload's body. Devices that shared a `seed` would add up their rounding errors."""
+    generator = np.random.default_rng(seed)
+    return encode_quantized(delta, assignment.upload_encoding, assignment.exact_tensors, generator)
+
+
+def _compute_delta(result: TrainingResult, base: Tensors) -> Tensors:
     if result.tensors.keys() != base.keys():
         raise ValueError(
             f"the training result lacks the tensors {sorted(base.keys() - result.tensors.keys())} "
@@ -73,4 +82,4 @@ def _encode_delta(result: TrainingResult, base: Tensors) -> bytes:
                 f"expected {base_tensor.shape}"
             )
         delta[name] = np.asarray(tensor if result.is_delta else tensor - base_tensor, np.float32)
-    return encode_tensors(delta)
+    return delta

@@ -1,6 +1,6 @@
 """The configuration of a training job."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
@@ -18,6 +18,7 @@ Seconds = Annotated[float, Meta(gt=0, le=7 * 86_400)]
 Fraction = Annotated[float, Meta(ge=0, le=1)]
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
 LearningRate = Annotated[float, Meta(gt=0, le=1e3)]
+Encoding = Literal["float32", "float16", "int8", "int4", "int2"]
 TrainingSettings = dict[str, bool | int | float | str]
 
 
@@ -88,6 +89,9 @@ class JobConfig(Settings, frozen=True):
         "*moving_variance",
     )
     training: TrainingSettings = msgspec.field(default_factory=dict)
+
+    upload_encoding: Encoding = "float32"
+    download_encoding: Encoding = "float32"
 
     max_shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 16
     checkpoint_replica_count: Annotated[int, Meta(ge=1, le=4)] = 1

@@ -3,14 +3,11 @@
 A block is a float32 scale, which is its largest magnitude, and `BLOCK_SIZE` codes.
 """
 
-from typing import Literal
-
 import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.tensors import FloatVector
 
-Encoding = Literal["float32", "float16", "int8", "int4", "int2"]
 # One row of bytes per block.
 Blocks = NDArray[np.uint8]
 

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from rookfl.core.config import TrainingSettings
+from rookfl.core.config import Encoding, TrainingSettings
 
 CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"
 LATEST_VERSION_PATH = "/v1/jobs/{job_id}/latest"
@@ -30,6 +30,8 @@ class CheckIn(Struct, frozen=True):
     link_class: Annotated[int, Meta(ge=0, le=3)] = 0
     highest_version: NonNegativeInt = 0
     completed_round_id: NonNegativeInt = 0
+    # Besides float32. The names are plain strings so that a server ignores newer encodings.
+    encodings: tuple[str, ...] = ()
 
 
 class RetryWindow(Struct, frozen=True):
@@ -55,6 +57,16 @@ class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):
     remaining_seconds: float
     training: TrainingSettings
     retry: RetryWindow
+    # A smaller copy of `model`. An upload still names `model` as its base.
+    quantized_model: ModelVersion | None = None
+    upload_encoding: Encoding = "float32"
+    # Large tensors that an upload keeps in float32.
+    exact_tensors: tuple[str, ...] = ()
+
+    @property
+    def download(self) -> ModelVersion:
+        """The file that the device trains."""
+        return self.quantized_model or self.model
 
 
 class Pending(Struct, frozen=True, tag_field="status", tag="pending"):

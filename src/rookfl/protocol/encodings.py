@@ -9,7 +9,8 @@ import numpy as np
 import safetensors.numpy
 from msgspec import Struct
 
-from rookfl.core.quantization import Encoding, dequantize_values, quantize_values
+from rookfl.core.config import Encoding
+from rookfl.core.quantization import dequantize_values, quantize_values
 from rookfl.core.tensors import Schema, Tensors, decode_tensors, encode_tensors
 
 # safetensors writes several metadata keys in a random order, which would change a file's digest.
@@ -72,12 +73,16 @@ def encode_quantized(
 def decode_quantized(content: bytes) -> Tensors:
     """Return the float32 tensors of a trusted file in any encoding."""
     tensors = decode_tensors(content)
-    header_size = int.from_bytes(content[:LENGTH_SIZE], "little")
-    if quantization := parse_quantization(content[LENGTH_SIZE : LENGTH_SIZE + header_size]):
+    if quantization := parse_quantization(get_header(content)):
         for name, shape in quantization.shapes.items():
             values = dequantize_values(tensors[name], quantization.encoding, math.prod(shape))
             tensors[name] = values.reshape(shape)
     return tensors
+
+
+def get_header(content: bytes) -> bytes:
+    """Return the JSON header of a trusted safetensors file."""
+    return content[LENGTH_SIZE : LENGTH_SIZE + int.from_bytes(content[:LENGTH_SIZE], "little")]
 
 
 def parse_quantization(header: bytes | memoryview) -> Quantization | None:

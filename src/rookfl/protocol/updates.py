@@ -15,7 +15,13 @@ from msgspec import Struct
 from rookfl.core.quantization import CODE_BITS, Blocks, get_blocks_shape, get_scales
 from rookfl.core.quantization_kernels import dequantize_into
 from rookfl.core.tensors import FloatVector, Schema, count_parameters, iterate_slices
-from rookfl.protocol.encodings import LENGTH_SIZE, METADATA_KEY, Quantization, parse_quantization
+from rookfl.protocol.encodings import (
+    LENGTH_SIZE,
+    METADATA_KEY,
+    Quantization,
+    get_header,
+    parse_quantization,
+)
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 _EXTRA_HEADER_BYTES = 64 * 1024
@@ -33,7 +39,7 @@ class _TensorHeader(Struct, frozen=True):
 
 def get_max_update_size(model: bytes) -> int:
     """Return the body size limit, which leaves room for a header that is formatted differently."""
-    return len(model) + int.from_bytes(model[:LENGTH_SIZE], "little") + _EXTRA_HEADER_BYTES
+    return len(model) + len(get_header(model)) + _EXTRA_HEADER_BYTES
 
 
 def decode_update(body: memoryview, schema: Schema) -> FloatVector:

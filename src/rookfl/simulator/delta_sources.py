@@ -4,16 +4,12 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
 from rookfl.client.failover import Content
-from rookfl.core.tensors import (
-    Tensors,
-    count_parameters,
-    encode_tensors,
-    get_schema,
-)
+from rookfl.client.training import encode_delta
+from rookfl.core.tensors import Tensors, get_schema
 from rookfl.protocol.device import Assignment
 from rookfl.simulator.model import check_model, parse_sgd_settings, train_model
 from rookfl.simulator.population import Behavior, Phone, Population
-from rookfl.simulator.synthetic_deltas import SyntheticDeltas
+from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
 
 
 class TrainedDeltaSource:
@@ -29,7 +25,8 @@ class TrainedDeltaSource:
             check_model(model)
             examples = self._population.generate_examples(phone)
             settings = parse_sgd_settings(assignment.training)
-            return encode_tensors(train_model(model, examples, settings, behavior.training_seed))
+            delta = train_model(model, examples, settings, behavior.training_seed)
+            return encode_delta(delta, assignment, seed=behavior.training_seed + 1)
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, train_phone)
 
@@ -37,19 +34,17 @@ class TrainedDeltaSource:
 class SyntheticDeltaSource:
     def __init__(self, population: Population) -> None:
         self._seed = population.scenario.seed
-        self._deltas: SyntheticDeltas | None = None
-        self._header = b""
+        self._bodies: SyntheticBodies | None = None
 
     async def create_delta(
         self, model: Tensors, assignment: Assignment, phone: Phone, behavior: Behavior
     ) -> Content:
-        if self._deltas is None:
-            schema = get_schema(model)
-            self._deltas = SyntheticDeltas(schema, self._seed)
-            # safetensors stores tensors of one dtype in ascending order of name, as a flat vector.
-            self._header = encode_tensors(model)[: -4 * count_parameters(schema)]
-        segments = self._deltas.get_segments(phone.device_id, assignment.round_id)
-        return [self._header, *(segment.data for segment in segments)]
+        if self._bodies is None:
+            deltas = SyntheticDeltas(get_schema(model), self._seed)
+            self._bodies = SyntheticBodies(
+                deltas, assignment.upload_encoding, assignment.exact_tensors
+            )
+        return self._bodies.get_buffers(phone.device_id, assignment.round_id)
 
 
 DeltaSource = TrainedDeltaSource | SyntheticDeltaSource

@@ -58,14 +58,15 @@ class Link:
         drop_out: Callable[[], Awaitable[NoReturn]],
     ) -> None:
         self._transport = transport
-        self._model = assignment.model
+        self._model = assignment.download
         self._shared_model = shared_model
         self._behavior = behavior
         self._counters = counters
         self._drop_out = drop_out
         self._deadline = time.monotonic() + assignment.remaining_seconds
-        emulated_size = scenario.emulated_model_size or self._model.size
-        self._speed_factor = scenario.time_scale * self._model.size / emulated_size
+        # Both sizes are in float32, so an encoding shortens an emulated transfer like a real one.
+        emulated_size = scenario.emulated_model_size or assignment.model.size
+        self._speed_factor = scenario.time_scale * assignment.model.size / emulated_size
         self._downloaded_bytes = 0
 
     @asynccontextmanager

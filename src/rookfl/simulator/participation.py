@@ -81,8 +81,8 @@ class ParticipationRunner:
                 await asyncio.sleep(config.silent_seconds / self._scenario.time_scale)
             raise DropoutError
 
-        if self._shared_model is None or self._shared_model.digest != assignment.model.digest:
-            self._shared_model = SharedModel(assignment.model)
+        if self._shared_model is None or self._shared_model.digest != assignment.download.digest:
+            self._shared_model = SharedModel(assignment.download)
         shared_model = self._shared_model
         link = Link(
             self._transport,
@@ -119,7 +119,7 @@ class ParticipationRunner:
         self, client: AsyncDeviceClient, assignment: Assignment, shared_model: SharedModel
     ) -> Tensors | None:
         try:
-            content = await client.download_model(assignment.model, assignment.remaining_seconds)
+            content = await client.download_model(assignment.download, assignment.remaining_seconds)
         except ProtocolError:
             self._counters.failed_download_count += 1
             return None

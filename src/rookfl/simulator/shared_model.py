@@ -1,7 +1,8 @@
 """One copy of a model version for all phones of a process."""
 
-from rookfl.core.tensors import Tensors, decode_tensors
+from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import ModelVersion
+from rookfl.protocol.encodings import decode_quantized
 
 
 class SharedModel:
@@ -31,5 +32,5 @@ class SharedModel:
     def decode_once(self, content: bytes) -> Tensors:
         """Return the tensors of `content`, whose digest the SDK has checked."""
         if self._tensors is None:
-            self._tensors = decode_tensors(content)
+            self._tensors = decode_quantized(content)
         return self._tensors

@@ -1,10 +1,26 @@
 """Cheap, distinct and reproducible deltas for any tensor schema."""
 
 import hashlib
+from collections.abc import Collection
 
 import numpy as np
 
-from rookfl.core.tensors import FloatVector, Schema, Tensors, count_parameters, split_vector
+from rookfl.core.config import Encoding
+from rookfl.core.quantization import BLOCK_SIZE, get_blocks_shape, quantize_values
+from rookfl.core.tensors import (
+    FloatVector,
+    Schema,
+    Tensors,
+    count_parameters,
+    iterate_slices,
+    split_vector,
+)
+from rookfl.protocol.encodings import (
+    LENGTH_SIZE,
+    encode_quantized,
+    get_header,
+    select_quantized_tensors,
+)
 
 _STANDARD_DEVIATION = 1e-3
 _OFFSET_COUNT = 2**20
@@ -18,19 +34,22 @@ class SyntheticDeltas:
         self.schema = schema
         self._seed = seed
         self._parameter_count = count_parameters(schema)
-        self._buffer = np.random.default_rng(seed).standard_normal(
+        self.buffer = np.random.default_rng(seed).standard_normal(
             self._parameter_count + _OFFSET_COUNT, np.float32
         )
-        self._buffer *= _STANDARD_DEVIATION
-        self._buffer.flags.writeable = False
+        self.buffer *= _STANDARD_DEVIATION
+        self.buffer.flags.writeable = False
+
+    def derive_offsets(self, device_id: str, round_id: int) -> list[int]:
+        digest = hashlib.blake2b(f"{self._seed}/{round_id}/{device_id}".encode()).digest()
+        return [int(offset) for offset in np.frombuffer(digest, "<u4") % _OFFSET_COUNT]
 
     def get_segments(self, device_id: str, round_id: int) -> tuple[FloatVector, FloatVector]:
         """Return the flat delta as two consecutive segments, without copying the second."""
-        digest = hashlib.blake2b(f"{self._seed}/{round_id}/{device_id}".encode()).digest()
-        offset, *indices = np.frombuffer(digest, "<u4") % _OFFSET_COUNT
+        offset, *indices = self.derive_offsets(device_id, round_id)
         # About 6 pairs among 3,600 devices share an offset, so the window alone is not distinct.
-        prefix = self._buffer[indices[: min(_PREFIX_LENGTH, self._parameter_count)]]
-        return prefix, self._buffer[offset + len(prefix) : offset + self._parameter_count]
+        prefix = self.buffer[indices[: min(_PREFIX_LENGTH, self._parameter_count)]]
+        return prefix, self.buffer[offset + len(prefix) : offset + self._parameter_count]
 
     def create_vector(self, device_id: str, round_id: int) -> FloatVector:
         """Return the flat delta, with the tensors in ascending order of name."""
@@ -38,3 +57,40 @@ class SyntheticDeltas:
 
     def create_tensors(self, device_id: str, round_id: int) -> Tensors:
         return split_vector(self.create_vector(device_id, round_id), self.schema)
+
+
+class SyntheticBodies:
+    """Upload bodies that cost no encoding time and no memory per phone.
+
+    A float32 body holds the delta of `deltas`. A quantized tensor is one block of its own, then a
+    window into the quantized form of the shared buffer.
+    """
+
+    def __init__(
+        self, deltas: SyntheticDeltas, encoding: Encoding, exact_tensors: Collection[str]
+    ) -> None:
+        self._deltas = deltas
+        self._encoding = encoding
+        template = encode_quantized(deltas.create_tensors("", 0), encoding, exact_tensors)
+        self._header = template[: LENGTH_SIZE + len(get_header(template))]
+        self._shapes: Schema = {}
+        if encoding != "float32":
+            self._shapes = select_quantized_tensors(deltas.schema, exact_tensors)
+            self._blocks = quantize_values(deltas.buffer, encoding, None)
+
+    def get_buffers(self, device_id: str, round_id: int) -> list[bytes | memoryview]:
+        """safetensors orders the data by descending item size, then by name."""
+        if not self._shapes:
+            segments = self._deltas.get_segments(device_id, round_id)
+            return [self._header, *(segment.data for segment in segments)]
+        offset, first_offset, *_ = self._deltas.derive_offsets(device_id, round_id)
+        float_buffers, block_buffers = [], []
+        for name, span in iterate_slices(self._deltas.schema):
+            if name in self._shapes:
+                block_count, _ = get_blocks_shape(span.stop - span.start, self._encoding)
+                start = (offset + span.start) // BLOCK_SIZE
+                block_buffers.append(self._blocks[first_offset // BLOCK_SIZE].data)
+                block_buffers.append(self._blocks[start + 1 : start + block_count].ravel().data)
+            else:
+                float_buffers.append(self._deltas.buffer[offset:][span].data)
+        return [self._header, *float_buffers, *block_buffers]
