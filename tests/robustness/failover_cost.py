@@ -26,10 +26,16 @@ def measure_faults(index: HistoryIndex) -> list[tuple[Fault, dict[str, float]]]:
         "publication_gap": find_gaps(index, list_publications(index), intended_delays),
     }
 
+    outages = [fault for fault in index.faults if not fault.is_tolerated]
+
+    def is_caused_by(gap: Interval, fault: Fault) -> bool:
+        # A gap that spans a loss of the majority is not the cost of the tolerated fault next to it.
+        spans_outage = any(_overlaps_fault(gap, outage) for outage in outages)
+        return _overlaps_fault(gap, fault) and not (fault.is_tolerated and spans_outage)
+
     def measure_gaps(fault: Fault) -> dict[str, float]:
-        first, last = fault.start - _LEAD_SECONDS, fault.end + fault.recovery_seconds
         lengths = {
-            name: [end - start for start, end in intervals if start < last and first < end]
+            name: [end - start for start, end in intervals if is_caused_by((start, end), fault)]
             for name, intervals in gaps.items()
         }
         # A fault that met no upload says nothing about shards, and 0 would lower the median.
@@ -54,6 +60,11 @@ def summarize_costs(costs: list[tuple[Fault, dict[str, float]]]) -> dict[str, di
         }
         for kind, columns in sorted(samples.items())
     }
+
+
+def _overlaps_fault(gap: Interval, fault: Fault) -> bool:
+    start, end = gap
+    return start < fault.end + fault.recovery_seconds and fault.start - _LEAD_SECONDS < end
 
 
 def _find_shard_gaps(attempt: Attempt) -> list[Interval]:
