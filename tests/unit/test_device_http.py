@@ -17,8 +17,8 @@ from hypothesis import strategies as st
 from rookfl.aggregator.http import stream as stream_module
 from rookfl.aggregator.http.bodies import read_body
 from rookfl.aggregator.http.messages import Response, create_json_response
+from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.server import serve_connection, serve_requests
-from rookfl.aggregator.http.stream import Stream
 from rookfl.cluster.config import ListenerConfig
 
 MAX_SIZE = 2**20
@@ -41,16 +41,16 @@ def get_digest(content):
 async def connect():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         reader, writer = await asyncio.open_connection(*listener.getsockname())
-        _, stream = await asyncio.get_running_loop().connect_accepted_socket(
-            lambda: Stream(lambda stream: serve_connection(stream, handle_request)),
-            listener.accept()[0],
-        )
+        connection, _ = listener.accept()
+    connection.setblocking(False)
+    scheduler = Scheduler()
+    scheduler.add_connection(connection, lambda stream: serve_connection(stream, handle_request))
     try:
         async with asyncio.timeout(60):
             yield reader, writer
     finally:
         writer.close()
-        stream.abort()
+        await scheduler.close()
 
 
 async def read_response(reader, has_body=True):
@@ -184,16 +184,36 @@ async def test_silent_connection_is_closed(monkeypatch, sent):
             assert await reader.read() == b""
 
 
-async def test_connections_beyond_the_descriptor_limit_get_a_retryable_error(monkeypatch):
+async def test_connections_beyond_the_descriptor_limit_are_closed(monkeypatch):
     monkeypatch.setattr("resource.getrlimit", lambda resource: (5, 5))
     with socket.create_server(("127.77.0.1", 0)) as probe:
         host, port = probe.getsockname()
     async with serve_requests(ListenerConfig(port, "http://test", host), None, handle_request):
-        statuses, writers = [], []
-        for _ in range(5):
-            reader, writer = await asyncio.open_connection(host, port)
-            writers.append(writer)
-            if len(writers) < 5:
-                writer.write(build_request(b"x"))
-            statuses.append((await read_response(reader))[0])
-        assert statuses == [200] * 4 + [503]
+        connections = [await asyncio.open_connection(host, port) for _ in range(5)]
+        assert await connections[4][0].read() == b""
+        for reader, writer in connections[:4]:
+            writer.write(build_request(b"x"))
+            assert (await read_response(reader))[0] == 200
+
+
+async def test_loop_iteration_serves_a_bounded_number_of_ready_connections():
+    served_counts = [0]
+
+    async def serve(stream):
+        await stream.receive_pending()
+        served_counts[-1] += 1
+
+    scheduler, pairs = Scheduler(), [socket.socketpair() for _ in range(200)]
+    for _, connection in pairs:
+        connection.setblocking(False)
+        scheduler.add_connection(connection, serve)
+    await asyncio.sleep(0)
+    for client, _ in pairs:
+        client.send(b"x")
+    while sum(served_counts) < len(pairs):
+        served_counts.append(0)
+        await asyncio.sleep(0)
+    assert max(served_counts) <= 16
+    await scheduler.close()
+    for client, _ in pairs:
+        client.close()

@@ -48,11 +48,10 @@ class SizedBody(FramedBody):
         super().__init__(stream, expects_continue)
         self.size = self._remaining_size = size
         self.is_consumed = size == 0
-        stream.expect_bytes(size - len(stream.pending))
 
     async def _receive_into(self, target: memoryview) -> int:
         size = min(len(target), self._remaining_size)
-        await self._stream.receive_into(target[:size])
+        await self._stream.receive_into(target[:size], self._remaining_size)
         self._remaining_size -= size
         self.is_consumed = self._remaining_size == 0
         return size

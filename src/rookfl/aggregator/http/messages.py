@@ -109,6 +109,7 @@ def format_response_head(response: Response, is_keep_alive: bool) -> bytes:
 
 async def _receive_head(stream: Stream) -> bytearray:
     stream.is_between_requests = True
+    stream.record_activity()
     while True:
         # Some clients send an empty line after a body.
         while stream.pending.startswith(b"\r\n"):

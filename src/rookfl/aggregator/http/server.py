@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import resource
+import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 
 from rookfl.aggregator.http.messages import (
@@ -13,6 +14,7 @@ from rookfl.aggregator.http.messages import (
     format_response_head,
     receive_request,
 )
+from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.stream import Stream
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.protocol.errors import (
@@ -28,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 Handler = Callable[[Request], Awaitable[Response]]
 
+_ACCEPTS_PER_ITERATION = 64
 _LINGER_SECONDS = 120.0
 # The other descriptors are left for etcd, peers and spilled uploads.
 _CONNECTION_SHARE = 0.8
@@ -38,33 +41,44 @@ async def serve_requests(
     listener: ListenerConfig, tls: TlsConfig | None, handler: Handler
 ) -> AsyncIterator[None]:
     """Listen for the duration of the context. A handler is cancelled if its client disconnects."""
-    streams: set[Stream] = set()
-    max_connection_count = _CONNECTION_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-
-    async def serve_stream(stream: Stream) -> None:
-        if len(streams) >= max_connection_count:
-            response = _create_error_response(UnavailableError("too many open connections"))
-            await stream.send(format_response_head(response, is_keep_alive=False), response.body)
-            return
-        streams.add(stream)
-        try:
-            await serve_connection(stream, handler)
-        finally:
-            streams.discard(stream)
-
     server_socket, ssl_context = open_listener(listener, tls)
-    server = await asyncio.get_running_loop().create_server(
-        lambda: Stream(serve_stream), sock=server_socket, ssl=ssl_context, backlog=BACKLOG
-    )
-    try:
-        yield
-    finally:
-        server.close()
-        for stream in list(streams):
-            stream.abort()
+    max_connection_count = _CONNECTION_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    scheduler, loop = Scheduler(), asyncio.get_running_loop()
+
+    def accept_connections() -> None:
+        # The event loop's own server accepts one connection per iteration, too few under load.
+        for _ in range(_ACCEPTS_PER_ITERATION):
+            try:
+                connection, _ = server_socket.accept()
+            except OSError:
+                return
+            if len(scheduler.streams) >= max_connection_count:
+                connection.close()
+                continue
+            connection.setblocking(False)
+            if ssl_context is not None:
+                try:
+                    connection = ssl_context.wrap_socket(
+                        connection, True, do_handshake_on_connect=False
+                    )
+                except OSError:
+                    continue
+            scheduler.add_connection(connection, lambda stream: serve_connection(stream, handler))
+
+    with server_socket:
+        server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        server_socket.setblocking(False)
+        server_socket.listen(BACKLOG)
+        loop.add_reader(server_socket.fileno(), accept_connections)
+        try:
+            yield
+        finally:
+            loop.remove_reader(server_socket.fileno())
+            await scheduler.close()
 
 
 async def serve_connection(stream: Stream, handler: Handler) -> None:
+    await stream.complete_handshake()
     while await _serve_request(stream, handler):
         pass
 

@@ -1,153 +1,151 @@
-"""One connection as a byte stream, with flow control and an idle timeout."""
+"""One non-blocking socket, plain or TLS, as a byte stream that takes turns with the others."""
 
 import asyncio
+import select
 import socket
-from collections.abc import Callable, Coroutine
-from typing import Any, cast
+import ssl
+from collections.abc import Callable
+from typing import Any
 
-# For a request's head, counted from the previous response. Phones keep idle connections for minutes.
+# For the handshake and each request's head. Phones would keep idle connections open for minutes.
 HEAD_TIMEOUT_SECONDS = 10.0
 TRANSFER_TIMEOUT_SECONDS = 60.0
 
-_MAX_PENDING_SIZE = 64 * 1024
-_TLS_CHUNK_SIZE = 128 * 1024
+# A stream moves about this many bytes, or 1 ms of work, before it waits for its next turn.
+_PLAIN_TURN_SIZE = 4 * 2**20
+_TLS_TURN_SIZE = 2**19
+_TLS_RECORD_SIZE = 16 * 1024
 # During a long body the kernel reports data only in batches of this size. A slow link would
 # otherwise cost one wake-up per packet.
 _RECEIVE_BATCH_SIZE = 64 * 1024
-# The event loop consumes a read before it starts another, so all connections share this buffer.
+_DISCONNECT_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+# Filled and copied without an await in between, so all streams share it.
 _SCRATCH = memoryview(bytearray(16 * 1024))
 
 
-class Stream(asyncio.BufferedProtocol):
-    """Runs `serve` as a task, and cancels it when the connection ends."""
+class Stream:
+    """A disconnection or a timeout cancels the task that uses the stream."""
 
-    _transport: asyncio.Transport
-    _task: asyncio.Task[None]
-    _timer: asyncio.TimerHandle
+    task: asyncio.Task[None]
 
-    def __init__(self, serve: Callable[["Stream"], Coroutine[Any, Any, None]]) -> None:
+    def __init__(self, connection: socket.socket, epoll: select.epoll) -> None:
         # Received bytes that the task has not consumed.
         self.pending = bytearray()
         self.is_between_requests = True
-        self._serve = serve
+        self._connection = connection
+        self._epoll = epoll
         self._loop = asyncio.get_running_loop()
+        self._is_encrypted = isinstance(connection, ssl.SSLSocket)
+        self._turn_size = _TLS_TURN_SIZE if self._is_encrypted else _PLAIN_TURN_SIZE
+        self._moved_size = 0
+        self._events = 0
         self._waiter: asyncio.Future[None] | None = None
-        self._target: memoryview | None = None
-        self._expected_size = 0
         self._is_batching = False
-        self._is_reading_paused = False
-        self._is_writing_paused = False
         self._active_at = self._loop.time()
-        self._unsent_size = 0
+        epoll.register(connection, _DISCONNECT_EVENTS)
 
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
-        self._timer = self._loop.call_later(HEAD_TIMEOUT_SECONDS / 2, self._check_activity)
-        self._task = self._loop.create_task(self._serve(self))
-        self._task.add_done_callback(lambda _: self._transport.close())
+    def handle_events(self, events: int) -> None:
+        if events & _DISCONNECT_EVENTS:
+            self._epoll.unregister(self._connection)
+            self.task.cancel()
+        elif self._waiter is None:
+            self._select_events(0)
+        elif not self._waiter.done():
+            self._waiter.set_result(None)
 
-    def connection_lost(self, error: Exception | None) -> None:
-        self._timer.cancel()
-        self._task.cancel()
-
-    def get_buffer(self, size_hint: int) -> memoryview:
-        return _SCRATCH if self._target is None else self._target
-
-    def buffer_updated(self, size: int) -> None:
-        self.expect_bytes(self._expected_size - size)
-        if self._target is None:
-            self.pending += _SCRATCH[:size]
-            if len(self.pending) >= _MAX_PENDING_SIZE and not self._is_reading_paused:
-                self._is_reading_paused = True
-                self._transport.pause_reading()
-        elif size < len(self._target):
-            self._target = self._target[size:]
-            self.record_activity()
-            return
-        else:
-            self._target = None
-        self._wake_task()
-
-    def pause_writing(self) -> None:
-        self._is_writing_paused = True
-
-    def resume_writing(self) -> None:
-        self._is_writing_paused = False
-        self.record_activity()
-        self._wake_task()
-
-    def abort(self) -> None:
-        self._transport.abort()
+    def check_timeout(self, now: float) -> None:
+        limit = HEAD_TIMEOUT_SECONDS if self.is_between_requests else TRANSFER_TIMEOUT_SECONDS
+        if self._waiter is not None and now - self._active_at > limit:
+            self.task.cancel()
 
     def record_activity(self) -> None:
-        """Restart the idle timeout. Bytes in `pending` do not, so a head cannot trickle forever."""
+        """Restart the timeout. Bytes in `pending` do not, so a head cannot trickle forever."""
         self._active_at = self._loop.time()
 
-    def expect_bytes(self, size: int) -> None:
-        """Declare that the client has yet to send at least `size` bytes."""
-        self._expected_size = size
-        # The margin covers a partial TLS record that has already left the kernel.
-        is_batching = size > 2 * _RECEIVE_BATCH_SIZE
-        if is_batching != self._is_batching and not self._transport.is_closing():
-            self._is_batching = is_batching
-            self._transport.get_extra_info("socket").setsockopt(
-                socket.SOL_SOCKET, socket.SO_RCVLOWAT, _RECEIVE_BATCH_SIZE if is_batching else 1
-            )
+    async def complete_handshake(self) -> None:
+        if isinstance(self._connection, ssl.SSLSocket):
+            # A handshake costs about a turn, and thousands of connections can arrive together.
+            await self._wait_for_events(select.EPOLLIN)
+            await self._call_socket(self._connection.do_handshake, False, select.EPOLLIN)
 
     async def receive_pending(self) -> None:
-        """Wait until `pending` may have grown."""
-        if self._is_reading_paused:
-            self._is_reading_paused = False
-            self._transport.resume_reading()
-        await self._wait_for_client()
+        """Append at least one byte to `pending`."""
+        self._set_batching(False)
+        await self._wait_if_turn_ended()
+        size = await self._call_socket(self._connection.recv_into, _SCRATCH, select.EPOLLIN)
+        self.pending += _SCRATCH[:size]
+        # Small reads are followed by parsing, which costs more than the copy.
+        self._moved_size += self._turn_size // 16
 
-    async def receive_into(self, target: memoryview) -> None:
-        """Fill `target`. Once this returns or is cancelled, nothing more is written to it."""
+    async def receive_into(self, target: memoryview, remaining_size: int) -> None:
+        """Fill `target`, which is the start of `remaining_size` bytes that the client must send."""
         size = min(len(self.pending), len(target))
         target[:size] = self.pending[:size]
         del self.pending[:size]
-        self.record_activity()
-        self._target = target[size:] or None
-        try:
-            while self._target is not None:
-                await self.receive_pending()
-        finally:
-            self._target = None
+        while size < len(target):
+            self.record_activity()
+            # The margin covers a TLS record that has already left the kernel.
+            self._set_batching(remaining_size - size > 2 * _RECEIVE_BATCH_SIZE)
+            size += await self._transfer(self._connection.recv_into, target[size:], select.EPOLLIN)
 
     async def send(self, head: bytes, body: bytes | memoryview = b"") -> None:
-        # A plain socket refers to `body` without a copy, but TLS encrypts all that it is given.
-        is_encrypted = self._transport.get_extra_info("sslcontext") is not None
-        chunk_size = _TLS_CHUNK_SIZE if is_encrypted else max(1, len(body))
-        view, parts = memoryview(body), [head]
-        for start in range(0, max(1, len(body)), chunk_size):
-            if self._transport.is_closing():
-                raise asyncio.CancelledError
-            self._transport.writelines([*parts, view[start : start + chunk_size]])
-            parts = []
-            self.record_activity()
-            while self._is_writing_paused:
-                await self._wait_for_client()
+        is_small = len(body) <= _TLS_RECORD_SIZE
+        # OpenSSL writes each record separately. The cork joins them into full-size segments.
+        is_corked = self._is_encrypted and not is_small
+        if is_corked:
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        for part in [head + body] if is_small else [head, body]:
+            content = memoryview(part)
+            while content:
+                self.record_activity()
+                size = await self._transfer(self._connection.send, content, select.EPOLLOUT)
+                content = content[size:]
+        if is_corked:
+            self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
-    async def _wait_for_client(self) -> None:
+    async def _transfer(self, call: Callable[[Any], int], buffer: memoryview, events: int) -> int:
+        await self._wait_if_turn_ended()
+        size = await self._call_socket(call, buffer[: self._turn_size], events)
+        self._moved_size += size
+        return size
+
+    async def _call_socket(self, call: Callable[[Any], Any], argument: object, events: int) -> int:
+        while True:
+            try:
+                result: int = call(argument)
+            except BlockingIOError:
+                await self._wait_for_events(events)
+            except ssl.SSLWantReadError:
+                await self._wait_for_events(select.EPOLLIN)
+            except ssl.SSLWantWriteError:
+                await self._wait_for_events(select.EPOLLOUT)
+            except OSError:
+                raise asyncio.CancelledError from None
+            else:
+                if result == 0:
+                    raise asyncio.CancelledError
+                return result
+
+    async def _wait_if_turn_ended(self) -> None:
+        # OpenSSL may hold data that the kernel does not report, so writability ends this wait too.
+        if self._moved_size >= self._turn_size:
+            await self._wait_for_events(select.EPOLLIN | select.EPOLLOUT)
+
+    async def _wait_for_events(self, events: int) -> None:
+        self._select_events(events)
         self._waiter = self._loop.create_future()
         try:
             await self._waiter
         finally:
-            self._waiter = None
+            self._waiter, self._moved_size = None, 0
 
-    def _wake_task(self) -> None:
-        if self._waiter is not None and not self._waiter.done():
-            self._waiter.set_result(None)
+    def _select_events(self, events: int) -> None:
+        if events != self._events:
+            self._events = events
+            self._epoll.modify(self._connection, events | _DISCONNECT_EVENTS)
 
-    def _check_activity(self) -> None:
-        unsent_size = self._transport.get_write_buffer_size()
-        is_server_busy = self._waiter is None and not self._task.done()
-        if is_server_busy or unsent_size != self._unsent_size:
-            self._unsent_size = unsent_size
-            self.record_activity()
-        is_between_requests = self.is_between_requests and unsent_size == 0
-        timeout_seconds = HEAD_TIMEOUT_SECONDS if is_between_requests else TRANSFER_TIMEOUT_SECONDS
-        if self._loop.time() - self._active_at > timeout_seconds:
-            self.abort()
-        else:
-            self._timer = self._loop.call_later(HEAD_TIMEOUT_SECONDS / 2, self._check_activity)
+    def _set_batching(self, is_batching: bool) -> None:
+        if is_batching != self._is_batching:
+            self._is_batching = is_batching
+            batch_size = _RECEIVE_BATCH_SIZE if is_batching else 1
+            self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, batch_size)
