@@ -1,0 +1,1 @@
+"""Time to target accuracy under skewed dropout, against tuned controls (docs/learning.md)."""

@@ -1,0 +1,33 @@
+"""Optional reuse of generated phones and finished runs between invocations."""
+
+import functools
+import hashlib
+import os
+import pickle
+import tempfile
+from pathlib import Path
+
+# An entry's key is the function's name and arguments. Empty the directory after a code change.
+CACHE_VARIABLE = "ROOKFL_ACCURACY_CACHE"
+
+
+def cache_on_disk(function):
+    """Store the results of `function` in the directory that `CACHE_VARIABLE` names, if any."""
+
+    @functools.wraps(function)
+    def call(*arguments):
+        if CACHE_VARIABLE not in os.environ:
+            return function(*arguments)
+        directory = Path(os.environ[CACHE_VARIABLE]) / function.__name__
+        path = directory / hashlib.sha256(repr(arguments).encode()).hexdigest()
+        if path.exists():
+            return pickle.loads(path.read_bytes())
+        result = function(*arguments)
+        directory.mkdir(parents=True, exist_ok=True)
+        # Another process may read the entry while this one writes it.
+        with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:
+            pickle.dump(result, file)
+        Path(file.name).replace(path)
+        return result
+
+    return call
