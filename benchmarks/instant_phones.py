@@ -20,7 +20,7 @@ from rookfl.core.tensors import Schema, Tensors, encode_tensors
 from rookfl.protocol.tokens import issue_device_token
 from rookfl.simulator.synthetic_deltas import SyntheticDeltas
 
-JOB_ID = "capacity"
+JOB_ID = "benchmark"
 
 _COLUMN_COUNT = 128
 _TRANSFERS_PER_PROCESS = 8
@@ -34,6 +34,7 @@ class Behavior(enum.Enum):
     UPLOAD = enum.auto()
     CUT_UPLOAD = enum.auto()
     DOWNLOAD_ONLY = enum.auto()
+    ABORT = enum.auto()
 
 
 @dataclass(frozen=True)
@@ -58,18 +59,19 @@ class LoadSettings:
     seed: int
 
 
-def create_schema(parameter_count: int) -> Schema:
-    """A matrix and a vector, which the default optimizer treats differently."""
-    row_count = parameter_count // (_COLUMN_COUNT + 1)
-    bias_count = parameter_count - row_count * _COLUMN_COUNT
-    return {"bias": (bias_count,), "weight": (row_count, _COLUMN_COUNT)}
+def create_schema(parameter_count: int, matrix_count: int = 1) -> Schema:
+    """Matrices and a vector, which the default optimizer treats differently."""
+    row_count = parameter_count // (_COLUMN_COUNT + 1) // matrix_count
+    bias_count = parameter_count - matrix_count * row_count * _COLUMN_COUNT
+    names = ["weight", *(f"weight{index}" for index in range(1, matrix_count))]
+    return {"bias": (bias_count,)} | dict.fromkeys(sorted(names), (row_count, _COLUMN_COUNT))
 
 
-def create_initial_model(parameter_count: int, seed: int) -> bytes:
+def create_initial_model(parameter_count: int, seed: int, matrix_count: int = 1) -> bytes:
     generator = np.random.default_rng(seed)
     tensors: Tensors = {
         name: 0.1 * generator.standard_normal(shape, np.float32)
-        for name, shape in create_schema(parameter_count).items()
+        for name, shape in create_schema(parameter_count, matrix_count).items()
     }
     return encode_tensors(tensors)
 
@@ -104,6 +106,26 @@ def get_delta_segments(settings: LoadSettings, phone: Phone) -> list[np.ndarray]
     deltas = get_deltas(settings.parameter_count, settings.seed)
     prefix, window = deltas.get_segments(phone.device_id, 0)
     return [prefix * np.float32(phone.prefix_factor), window]
+
+
+def create_transport(settings: LoadSettings) -> HttpTransport:
+    return HttpTransport(
+        settings.ca_file,
+        connect_timeout_seconds=_TIMEOUT_SECONDS,
+        read_timeout_seconds=_TIMEOUT_SECONDS,
+    )
+
+
+def create_client(settings: LoadSettings, phone: Phone, transport: Transport) -> AsyncDeviceClient:
+    return AsyncDeviceClient(
+        settings.device_urls,
+        JOB_ID,
+        issue_device_token(settings.device_key, phone.device_id),
+        transport,
+        locale=phone.locale,
+        link_class=phone.link_class,
+        retry_timeout_seconds=_TIMEOUT_SECONDS,
+    )
 
 
 def run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[str]:
@@ -146,16 +168,11 @@ async def _run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[st
 
     async def run_phone(phone: Phone, earlier_tasks: list[asyncio.Task[None]]) -> None:
         transport = _UploadTransport(http_transport, phone)
-        client = AsyncDeviceClient(
-            settings.device_urls,
-            JOB_ID,
-            issue_device_token(settings.device_key, phone.device_id),
-            transport,
-            locale=phone.locale,
-            link_class=phone.link_class,
-            retry_timeout_seconds=_TIMEOUT_SECONDS,
-        )
+        client = create_client(settings, phone, transport)
         assignment = await client.wait_for_assignment()
+        if phone.behavior is Behavior.ABORT:
+            await client.abort_update(assignment)
+            return
         await asyncio.gather(*earlier_tasks)
 
         async def upload_update(header: bytes) -> None:
@@ -177,14 +194,7 @@ async def _run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[st
     # The round closes on its last upload. That phone waits for the dropouts of its process, so
     # every download and every cut falls within the measured round.
     last_phone = next(phone for phone in phones if phone.behavior is Behavior.UPLOAD)
-    async with (
-        HttpTransport(
-            settings.ca_file,
-            connect_timeout_seconds=_TIMEOUT_SECONDS,
-            read_timeout_seconds=_TIMEOUT_SECONDS,
-        ) as http_transport,
-        asyncio.TaskGroup() as group,
-    ):
+    async with create_transport(settings) as http_transport, asyncio.TaskGroup() as group:
         dropout_tasks = []
         for phone in phones:
             if phone is not last_phone:

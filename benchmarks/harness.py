@@ -1,0 +1,225 @@
+"""What the benchmarks share: a cluster, load processes, measurement and the check of a model."""
+
+import asyncio
+import contextlib
+import functools
+import json
+import multiprocessing
+import os
+import re
+import resource
+import tempfile
+from collections import Counter
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
+from multiprocessing.synchronize import Barrier
+from pathlib import Path
+from typing import Any, NoReturn
+
+import numpy as np
+import psutil
+import typer
+
+from benchmarks import instant_phones
+from benchmarks.instant_phones import JOB_ID, Behavior, LoadSettings, Phone
+from benchmarks.reference import Comparison, ReferenceModel, SentUpdate
+from rookfl.client.operator import OperatorClient
+from rookfl.client.transport import HttpTransport
+from rookfl.cluster.local import LocalCluster
+from rookfl.core.config import JobConfig
+
+CORES = sorted(os.sched_getaffinity(0))
+DEFAULT_AGGREGATOR_COUNT = max(3, min(8, len(CORES) // 4))
+DEFAULT_LOAD_PROCESS_COUNT = max(2, len(CORES) // 2)
+FULL_PARAMETER_COUNT = 2_097_152
+ROUND_TIMEOUT_SECONDS = 1800.0
+
+_SAMPLE_INTERVAL_SECONDS = 0.1
+
+
+def create_job_config(cohort_size: int, **settings: Any) -> JobConfig:
+    """A fixed cohort that moves float32 in both directions, with a quorum of 50%."""
+    defaults = {
+        "quorum": cohort_size // 2,
+        "max_cohort_size": cohort_size,
+        "close_tail_fraction": 0,
+        "upload_encoding": "float32",
+        "download_encoding": "float32",
+        "deadline_seconds": ROUND_TIMEOUT_SECONDS,
+        "check_in_period_seconds": 0,
+        "selection_timeout_seconds": ROUND_TIMEOUT_SECONDS,
+    }
+    return JobConfig(cohort_size=cohort_size, **defaults | settings)
+
+
+def get_behavior_counts(cohort_size: int) -> dict[Behavior, int]:
+    counts = {Behavior.UPLOAD: cohort_size * 6 // 10, Behavior.CUT_UPLOAD: cohort_size // 10}
+    return counts | {Behavior.DOWNLOAD_ONLY: cohort_size - sum(counts.values())}
+
+
+def split_cores(server_core_count: int) -> tuple[list[int], list[int]]:
+    """Return the cores of the servers and those of the load. They overlap if none are left."""
+    return CORES[:server_core_count], CORES[server_core_count:] or CORES
+
+
+@contextlib.contextmanager
+def restrict_cores(cores: Sequence[int]) -> Iterator[None]:
+    """Processes that start within the context keep running on `cores`."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, previous_cores)
+
+
+@contextlib.contextmanager
+def start_cluster(
+    aggregator_count: int, use_tls: bool = False, cores: Sequence[int] = CORES
+) -> Iterator[LocalCluster]:
+    with contextlib.ExitStack() as stack:
+        directory = stack.enter_context(tempfile.TemporaryDirectory(prefix="rookfl-benchmark-"))
+        cluster = LocalCluster.create(
+            Path(directory), aggregator_count=aggregator_count, use_tls=use_tls
+        )
+        with restrict_cores(cores):
+            stack.enter_context(cluster)
+        yield cluster
+
+
+def _read_size(path: str, field: str) -> int:
+    """Return a field of a /proc file in bytes. An exited process has no such field."""
+    match = re.search(rf"^{field}:\s+(\d+) kB", Path(path).read_text(), re.MULTILINE)
+    return 1024 * int(match[1]) if match else 0
+
+
+class ServerMeter:
+    """The CPU time and memory of every node and etcd member."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        nodes = [psutil.Process(process_id) for process_id in cluster.get_process_ids().values()]
+        self.processes = nodes + [child for node in nodes for child in node.children(True)]
+        self.peak_memory_bytes = 0
+        self._cpu_seconds: dict[int, float] = {}
+        self._initial_shared_bytes = _read_size("/proc/meminfo", "Shmem")
+
+    def get_cpu_seconds(self) -> float:
+        for process in self.processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._cpu_seconds[process.pid] = sum(process.cpu_times()[:4])
+        return sum(self._cpu_seconds.values())
+
+    def get_memory_bytes(self) -> int:
+        """Resident memory, and the machine's growth in memory-backed files, mapped or not."""
+        total = max(0, _read_size("/proc/meminfo", "Shmem") - self._initial_shared_bytes)
+        for process in self.processes:
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                path = f"/proc/{process.pid}/status"
+                total += _read_size(path, "RssAnon") + _read_size(path, "RssFile")
+        return total
+
+    async def sample_memory(self) -> None:
+        while True:
+            self.peak_memory_bytes = max(self.peak_memory_bytes, self.get_memory_bytes())
+            await asyncio.sleep(_SAMPLE_INTERVAL_SECONDS)
+
+
+def _prepare_load_process(settings: LoadSettings, cores: Sequence[int], barrier: Barrier) -> None:
+    os.sched_setaffinity(0, cores)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    instant_phones.get_deltas(settings.parameter_count, settings.seed)
+    barrier.wait()
+
+
+def split_phones(phones: list[Phone], process_count: int) -> list[list[Phone]]:
+    """Give each process an equal share of each behavior, in the original order."""
+    batches: list[list[Phone]] = [[] for _ in range(process_count)]
+    counts: Counter[Behavior] = Counter()
+    for phone in phones:
+        batches[counts[phone.behavior] % process_count].append(phone)
+        counts[phone.behavior] += 1
+    return batches
+
+
+@dataclass(frozen=True)
+class BenchmarkJob:
+    cluster: LocalCluster
+    operator: OperatorClient
+    meter: ServerMeter
+    settings: LoadSettings
+    reference: ReferenceModel
+    executor: ProcessPoolExecutor
+
+    async def run_load(self, function: Callable[..., Any], *arguments: object) -> Any:
+        """Return `function(settings, *arguments)` from a load process."""
+        return await asyncio.wrap_future(self.executor.submit(function, self.settings, *arguments))
+
+    async def compare_version(self, version: int, phones: list[Phone]) -> Comparison:
+        """Recompute `version` from what `phones` sent. Call it for versions 1, 2, ... in order."""
+        sent_updates = {
+            phone.update_id: SentUpdate(
+                phone.example_count, functools.partial(self._create_delta, phone)
+            )
+            for phone in phones
+            if phone.behavior is Behavior.UPLOAD
+        }
+        manifest = await self.operator.get_manifest(JOB_ID, version)
+        if sorted(entry.update_id for entry in manifest.updates) != sorted(sent_updates):
+            error = f"the manifest lists {len(manifest.updates)} of {len(sent_updates)} updates"
+            return Comparison(np.inf, 0, [error])
+        model = await self.operator.get_model(JOB_ID, version)
+        return await asyncio.to_thread(
+            self.reference.compare_version, manifest, model, sent_updates
+        )
+
+    async def verify_versions(self, phones_by_version: dict[int, list[Phone]]) -> bool:
+        for version, phones in phones_by_version.items():
+            comparison = await self.compare_version(version, phones)
+            if not comparison.is_verified:
+                print(f"version {version} is wrong: {comparison}"[:1000], flush=True)
+                return False
+        return True
+
+    def _create_delta(self, phone: Phone) -> np.ndarray:
+        return np.concatenate(instant_phones.get_delta_segments(self.settings, phone))
+
+
+@contextlib.asynccontextmanager
+async def start_job(
+    cluster: LocalCluster,
+    config: JobConfig,
+    parameter_count: int,
+    process_count: int,
+    *,
+    seed: int = 0,
+    matrix_count: int = 1,
+    load_cores: Sequence[int] = CORES,
+) -> AsyncIterator[BenchmarkJob]:
+    settings = LoadSettings(
+        cluster.device_urls, cluster.device_key, cluster.ca_file, parameter_count, seed
+    )
+    initial_model = instant_phones.create_initial_model(parameter_count, seed, matrix_count)
+    context = multiprocessing.get_context("spawn")
+    arguments = settings, load_cores, context.Barrier(process_count)
+    executor = ProcessPoolExecutor(process_count, context, _prepare_load_process, arguments)
+    try:
+        # Start every load process before the timed part.
+        list(executor.map(int, range(process_count)))
+        async with HttpTransport(cluster.ca_file) as transport:
+            operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+            meter = ServerMeter(cluster)
+            await operator.create_job(JOB_ID, config, initial_model)
+            reference = ReferenceModel(config, initial_model, min(16, 1 + parameter_count // 2**17))
+            yield BenchmarkJob(cluster, operator, meter, settings, reference, executor)
+    finally:
+        # After a failure in one load process, the others would wait for the round forever.
+        for process in multiprocessing.active_children():
+            process.terminate()
+        executor.shutdown()
+
+
+def report_summary(summary: dict[str, Any]) -> NoReturn:
+    print(json.dumps(summary))
+    raise typer.Exit(0 if summary["verified"] else 1)

@@ -1,0 +1,165 @@
+"""Phones on slow links, whose transfers all overlap. They run in load processes.
+
+Times are `time.monotonic()` values, which every process of a Linux machine shares.
+"""
+
+import asyncio
+import hashlib
+import random
+import time
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager
+from dataclasses import dataclass, replace
+
+import uvloop
+
+from benchmarks import instant_phones
+from benchmarks.instant_phones import Behavior, LoadSettings, Phone
+from rookfl.client.transport import Request, Response, Transport, TransportError
+from rookfl.protocol.device import Assignment
+from rookfl.protocol.errors import ProtocolError
+from rookfl.protocol.tokens import issue_device_token
+
+# Fractions of the deadline, counted from the opening of the round.
+_DOWNLOAD_END_RANGE = (0.2, 0.3)
+_UPLOAD_END_RANGE = (0.6, 0.85)
+_SILENCE_FRACTION = 0.2
+# A third of the uploads that complete are silent in the middle of the body.
+_SILENT_SHARE = 1 / 3
+_CHUNK_SIZE = 64 * 1024
+
+
+@dataclass
+class Timeline:
+    assigned_at: float
+    closes_at: float
+    downloaded_at: float = 0.0
+    uploaded_at: float = 0.0
+    acknowledged_at: float = 0.0
+    sent_size: int = 0
+    received_size: int = 0
+    attempt_count: int = 0
+    error: str | None = None
+
+
+async def sleep_until(target_time: float) -> None:
+    if (delay_seconds := target_time - time.monotonic()) > 0:
+        await asyncio.sleep(delay_seconds)
+
+
+class _PacedTransport:
+    """Spreads an upload from the end of the download until `upload_end`."""
+
+    timeline: Timeline
+    upload_end: float
+    silence_seconds: float
+
+    def __init__(self, transport: Transport, phone: Phone) -> None:
+        self._transport = transport
+        self._phone = phone
+
+    def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
+        if request.method == "PUT":
+            self.timeline.attempt_count += 1
+            request = replace(request, body=self._iterate_body(request))
+        return self._transport.send_request(request)
+
+    async def _iterate_body(self, request: Request) -> AsyncIterator[memoryview]:
+        started_at, size = time.monotonic(), int(request.headers["Content-Length"])
+        sending_seconds = max(0, self.upload_end - started_at - self.silence_seconds)
+        sent_size = 0
+        async for segment in request.body:
+            for start in range(0, len(segment), _CHUNK_SIZE):
+                chunk = segment[start : start + _CHUNK_SIZE]
+                sent_size += len(chunk)
+                due_at = started_at + sending_seconds * sent_size / size
+                if sent_size > self._phone.cut_fraction * size:
+                    if self._phone.behavior is Behavior.CUT_UPLOAD:
+                        await asyncio.Event().wait()
+                    due_at += self.silence_seconds
+                await sleep_until(min(due_at, self.upload_end))
+                self.timeline.sent_size += len(chunk)
+                yield chunk
+        self.timeline.uploaded_at = time.monotonic()
+
+
+async def _download_header(
+    settings: LoadSettings,
+    transport: Transport,
+    phone: Phone,
+    assignment: Assignment,
+    timeline: Timeline,
+    download_end: float,
+) -> bytes:
+    """Check the whole model but keep only its header: 6,000 copies would need 50 GB."""
+    model, hasher, header = assignment.model, hashlib.sha256(), b""
+    header_size = model.size - 4 * settings.parameter_count
+    token = issue_device_token(settings.device_key, phone.device_id)
+    request = Request("GET", model.url, {"Authorization": f"Bearer {token}"})
+    async with transport.send_request(request) as response:
+        async for chunk in response.chunks:
+            hasher.update(chunk)
+            header += chunk[: header_size - len(header)]
+            timeline.received_size += len(chunk)
+            remaining_fraction = 1 - timeline.received_size / model.size
+            await sleep_until(
+                download_end - remaining_fraction * (download_end - timeline.assigned_at)
+            )
+    if hasher.hexdigest() != model.digest:
+        raise TransportError(f"the download has status {response.status} and a wrong digest")
+    timeline.downloaded_at = time.monotonic()
+    return header
+
+
+async def _run_phone(
+    settings: LoadSettings,
+    http_transport: Transport,
+    phone: Phone,
+    deadline_seconds: float,
+    is_transferring: bool,
+) -> Timeline:
+    transport = _PacedTransport(http_transport, phone)
+    client = instant_phones.create_client(settings, phone, transport)
+    assignment = await client.wait_for_assignment()
+    now = time.monotonic()
+    timeline = transport.timeline = Timeline(now, now + assignment.remaining_seconds)
+    if not is_transferring:
+        return timeline
+
+    generator = random.Random(phone.device_id)
+    opened_at = timeline.closes_at - deadline_seconds
+    download_end = opened_at + deadline_seconds * generator.uniform(*_DOWNLOAD_END_RANGE)
+    transport.upload_end = opened_at + deadline_seconds * generator.uniform(*_UPLOAD_END_RANGE)
+    is_silent = generator.random() < _SILENT_SHARE
+    transport.silence_seconds = is_silent * _SILENCE_FRACTION * deadline_seconds
+    # A cut upload stays open and silent until the round has closed.
+    is_cut = phone.behavior is Behavior.CUT_UPLOAD
+    try:
+        async with asyncio.timeout(assignment.remaining_seconds + 1 if is_cut else None):
+            header = await _download_header(
+                settings, http_transport, phone, assignment, timeline, download_end
+            )
+            if phone.behavior is not Behavior.DOWNLOAD_ONLY:
+                segments = instant_phones.get_delta_segments(settings, phone)
+                body = [header, *(segment.data for segment in segments)]
+                await client.upload_update(assignment, body, phone.example_count, phone.update_id)
+                timeline.acknowledged_at = time.monotonic()
+    except (ProtocolError, TimeoutError) as error:
+        if not is_cut:
+            timeline.error = str(error)
+    return timeline
+
+
+def run_phones(
+    settings: LoadSettings, phones: list[Phone], deadline_seconds: float, is_transferring: bool
+) -> list[Timeline]:
+    """Take `phones` through one round, or only to their assignments."""
+
+    async def gather_timelines() -> list[Timeline]:
+        async with instant_phones.create_transport(settings) as transport:
+            arguments = deadline_seconds, is_transferring
+            return await asyncio.gather(
+                *(_run_phone(settings, transport, phone, *arguments) for phone in phones)
+            )
+
+    return uvloop.run(gather_timelines())

@@ -1,0 +1,77 @@
+"""Small runs of the benchmarks. `benchmarks.peers` is left out, because it installs Flower."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from benchmarks.fairness import compute_p_value
+from benchmarks.paced import count_peak_overlap
+
+
+@pytest.fixture
+def run_benchmark(pytestconfig):
+    def run(name, arguments):
+        result = subprocess.run(
+            [sys.executable, "-m", f"benchmarks.{name}", *arguments.split()],
+            cwd=pytestconfig.rootpath,
+            capture_output=True,
+            text=True,
+        )
+        assert result.returncode == 0, result.stdout + result.stderr
+        *lines, summary = result.stdout.splitlines()
+        assert json.loads(summary)["verified"] is True
+        return lines, json.loads(summary)
+
+    return run
+
+
+@pytest.mark.parametrize("options", ["--matrix-count 12", "--tls"])
+def test_capacity_verifies_every_round(run_benchmark, options):
+    arguments = "--rounds 2 --cohort-size 50 --parameter-count 100000 --aggregator-count 3"
+    lines, summary = run_benchmark("capacity", f"{arguments} --load-process-count 2 {options}")
+
+    counts = [json.loads(line.partition(": ")[2]) for line in lines]
+    assert [(item["download_count"], item["cut_count"]) for item in counts] == [(50, 5)] * 2
+    assert summary["update_count"] == 30
+    for key in ("round_seconds", "server_cpu_seconds", "floor_cpu_seconds", "peak_memory_bytes"):
+        assert summary[key] > 0
+
+
+def test_paced_round_accepts_every_complete_upload(run_benchmark):
+    arguments = "--cohort-size 20 --parameter-count 50000 --deadline-seconds 20"
+    _, summary = run_benchmark("paced", f"{arguments} --aggregator-count 3 --load-process-count 1")
+
+    assert (summary["update_count"], summary["refused_count"]) == (12, 0)
+    assert summary["close_to_assignment_seconds"] > 0
+    assert summary["peak_memory_bytes"] > 0
+
+
+def test_check_ins_are_answered_during_a_round(run_benchmark):
+    arguments = "--phone-count 400 --rate 25 --cohort-size 10 --parameter-count 50000"
+    _, summary = run_benchmark(
+        "checkin", f"{arguments} --server-core-count 3 --load-process-count 1"
+    )
+
+    assert sum(summary["outcomes"].values()) == 400
+    assert summary["outcomes"]["correct"] > 0
+    assert summary["update_count"] == 6
+
+
+def test_endurance_abandons_every_tenth_round(run_benchmark):
+    lines, summary = run_benchmark("endurance", "--rounds 10")
+
+    assert len(lines) == 10
+    assert summary["version_count"] == 9
+    assert summary["growth"]["blob_bytes"] > 0
+
+
+def test_p_value_matches_the_chi_squared_table():
+    assert compute_p_value([100, 100, 100]) == 1
+    # The statistic is (10^2 + 10^2 + 20^2) / 100 = 6, and the 5% critical value is 5.99.
+    assert compute_p_value([90, 90, 120]) == pytest.approx(0.05, abs=0.001)
+
+
+def test_peak_overlap_counts_only_simultaneous_intervals():
+    assert count_peak_overlap([(0, 10), (1, 3), (2, 4), (5, 6)]) == 3
