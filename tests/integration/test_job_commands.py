@@ -98,6 +98,8 @@ async def test_status_and_fetch(create_job, run_command, tmp_path):
     assert json.loads(run_command("job", "status", job.job_id, "--json"))["latest"]["version"] == 2
     assert job.job_id in [row["job_id"] for row in json.loads(run_command("job", "list", "--json"))]
 
+    assert "1 updates, effective sample size 1.0" in run_command("job", "strata", job.job_id)
+
     run_command("job", "fetch", job.job_id, "--version", 1, "-o", "model")
     assert decode_values((tmp_path / "model").read_bytes()) == {"w": [102]}
     result = json.loads(run_command("job", "fetch", job.job_id, "--manifest", "--json"))

@@ -18,6 +18,7 @@ from rookfl.cli.options import (
     resolve_operator_connection,
 )
 from rookfl.core.config import JobConfig
+from rookfl.core.round_statistics import RoundStatistics, compute_round_statistics
 from rookfl.protocol.config_files import read_config
 from rookfl.protocol.operator import JobStatus
 
@@ -143,6 +144,42 @@ def fetch_version(
 
     connection = resolve_operator_connection(cluster_directory, urls, token_file, ca_file)
     run_operation(connection, download_version)
+
+
+@app.command("strata")
+def show_strata(
+    job_id: JobIdArgument = None,
+    version: Annotated[int | None, typer.Option(min=1, help="Default: the latest.")] = None,
+    cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+    urls: OperatorUrlsOption = None,
+    token_file: OperatorTokenFileOption = None,
+    ca_file: CaFileOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show a version's completion rate, clip rate and weight share per locale and link class."""
+
+    async def get_statistics(client: "OperatorClient") -> RoundStatistics:
+        job = await client.get_job(await resolve_job_id(client, job_id))
+        manifest = await client.get_manifest(job.job_id, version or job.latest.version)
+        if manifest.plan is None:
+            raise CommandError(f"job {job.job_id!r} has not published a round yet")
+        return compute_round_statistics(manifest.plan, manifest.updates)
+
+    connection = resolve_operator_connection(cluster_directory, urls, token_file, ca_file)
+    statistics = run_operation(connection, get_statistics)
+    if as_json:
+        print_json(statistics)
+        return
+    print(f"{'Stratum':24}  Invited  Completed  Clipped  Weight")
+    for name, stratum in statistics.strata.items():
+        print(
+            f"{name:24} {stratum.invited_count:8} {stratum.completion_rate:10.1%} "
+            f"{stratum.clip_rate:8.1%} {stratum.weight_share:7.1%}"
+        )
+    print(
+        f"{statistics.update_count} updates, "
+        f"effective sample size {statistics.effective_sample_size:.1f}"
+    )
 
 
 def _derive_job_id(model_file: Path) -> str:
