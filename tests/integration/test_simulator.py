@@ -123,6 +123,7 @@ async def test_process_ranges_share_one_population(operator, job_id, create_job,
         correct_dropout=False,
         max_example_count=1,
         optimizer=AverageConfig(),
+        upload_encoding="float32",
     )
     scenario_text = """
         available_count = 10

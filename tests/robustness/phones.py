@@ -7,17 +7,20 @@ import secrets
 from collections import Counter
 from collections.abc import Coroutine
 from contextlib import suppress
+from typing import get_args
 
 import numpy as np
 
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.failover import FailoverClient
+from rookfl.core.config import Encoding
 from rookfl.core.tensors import encode_tensors, split_vector
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import Assignment, Receipt
+from rookfl.protocol.encodings import encode_quantized
 from rookfl.protocol.errors import ProtocolError
 from rookfl.protocol.tokens import issue_device_token
-from tests.robustness.deltas import create_delta
+from tests.robustness.deltas import create_body, create_delta
 from tests.robustness.history import RoundIntent, RoundKind, Run, get_time
 from tests.robustness.recording import Recorder, RecordingTransport
 
@@ -90,7 +93,8 @@ class Fleet:
         return generator.choice(["vanish", "upload_late"])
 
     def encode_delta(self, delta: np.ndarray) -> bytes:
-        return encode_tensors(split_vector(delta, self.recorder.schema))
+        encoding = self.recorder.generator.choice(get_args(Encoding))
+        return encode_quantized(split_vector(delta, self.recorder.schema), encoding)
 
 
 class Phone:
@@ -134,9 +138,8 @@ class Phone:
             await _ignore_errors(self._client.check_in())
         await asyncio.sleep(generator.uniform(0, _MAX_TRAINING_SECONDS))
         async with fleet.transfer_slots:
-            await _ignore_errors(
-                self._client.download_model(assignment.model, assignment.remaining_seconds)
-            )
+            model = generator.choice([assignment.model, assignment.download])
+            await _ignore_errors(self._client.download_model(model, assignment.remaining_seconds))
             if generator.random() < _MISUSE_PROBABILITY:
                 await self._send_invalid_update(assignment, foreign_assignment)
             if action == "upload":
@@ -155,7 +158,7 @@ class Phone:
         fleet, generator = self._fleet, self._generator
         update_id = secrets.token_hex(16)
         example_count = 1 + int(generator.lognormvariate(2.5, 1.2))
-        body = fleet.encode_delta(create_delta(fleet.run, update_id))
+        body = create_body(fleet.run, update_id)
         uploads = [self._client.upload_update(assignment, body, example_count, update_id)]
         if generator.random() < _MISUSE_PROBABILITY:
             uploads.append(self._send_update(assignment, update_id, example_count))
@@ -168,7 +171,7 @@ class Phone:
             case "new_id":
                 await self._send_update(assignment)
             case "new_payload":
-                other_body = fleet.encode_delta(create_delta(fleet.run, f"other-{update_id}"))
+                other_body = create_body(fleet.run, f"other-{update_id}")
                 await self._send_update(assignment, update_id, example_count, body=other_body)
             case "abort":
                 await _ignore_errors(self._client.abort_update(assignment))
@@ -205,7 +208,9 @@ class Phone:
                 delta[self._generator.randrange(len(delta))] = np.nan
                 await self._send_update(assignment, update_id, body=fleet.encode_delta(delta))
             case "truncated":
-                await self._send_update(assignment, update_id, body=fleet.encode_delta(delta)[:-4])
+                await self._send_update(
+                    assignment, update_id, body=create_body(fleet.run, update_id)[:-4]
+                )
             case "shape":
                 tensors = split_vector(delta, fleet.recorder.schema)
                 body = encode_tensors({name: tensor[None] for name, tensor in tensors.items()})
@@ -233,7 +238,7 @@ class Phone:
             wire.EXAMPLE_COUNT_HEADER: str(example_count),
             **(headers or {}),
         }
-        body = body or fleet.encode_delta(create_delta(fleet.run, update_id))
+        body = body or create_body(fleet.run, update_id)
         path = wire.UPDATE_PATH.format(job_id=fleet.run.job_id, round_id=assignment.round_id)
         url = self._generator.choice(fleet.device_urls) + path
         await _ignore_errors(

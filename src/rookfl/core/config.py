@@ -90,8 +90,10 @@ class JobConfig(Settings, frozen=True):
     )
     training: TrainingSettings = msgspec.field(default_factory=dict)
 
-    upload_encoding: Encoding = "float32"
-    download_encoding: Encoding = "float32"
+    # An int2 upload or an int4 download is half the size but costs accuracy (journal/encodings.md).
+    # Use them when the devices' traffic matters more than half a point to a point.
+    upload_encoding: Encoding = "int4"
+    download_encoding: Encoding = "int8"
 
     max_shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 16
     checkpoint_replica_count: Annotated[int, Meta(ge=1, le=4)] = 1
