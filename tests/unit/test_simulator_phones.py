@@ -30,6 +30,7 @@ class ScriptedServer:
         self.assignment_count = 0
         self.retry = wire.RetryWindow(3600, 3600)
         self.check_in_times = defaultdict(list)
+        self.upload_encoding = "float32"
         self.upload_chunks = []
         self.upload_end_time = None
         self.app = web.Application()
@@ -48,6 +49,7 @@ class ScriptedServer:
             model = wire.ModelVersion(0, digest, len(MODEL_CONTENT), f"{job_url}/models/{digest}")
             update_url = f"{job_url}/rounds/1/update"
             reply = wire.Assignment("job", 1, "ticket", model, update_url, 60, {}, self.retry)
+            reply = msgspec.structs.replace(reply, upload_encoding=self.upload_encoding)
         return web.Response(body=msgspec.json.encode(reply))
 
     async def handle_download(self, request):
@@ -101,6 +103,13 @@ async def test_transfers_are_paced(server, scenario_keys):
     assert server.upload_time - server.download_time > 0.49
     assert server.upload_end_time - server.download_time > 2.09
     assert sum(map(len, server.upload_chunks)) == len(MODEL_CONTENT)
+
+
+async def test_upload_follows_the_assignments_encoding(server):
+    server.assignment_count, server.upload_encoding = 1, "int4"
+    counters = await run_phones(server, lambda counters: counters.accepted_count)
+    assert counters.uploaded_bytes == sum(map(len, server.upload_chunks))
+    assert counters.uploaded_bytes == pytest.approx(len(MODEL_CONTENT) * 68 / 512, rel=0.02)
 
 
 async def test_training_takes_the_phones_time(server):
