@@ -1,5 +1,6 @@
 """The configuration of a training job."""
 
+import math
 from typing import Annotated, Literal
 
 import msgspec
@@ -100,6 +101,9 @@ class JobConfig(Settings, frozen=True):
     verifiable_version_count: PositiveInt = 100
 
     def __post_init__(self) -> None:
+        for key, value in self.training.items():
+            if isinstance(value, float) and not math.isfinite(value):
+                raise ValueError(f"training.{key} is {value}; expected a finite number")
         if self.quorum > self.cohort_size:
             raise ValueError(f"quorum ({self.quorum}) exceeds cohort_size ({self.cohort_size})")
         if self.cohort_size > self.invitation_limit:

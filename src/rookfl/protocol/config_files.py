@@ -1,10 +1,12 @@
 """Reading of TOML configuration files and secret files."""
 
+import re
 import tomllib
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from msgspec import inspect
 
 T = TypeVar("T")
 
@@ -25,8 +27,10 @@ def read_config(path: Path, config_type: type[T]) -> T:
 
     try:
         return msgspec.convert(tomllib.loads(_read_text(path)), config_type, dec_hook=decode_path)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+    except tomllib.TOMLDecodeError as error:
         raise ConfigError(f"{path}: {error}") from error
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"{path}: {error}{_format_choices(config_type, str(error))}") from error
 
 
 def read_secret(path: Path) -> str:
@@ -36,6 +40,33 @@ def read_secret(path: Path) -> str:
             f"{path}: the secret has {len(secret)} characters; the minimum is {MIN_SECRET_LENGTH}"
         )
     return secret
+
+
+def _format_choices(config_type: type, message: str) -> str:
+    """Return the keys or values that are allowed where msgspec's `message` reports a wrong one."""
+    types = [inspect.type_info(config_type)]
+    for key in re.findall(r"\.(\w+)", message.partition(" - at `$")[2]):
+        tables = [table for parent in types for table in _list_tables(parent)]
+        types = [field.type for table in tables for field in table.fields if field.name == key]
+        if tags := [str(table.tag) for table in tables if table.tag_field == key]:
+            types = [inspect.LiteralType(tuple(tags))]
+    choices: list[object] = []
+    for candidate in types:
+        if isinstance(candidate, inspect.LiteralType):
+            choices += candidate.values
+        elif isinstance(candidate, inspect.EnumType):
+            choices += [member.value for member in candidate.cls]
+        elif "unknown field" in message:
+            choices += [field.name for table in _list_tables(candidate) for field in table.fields]
+    return f"; allowed: {', '.join(map(str, dict.fromkeys(choices)))}" if choices else ""
+
+
+def _list_tables(info: inspect.Type) -> list[inspect.StructType]:
+    if isinstance(info, inspect.UnionType):
+        return [table for member in info.types for table in _list_tables(member)]
+    if isinstance(info, inspect.CollectionType):
+        return _list_tables(info.item_type)
+    return [info] if isinstance(info, inspect.StructType) else []
 
 
 def _read_text(path: Path) -> str:
