@@ -1,9 +1,10 @@
 """One shard at its owner, for one epoch: the running sum and its group commit."""
 
 import asyncio
+import contextlib
 import logging
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from msgspec import structs
@@ -25,11 +26,13 @@ logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
 
-# A checkpoint is twice the size of an update. It is sent at this average rate, or sooner once
-# enough updates wait that it is a small share of the traffic (journal/checkpoints.md).
+# A checkpoint is twice the size of a float32 update. It is sent at this average rate, or sooner
+# once a full batch waits or uploads have paused (journal/checkpoints.md).
 _CHECKPOINT_BYTES_PER_SECOND = 8 * 2**20
 _MAX_COMMIT_INTERVAL_SECONDS = 4.0
-_BATCH_SIZE_PER_REPLICA = 32
+_BATCH_SIZE_PER_REPLICA = 128
+# The length of such a pause, as a fraction of the interval.
+_PAUSE_FRACTION = 1 / 16
 
 
 class Shard:
@@ -56,6 +59,8 @@ class Shard:
         self._checkpoints = checkpoints
         self._loop = asyncio.get_running_loop()
         self._uncommitted: set[str] = set()
+        self._transfer_count = 0
+        self._last_transfer_at = 0.0
         self._last_commit_at = -_MAX_COMMIT_INTERVAL_SECONDS
         self._work_added = asyncio.Event()
         self._is_draining = False
@@ -92,6 +97,17 @@ class Shard:
             example_count=example_count,
         )
         self._mark_uncommitted(ticket.pseudonym)
+
+    @contextlib.contextmanager
+    def expect_update(self) -> Iterator[None]:
+        """Mark an upload as under way, so that a commit can wait for it."""
+        self._transfer_count += 1
+        try:
+            yield
+        finally:
+            self._transfer_count -= 1
+            self._last_transfer_at = self._loop.time()
+            self._work_added.set()
 
     def add_abort(self, ticket: Ticket) -> None:
         self._accumulator.add_abort(ticket.pseudonym)
@@ -146,7 +162,11 @@ class Shard:
             return None
         byte_count = 8 * count_parameters(self.context.schema) * replica_count
         interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
-        return self._last_commit_at + interval - self._loop.time()
+        due_at = self._last_commit_at + interval
+        # An abort alone does not justify an early checkpoint.
+        if self._transfer_count == 0 and len(self._accumulator.entries) > self.head.update_count:
+            due_at = min(due_at, self._last_transfer_at + _PAUSE_FRACTION * interval)
+        return due_at - self._loop.time()
 
     async def _commit(self) -> None:
         self._last_commit_at = self._loop.time()

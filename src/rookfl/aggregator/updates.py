@@ -176,13 +176,10 @@ class UpdateService:
         if ticket.pseudonym not in transfers:
             transfers[ticket.pseudonym] = Transfer(self._buffers)
         try:
-            await transfers[ticket.pseudonym].receive_body(
-                upload.update_id,
-                upload.offset,
-                upload.body,
-                capacity,
-                add_update,
-            )
+            with shard.expect_update():
+                await transfers[ticket.pseudonym].receive_body(
+                    upload.update_id, upload.offset, upload.body, capacity, add_update
+                )
         except NonFiniteUpdateError as error:
             raise RefusalError(ErrorCode.NON_FINITE_UPDATE, str(error)) from error
         if shard.has_report(ticket.pseudonym):
