@@ -23,8 +23,7 @@ text, so that costs one round of time and no data.
 
 - **When to commit.** A fixed interval is wrong at both ends: 2 s would dominate a round of a 170 KB
   model, and 50 ms would send 320 MB/s for an 8 MB one. The interval is the checkpoint's size over
-  8 MiB/s, at most 4 s. A batch of 32 updates commits at once, since the checkpoint is then 6% of
-  its bytes, and otherwise a fast client would be limited by the wait for its receipt.
+  8 MiB/s, at most 4 s. A full batch commits at once (see below).
 - **A late upload waits for the round to end before it is refused.** Refusing at the deadline looks
   obvious, but a deposed owner cannot know that its successor did not accept the same update. The
   request is held until the manifest decides, or gets a retryable error.
@@ -41,3 +40,22 @@ text, so that costs one round of time and no data.
 
 The first spill path decrypted a body in place, which the library refuses. The first full-size run
 passed all the same. A unit test with a pool of zero bytes found it.
+
+## Batch size and the early commit
+
+The batch of 32 was raised to 128, because a checkpoint costs more than its bytes suggest: it is
+copied about eight times between the two processes. A larger batch alone would make a closed-loop
+client, or a small job with a large model, wait 2 s for every receipt, so a shard also commits early
+when uploads pause. Checkpoints per shard in a full-size round with instant phones (8 shards, about
+450 updates each), counted in the aggregators:
+
+| Rule | Checkpoints | Server CPU seconds per round, busy machine |
+|---|---|---|
+| Commit as soon as no upload is under way | 77–86 | 139–178 |
+| **Commit after a pause of 1/16 of the interval (125 ms for 8 MB)** | 19–23 | 95–117 |
+
+Wrong guess: with 16 transfers per aggregator, a moment without any upload seemed rare. Phones spend
+most of their time downloading, so it occurred after every fifth update.
+
+BLAKE3 hashes a checkpoint in 3.7 ms against 13 ms for SHA-256. At 170 checkpoints per round that
+is 1.6 CPU seconds, and it needs a second digest function, so it is not used yet.

@@ -14,8 +14,8 @@ would have no reason to poll.
 ## Selection livelock on a starved machine
 
 Found by the demo on 2 shared cores: no round opened in 3 minutes. A phone that was told `pending`
-stayed a candidate for a fixed 2 s, and the phones needed longer to come back. The period is now
-`node_timeout_seconds` (`tests/unit/test_candidates.py`).
+stayed a candidate for a fixed 2 s, and the phones needed longer to come back. The period is now ten
+times `node_timeout_seconds` (`tests/unit/test_candidates.py`).
 
 ## A leader that can write but not read stayed leader
 
@@ -23,3 +23,31 @@ Found by state-machine seed 1849, which lost an attempt. Replies from etcd to th
 but its heartbeats were applied, so nobody replaced it for 10 s. The round stayed in `draining`,
 where shards are not moved, while two aggregators restarted in turn. A node now sends no heartbeat
 after a failed transaction until a read succeeds.
+
+## Congestion collapse of full-size rounds, with no fault
+
+Found on separate machines with TLS, when 6,000 phones started at once on 8 aggregators. One loop
+iteration served every ready socket and took seconds, so seven aggregators missed their heartbeats
+and all shards moved to the eighth, repeatedly. libuv accepts one connection per iteration: the
+accept queue of one aggregator overflowed 21,431 times, most requests timed out while connecting, and
+their retries kept it so. The cluster accepted about 10 updates a second. Device connections now take
+bounded turns and have their own accept loop (`aggregator/http/scheduler.py`). The same load then
+moved no shard, and a round took 86 s. Only the run on separate machines reproduces this.
+
+## Checkpoints were hedged because they were slow
+
+In that 86 s round, a 16 MB checkpoint moved one small buffer per loop iteration, and every 0.5 s
+without a reply sent another copy to a further aggregator. The hedge delay now grows with the size,
+a transfer ends when its target is declared dead, and requests between nodes use 4 MiB buffers. The
+round then took 71 s (one run each; the three changes were not timed separately).
+
+## A leader with a slow disk delayed every round
+
+With the leader's disk capped at 20 operations a second, publications were 10 to 11 s apart instead
+of 2 s. The other coordinators formed the majority, so the leader lacked its own latest blobs; it
+fetched them and waited for their fsync before the next step. It now leaves that to the catch-up task.
+
+## etcd logged a warning for every request
+
+Only with TLS: "ignoring common name in gRPC-gateway proxy request", about 260 bytes per transaction,
+into a log that is not rotated. The line is dropped (`tests/integration/test_local_cluster.py`).

@@ -1,0 +1,58 @@
+# Data path: our own HTTP server on non-blocking sockets
+
+## Problem
+
+At the baseline a full-size round cost 116 server CPU seconds, against a bare-socket floor of under
+30. aiohttp creates a bytes object per read, which we then copied into the upload buffer.
+docs/performance.md has the current figures.
+
+## Socket calls
+
+`python -m experiments.socket_paths`; server CPU ms per 8 MiB, 16 connections, three runs on a busy
+machine.
+
+| Path | `TCP_NOTSENT_LOWAT` 256 KiB | 1 MiB | none |
+|---|---|---|---|
+| Download, `write` | 1.6–1.9 | 1.8–2.8 | 1.6–2.3 |
+| Download, `sendfile` from a memory file | 3.0–3.4 | 2.6–2.9 | 2.2–2.7 |
+| Upload, `recv_into` | 2.0–2.4 | | |
+| Upload, with `SO_RCVLOWAT` 512 KiB | 1.5–2.0 | | |
+
+Wrong guess: `sendfile` would win. On loopback it lost at every setting. The limit on unsent bytes is
+free, and without it the kernel holds megabytes for each slow download. `SO_RCVLOWAT` is set to only
+64 KiB: the gain is on slow links, which otherwise wake the server for each packet, and a larger
+value would make a very slow phone look idle.
+
+## Attempt 1: uvloop's `BufferedProtocol` (commit cea684c)
+
+httptools parses the head, and the body goes from the kernel straight into the pooled buffer. It cut
+a round from 108–130 to 72–83 CPU seconds, both on the busy machine and not alternated. It did not
+address two faults of the event loop's transports, both seen with the baseline's server:
+
+- **Collapse.** The loop serves every ready socket before anything else. With 750 TLS transfers per
+  aggregator on separate machines, an iteration took over 2 s, every aggregator missed its
+  heartbeats, and throughput fell to 10 updates per second. libuv also accepts only one connection
+  per iteration, so the accept queue overflowed.
+- **Memory.** Each TLS connection held 285 KiB, idle or not: the loop allocates a 256 KiB read
+  buffer per connection.
+
+## Attempt 2: a nested epoll instance (kept)
+
+Device sockets are registered in our own level-triggered epoll instance, which the loop sees as one
+descriptor. Each iteration takes at most 16 events from it, and a connection yields after about 1 ms
+of work. The kernel keeps the ready list in round-robin order, so this is a fair scheduler with no
+queue of ours, and etcd and peer traffic wait for at most 16 turns. TLS uses `SSLSocket` on the same
+code path, with no buffer per connection. It is not cheaper in CPU than attempt 1 within the noise of
+the busy machine (80–83 CPU seconds). On separate machines the false deaths stopped.
+
+Rejected without building: heartbeats on their own thread. They would keep a node alive whose
+commits and receipts are still seconds late, and would hide a hung loop.
+
+## What is left
+
+Per 8 MiB in a saturated full-size round: send 4 ms, receive 2.6 ms, norm and add 3.7 ms. The add
+takes 1.1 ms with warm caches, so it is bound by memory traffic: 32 MB for the sum and 8 MB for the
+update. A checksum with a table of coefficients was no faster (0.9–2.1 ms before, 1.3–1.8 ms after).
+Adding several updates in one pass over the sum is the next thing to try. About half of an
+aggregator's CPU time is outside these three calls: request handling in Python (token checks are
+about 8%), checkpoint copies and etcd polls. etcd itself took 8–9 CPU seconds of a 20 s round.
