@@ -159,3 +159,8 @@ def test_peer_and_etcd_listeners_require_a_client_certificate(create_cluster):
         assert get_status(url, path, node_context) == 200
         with pytest.raises((ssl.SSLError, ConnectionError)):
             get_status(url, path, anonymous_context)
+
+
+def test_etcd_requests_with_tls_are_not_logged(create_cluster):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=1, use_tls=True)
+    assert "gRPC-gateway" not in (cluster.directory / "coordinator-0" / "node.log").read_text()

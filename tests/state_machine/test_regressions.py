@@ -5,12 +5,14 @@ import random
 
 import pytest
 
+from rookfl.aggregator.checkpoints import CheckpointStore
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.peers import PutCheckpoint
 from rookfl.storage.records import get_node_name
-from tests.state_machine.devices import JOB_ID
-from tests.state_machine.environment import ETCD, Environment
-from tests.state_machine.schedule import create_job
+from tests.state_machine.devices import JOB_ID, Device, History
+from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection, Environment
+from tests.state_machine.schedule import DEVICE_COUNT, create_job
 from tests.state_machine.virtual_loop import VirtualLoop
 
 
@@ -51,5 +53,54 @@ def test_leader_that_can_write_but_gets_no_reply_is_replaced():
         environment.blocked_links.add((ETCD, get_node_name(leader.instance)))
         await asyncio.sleep(5)
         assert view.snapshot.leader.term == leader.term + 1
+
+    run_scenario(scenario)
+
+
+async def replicate_large_checkpoint(environment):
+    """Return the names of the replicas. The first of the two targets is aggregator-1."""
+    owner, *targets = environment.get_hosts("aggregator")
+    store = CheckpointStore(owner.view, Connection(environment, owner.name))
+    checkpoint = PutCheckpoint(JOB_ID, 1, 0, 0, 1, "digest", bytes(16 * 2**20))
+    holders = await store.replicate_checkpoint(checkpoint, [host.view.node for host in targets], 1)
+    return [get_node_name(holder) for holder in holders[1:]]
+
+
+def test_slow_checkpoint_transfer_is_not_duplicated():
+    async def scenario(environment):
+        service = environment.hosts["aggregator-1"].service
+        handle_peer_request = service.handle_peer_request
+
+        async def handle_slowly(request):
+            await asyncio.sleep(3)
+            return await handle_peer_request(request)
+
+        service.handle_peer_request = handle_slowly
+        assert await replicate_large_checkpoint(environment) == ["aggregator-1"]
+
+    run_scenario(scenario)
+
+
+def test_checkpoint_transfer_leaves_a_replica_once_it_is_declared_dead():
+    async def scenario(environment):
+        environment.hosts["aggregator-1"].process.pause()
+        async with asyncio.timeout(NODE_TIMEOUT_SECONDS + 1):
+            assert await replicate_large_checkpoint(environment) == ["aggregator-2"]
+
+    run_scenario(scenario)
+
+
+def test_leader_with_a_stalled_disk_keeps_publishing():
+    async def scenario(environment):
+        view = environment.get_hosts("aggregator")[0].view
+        leader = environment.hosts[get_node_name(view.snapshot.leader.instance)]
+        leader.service.replicator.write_local_blob = lambda *_: asyncio.Event().wait()
+        async with asyncio.TaskGroup() as task_group:
+            devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
+            tasks = [task_group.create_task(device.run()) for device in devices]
+            while view.snapshot.jobs[JOB_ID].latest.version < 3:
+                await view.changed.wait()
+            for task in tasks:
+                task.cancel()
 
     run_scenario(scenario)

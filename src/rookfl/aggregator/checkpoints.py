@@ -1,5 +1,7 @@
 """Shard checkpoints in memory, and their replication to other failure domains."""
 
+import asyncio
+
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.peers import (
@@ -12,6 +14,9 @@ from rookfl.storage.peers import (
 from rookfl.storage.records import Node, ShardHead
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
+
+# A second copy of a checkpoint that is merely slow adds to the load that made it slow.
+_HEDGE_BYTES_PER_SECOND = 4 * 2**20
 
 
 class CheckpointStore:
@@ -51,15 +56,31 @@ class CheckpointStore:
         """Store `checkpoint` here and on `replica_count` targets. Return the holders' instances."""
 
         async def put_on(node: Node) -> str:
-            if (await self._transport.call(node.peer_url, checkpoint)).decode() != node.instance:
+            if (await self._call_while_live(node, checkpoint)).decode() != node.instance:
                 raise UnavailableError(f"{node.name} has restarted")
             return node.instance
 
         self.put_checkpoint(checkpoint)
+        hedge_seconds = HEDGE_SECONDS + len(checkpoint.content) / _HEDGE_BYTES_PER_SECOND
         replicas = await call_hedged(
-            put_on, targets, hedge_seconds=HEDGE_SECONDS, success_count=replica_count
+            put_on, targets, hedge_seconds=hedge_seconds, success_count=replica_count
         )
         return [self._view.node.instance, *replicas]
+
+    async def _call_while_live(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
+        def check_liveness(snapshot: Snapshot) -> None:
+            if node.instance not in snapshot.live_nodes and not interruption.expired():
+                interruption.reschedule(0)
+
+        try:
+            async with asyncio.timeout(None) as interruption:
+                self._view.listeners.append(check_liveness)
+                try:
+                    return await self._transport.call(node.peer_url, checkpoint)
+                finally:
+                    self._view.listeners.remove(check_liveness)
+        except TimeoutError:
+            raise UnavailableError(f"{node.name} is not live") from None
 
     def _drop_obsolete(self, snapshot: Snapshot) -> None:
         self._checkpoints = [item for item in self._checkpoints if not _is_obsolete(item, snapshot)]

@@ -16,6 +16,8 @@ _MAX_ELECTION_TIMEOUT_MS = 50_000
 # etcd waits up to 7 s for a leadership transfer, which cannot succeed when all members stop.
 _STOP_TIMEOUT_SECONDS = 1.0
 _MAX_LINE_BYTES = 2**24
+# With TLS, etcd logs this for every request, which would fill the disk.
+_PER_REQUEST_MESSAGE = b"ignoring common name in gRPC-gateway proxy request"
 
 _logger = logging.getLogger("etcd")
 
@@ -109,6 +111,8 @@ async def run_etcd(binary: Path, arguments: list[str]) -> ExitCause:
     cause = ExitCause.UNKNOWN
     try:
         async for raw_line in process.stdout:
+            if _PER_REQUEST_MESSAGE in raw_line:
+                continue
             line = raw_line.decode(errors="replace").rstrip()
             _logger.info("%s", line)
             cause = max(cause, classify_output_line(line))

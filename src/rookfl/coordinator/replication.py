@@ -54,7 +54,12 @@ class BlobReplicator:
     async def read_blobs(
         self, job_id: str, record: VersionRecord, digests: Iterable[str]
     ) -> dict[str, bytes]:
-        return {d: await self.read_blob(BlobId(job_id, record.version, d)) for d in digests}
+        """Repairs no local copy: a leader with a slow disk would delay every round by doing so."""
+        blob_ids = [BlobId(job_id, record.version, digest) for digest in digests]
+        return {
+            blob_id.digest: await self.read_local_blob(blob_id) or await self.fetch_blob(blob_id)
+            for blob_id in blob_ids
+        }
 
     async def fetch_blob(self, blob_id: BlobId) -> bytes:
         others = [

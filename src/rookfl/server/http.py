@@ -18,6 +18,7 @@ from rookfl.protocol.errors import (
     create_error_reply,
 )
 from rookfl.server.listener import BACKLOG, READY_PATH, open_listener, parse_bearer_token
+from rookfl.storage.peers import BUFFER_SIZE
 
 _KEEPALIVE_SECONDS = 75.0
 # A client that is still writing sees a reset, not the refusal, unless its body is read to the end.
@@ -84,6 +85,7 @@ async def serve_routes(
         handler_cancellation=True,
         keepalive_timeout=_KEEPALIVE_SECONDS,
         lingering_time=_LINGER_SECONDS,
+        read_bufsize=BUFFER_SIZE,
         shutdown_timeout=_SHUTDOWN_SECONDS,
     )
     await runner.setup()

@@ -1,8 +1,7 @@
 """Requests between nodes. Each is one MessagePack POST, and each reply is bytes."""
 
 import asyncio
-import io
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from typing import Protocol
 
 import aiohttp
@@ -17,6 +16,9 @@ from rookfl.storage.records import Node
 
 PEER_PATH = "/v1/peer"
 HEDGE_SECONDS = 0.5
+# A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
+# seconds on an aggregator that is busy with uploads.
+BUFFER_SIZE = 4 * 2**20
 
 _MIN_BYTES_PER_SECOND = 2**20
 
@@ -85,8 +87,9 @@ class HttpPeerTransport:
             async with asyncio.timeout(self._timeout_seconds + len(body) / _MIN_BYTES_PER_SECOND):
                 response = await self._session.post(
                     peer_url + PEER_PATH,
-                    data=io.BytesIO(body),
-                    headers=self._headers,
+                    data=_iterate_blocks(body),
+                    headers={**self._headers, "Content-Length": str(len(body))},
+                    read_bufsize=BUFFER_SIZE,
                     timeout=aiohttp.ClientTimeout(sock_read=self._timeout_seconds),
                 )
             async with response:
@@ -96,6 +99,11 @@ class HttpPeerTransport:
         if response.status != 200:
             raise UnavailableError(f"{peer_url}: {content[:200]!r}")
         return content
+
+
+async def _iterate_blocks(content: bytes) -> AsyncIterator[memoryview]:
+    for start in range(0, len(content), BUFFER_SIZE):
+        yield memoryview(content)[start : start + BUFFER_SIZE]
 
 
 async def fetch_content(
