@@ -56,3 +56,6 @@ update. A checksum with a table of coefficients was no faster (0.9–2.1 ms befo
 Adding several updates in one pass over the sum is the next thing to try. About half of an
 aggregator's CPU time is outside these three calls: request handling in Python (token checks are
 about 8%), checkpoint copies and etcd polls. etcd itself took 8–9 CPU seconds of a 20 s round.
+
+Waiting for readiness after a short `send` or `recv`, instead of trying again, removed 40% of the
+socket calls and changed nothing measurable (96 against 95 CPU seconds), so it was dropped.

@@ -51,3 +51,9 @@ fetched them and waited for their fsync before the next step. It now leaves that
 
 Only with TLS: "ignoring common name in gRPC-gateway proxy request", about 260 bytes per transaction,
 into a log that is not rotated. The line is dropped (`tests/integration/test_local_cluster.py`).
+
+## A sealed round could wait forever
+
+Found by reading the driver. If every holder of a checkpoint reaches etcd but no coordinator reaches
+it, the holders look alive, and each leader in turn fails and resigns. The attempt is now abandoned
+by the first fetch that fails 30 node timeouts after the seal.

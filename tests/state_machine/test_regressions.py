@@ -6,6 +6,7 @@ import random
 import pytest
 
 from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.core.rounds import Phase
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.peers import PutCheckpoint
@@ -103,4 +104,21 @@ def test_leader_with_a_stalled_disk_keeps_publishing():
             for task in tasks:
                 task.cancel()
 
+
+def test_sealed_round_with_unreachable_live_holders_is_abandoned():
+    async def scenario(environment):
+        view = environment.get_hosts("aggregator")[0].view
+        devices = [Device(environment, history, str(index)) for index in range(8)]
+        tasks = [asyncio.create_task(device.run()) for device in devices]
+        while getattr(view.snapshot.jobs[JOB_ID].active_round, "phase", None) is not Phase.DRAINING:
+            await view.changed.wait()
+        for coordinator in environment.get_hosts("coordinator"):
+            for aggregator in environment.get_hosts("aggregator"):
+                environment.blocked_links.add((coordinator.name, aggregator.name))
+        while not (ended_rounds := view.snapshot.jobs[JOB_ID].ended_rounds):
+            await view.changed.wait()
+        assert "unreachable" in ended_rounds[0].abandon_reason
+        assert not any(task.done() for task in tasks)
+
+    history = History()
     run_scenario(scenario)

@@ -36,6 +36,7 @@ _FAST_POLL_SECONDS = 0.05
 _CANDIDATE_TIMEOUT_FACTOR = 0.5
 _DRAIN_TIMEOUT_FACTOR = 2
 _HOLDER_TIMEOUT_FACTOR = 10
+_FETCH_TIMEOUT_FACTOR = 30
 
 
 class JobDriver:
@@ -259,7 +260,14 @@ class JobDriver:
             )
             accumulator.add_checkpoint(content)
 
-        await asyncio.gather(*map(add_shard, heads))
+        try:
+            await asyncio.gather(*map(add_shard, heads))
+        except UnavailableError as error:
+            # The holders are alive, so other leaders get to try first.
+            fetch_seconds = _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds
+            if self._view.get_time() < active.phase_started_at + fetch_seconds:
+                raise
+            raise InvalidRoundError("the holders of a checkpoint are unreachable") from error
         return await asyncio.to_thread(
             derive_version,
             parent,
