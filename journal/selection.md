@@ -20,8 +20,11 @@ Compared by reasoning; only the last was built.
 The instant is drawn anew for each period. With a fixed offset, the same phones would always meet in
 a round, and some would never be selected if the round time divided the period.
 
-What remains: a phone whose request takes L seconds misses the selection if its slot is in the last
-L seconds, a relative loss of L over the window's length.
+That left a bias at the end of the window, where a phone whose request takes L seconds misses the
+selection if its slot is in the last L seconds. `python -m benchmarks.fairness` measured it: 4,301
+invitations for eager phones, 4,221 for fast ones and 4,078 for slow ones (p = 0.048). A candidate
+now counts only a fifth of the window (1 s) after its slot, whenever it arrived, so only a phone that
+is later than that loses anything.
 
 ## Decisions
 

@@ -32,3 +32,10 @@ async def test_pending_device_stays_a_candidate_for_return_seconds():
         pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=return_seconds)
         assert not await pool.wait_for_release(b"1", "en/0", hold_seconds=0)
         assert pool.get_candidates() == expected
+
+
+async def test_candidate_counts_only_after_its_delay():
+    pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=600)
+    await pool.wait_for_release(b"recent", "en/0", hold_seconds=0, delay_seconds=600)
+    await pool.wait_for_release(b"late", "en/0", hold_seconds=0, delay_seconds=-1)
+    assert list(pool.get_candidates()) == [b"late"]

@@ -9,6 +9,7 @@ from rookfl.storage.signals import wait_for_event
 @dataclass
 class _Candidate:
     stratum: str
+    eligible_at: float
     waiter_count: int = 0
     expires_at: float = 0.0
     released: asyncio.Event = field(default_factory=asyncio.Event)
@@ -33,19 +34,29 @@ class CandidatePool:
         now = self._loop.time()
         return any(_is_present(candidate, now) for candidate in self._candidates.values())
 
-    def get_candidates(self) -> dict[bytes, str]:
+    def get_candidates(self, includes_recent: bool = False) -> dict[bytes, str]:
         """Return the strata of the lowest `cohort_size` pseudonyms whose devices still wait."""
         now = self._loop.time()
-        present = sorted(key for key, value in self._candidates.items() if _is_present(value, now))
+        present = sorted(
+            key
+            for key, candidate in self._candidates.items()
+            if _is_present(candidate, now) and (includes_recent or candidate.eligible_at <= now)
+        )
         return {key: self._candidates[key].stratum for key in present[: self.cohort_size]}
 
-    async def wait_for_release(self, pseudonym: bytes, stratum: str, hold_seconds: float) -> bool:
-        """Add a candidate. Return True once the selection ends or lower ranks displace it."""
-        candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum))
+    async def wait_for_release(
+        self, pseudonym: bytes, stratum: str, hold_seconds: float, delay_seconds: float = 0.0
+    ) -> bool:
+        """Add a candidate that counts after `delay_seconds`.
+
+        Return True once the selection ends or lower ranks displace it.
+        """
+        eligible_at = self._loop.time() + delay_seconds
+        candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum, eligible_at))
         candidate.waiter_count, candidate.expires_at = candidate.waiter_count + 1, 0.0
         try:
             if len(self._candidates) > 2 * self.cohort_size:
-                self._release_except(self.get_candidates())
+                self._release_except(self.get_candidates(includes_recent=True))
             await wait_for_event(candidate.released, hold_seconds)
             candidate.expires_at = self._loop.time() + self._return_seconds
             return candidate.released.is_set()

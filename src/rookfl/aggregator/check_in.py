@@ -28,6 +28,9 @@ _CANDIDATE_HOLD_SECONDS = device.MAX_HOLD_SECONDS - 3
 _RETURN_FACTOR = 10
 # The width of a retry window, as a fraction of the selection window.
 _RETRY_WINDOW_FRACTION = 0.05
+# A candidate counts only this fraction of the window after its slot. Otherwise a slot just before
+# the end of the selection would be won only by devices that are eager or on a fast link.
+_ARRIVAL_ALLOWANCE_FRACTION = 0.2
 
 
 class CheckInService:
@@ -56,12 +59,15 @@ class CheckInService:
             return assignment
 
         job = self._view.snapshot.jobs[job_id]
-        if (pool := self._pools.get(job_id)) and self._has_slot(job, device_id):
+        delay_seconds = self._get_candidate_delay(job, device_id)
+        if (pool := self._pools.get(job_id)) and delay_seconds is not None:
             job_key = self._resources.get_job_key(job)
             pseudonym = selection.compute_pseudonym(job_key, pool.round_id, device_id)
             stratum = selection.format_stratum(request.locale, request.link_class)
             poll_count = pool.poll_count
-            if not await pool.wait_for_release(pseudonym, stratum, _CANDIDATE_HOLD_SECONDS):
+            if not await pool.wait_for_release(
+                pseudonym, stratum, _CANDIDATE_HOLD_SECONDS, delay_seconds
+            ):
                 if pool.poll_count == poll_count and self._is_selection_overdue(job_id):
                     # Candidates that the leader cannot reach would wait here forever.
                     raise UnavailableError("the leader does not reach this aggregator")
@@ -159,11 +165,15 @@ class CheckInService:
         due_at = job.selecting_round.phase_started_at + job.config.selection_window_seconds
         return self._view.get_time() > due_at + self._view.timeout_seconds
 
-    def _has_slot(self, job: Job, device_id: str) -> bool:
+    def _get_candidate_delay(self, job: Job, device_id: str) -> float | None:
+        """Return the time until the device counts, or None if it has no slot in the selection."""
         if job.config.check_in_period_seconds == 0:
-            return True
+            return 0.0
         last_slot, _ = self._get_slots(job, device_id)
-        return job.selecting_round is not None and last_slot >= job.selecting_round.phase_started_at
+        if job.selecting_round is None or last_slot < job.selecting_round.phase_started_at:
+            return None
+        allowance_seconds = _ARRIVAL_ALLOWANCE_FRACTION * job.config.selection_window_seconds
+        return last_slot + allowance_seconds - self._view.get_time()
 
     def _get_retry_window(self, job: Job, device_id: str) -> RetryWindow:
         window_seconds = job.config.selection_window_seconds
