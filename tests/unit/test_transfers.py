@@ -82,7 +82,7 @@ async def test_concurrent_bodies_beyond_the_memory_limit_stay_intact(tmp_path):
 
 async def test_spilled_body_is_encrypted_and_unlinked(tmp_path):
     transfer = Transfer(UploadBuffers(0, tmp_path))
-    task = await start_silent_upload(transfer, b"private delta " * 20_000)
+    task = await start_silent_upload(transfer, b"private delta " * 30_000)
     [stored] = [link.read_bytes() for link in list_open_files(tmp_path)]
     assert len(stored) > 200_000
     assert b"private" not in stored
@@ -142,3 +142,21 @@ async def test_reading_stops_at_the_capacity(tmp_path, memory_limit):
 async def test_disk_failure_is_retryable(tmp_path):
     with pytest.raises(UnavailableError, match="cannot buffer the upload"):
         await receive(Transfer(UploadBuffers(0, tmp_path / "missing")), SourceBody(b"x"))
+
+
+async def test_fast_uploads_queue_for_memory_instead_of_spilling(tmp_path, monkeypatch):
+    monkeypatch.setattr("rookfl.aggregator.buffers._TURNOVER_SECONDS", 600)
+    buffers = UploadBuffers(2000, tmp_path / "missing")
+    contents = [bytes([index]) * 900 for index in range(30)]
+    uploads = [receive(Transfer(buffers), SourceBody(c), capacity=1000) for c in contents]
+    assert await asyncio.gather(*uploads) == contents
+
+
+async def test_upload_spills_while_silent_uploads_hold_the_memory(tmp_path):
+    buffers = UploadBuffers(CAPACITY, tmp_path)
+    silent = Transfer(buffers)
+    silent_task = await start_silent_upload(silent)
+    assert await receive(Transfer(buffers), SourceBody(CONTENT)) == CONTENT
+    assert not silent_task.done()
+    silent.close()
+    await silent_task

@@ -5,14 +5,16 @@ import contextlib
 import os
 import secrets
 import tempfile
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from rookfl.aggregator.http.bodies import Body
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.signals import Signal
 
 # A cut upload loses the block that was in transfer. Each block costs a task switch.
 _SPILL_BLOCK_SIZE = 128 * 1024
@@ -20,6 +22,9 @@ _MEMORY_BLOCK_COUNT = 8
 _READ_BLOCK_SIZE = 256 * 1024
 # Complete bodies that are being read back from disk use memory beyond the limit.
 _MAX_CONCURRENT_READS = 2
+_TURNOVER_SECONDS = 0.25
+# Below the 10 s for which a phone's HTTP library waits on one write.
+_MAX_QUEUE_SECONDS = 5.0
 
 
 class UploadBuffers:
@@ -30,16 +35,37 @@ class UploadBuffers:
         self.suspended_bodies: dict[MemoryBody, None] = {}
         self._memory_limit = memory_limit
         self._reserved_size = 0
+        self._queue = asyncio.Lock()
+        self._turnover = Signal()
+        self._turnover_at = 0.0
         self._free_buffers: list[memoryview] = []
 
-    def create_body(self, capacity: int) -> "PartialBody":
-        """A suspended body gives way to a new one, since most cut uploads are never resumed."""
-        while self._reserved_size + capacity > self._memory_limit and self.suspended_bodies:
+    async def create_body(self, capacity: int) -> "PartialBody":
+        """Queue for memory while the pool turns over quickly, and spill otherwise.
+
+        Spilling costs several times the CPU of an upload to memory, so an aggregator that spilled
+        whenever its pool was full would fall further behind.
+        """
+        if capacity <= self._memory_limit:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_MAX_QUEUE_SECONDS), self._queue:
+                    while not self._make_room(capacity):
+                        async with asyncio.timeout_at(self._turnover_at + _TURNOVER_SECONDS):
+                            await self._turnover.wait()
+                    self.record_turnover()
+                    return MemoryBody(self, capacity)
+        with _convert_disk_errors():
+            return SpilledBody(self, capacity)
+
+    def record_turnover(self) -> None:
+        self._turnover_at = asyncio.get_running_loop().time()
+        self._turnover.notify()
+
+    def _make_room(self, size: int) -> bool:
+        # A suspended body gives way to a new one, since most cut uploads are never resumed.
+        while self._reserved_size + size > self._memory_limit and self.suspended_bodies:
             next(iter(self.suspended_bodies)).close()
-        if self._reserved_size + capacity > self._memory_limit:
-            with _convert_disk_errors():
-                return SpilledBody(self, capacity)
-        return MemoryBody(self, capacity)
+        return self._reserved_size + size <= self._memory_limit
 
     def reserve_buffer(self, size: int) -> memoryview:
         self._reserved_size += size
@@ -78,11 +104,13 @@ class MemoryBody:
 
     def suspend(self) -> None:
         self._buffers.suspended_bodies[self] = None
+        self._buffers.record_turnover()
 
     def close(self) -> None:
         self._buffers.suspended_bodies.pop(self, None)
         if self._buffer:
             self._buffers.release_buffer(self._buffer)
+            self._buffers.record_turnover()
         self.size, self._buffer = 0, memoryview(b"")
 
 
@@ -101,20 +129,19 @@ class SpilledBody:
         self._disk_call.set_result(None)
 
     async def append_body(self, body: Body) -> None:
-        await self._wait_for_disk()
         block = np.empty(_SPILL_BLOCK_SIZE, np.uint8).data
         while size := await body.read_into(block[: self._capacity - self.size]):
-            self.size += size
-            self._disk_call = asyncio.create_task(
-                asyncio.to_thread(self._write_block, block[:size])
-            )
+            # The previous write has normally ended by now, so this costs no task switch.
             await self._wait_for_disk()
+            self._start_disk_call(self._write_block, self._encryptor.update(block[:size]))
+            self.size += size
 
     @contextlib.asynccontextmanager
     async def read_content(self) -> AsyncIterator[memoryview]:
+        await self._wait_for_disk()
         async with self._buffers.read_semaphore:
             buffer = self._buffers.reserve_buffer(self._capacity)
-            self._disk_call = asyncio.create_task(asyncio.to_thread(self._read_blocks, buffer))
+            self._start_disk_call(self._read_blocks, buffer)
             try:
                 await self._wait_for_disk()
                 yield buffer[: self.size]
@@ -133,8 +160,11 @@ class SpilledBody:
         with _convert_disk_errors():
             await asyncio.shield(self._disk_call)
 
-    def _write_block(self, block: memoryview) -> None:
-        self._file.write(self._encryptor.update(block))
+    def _start_disk_call(self, function: Callable[[Any], None], argument: object) -> None:
+        self._disk_call = asyncio.get_running_loop().run_in_executor(None, function, argument)
+
+    def _write_block(self, ciphertext: bytes) -> None:
+        self._file.write(ciphertext)
         self._file.flush()
 
     def _read_blocks(self, buffer: memoryview) -> None:
@@ -144,10 +174,11 @@ class SpilledBody:
 
     def _close_file(self, disk_call: asyncio.Future[None]) -> None:
         def close_file() -> None:
-            # Closing flushes again, which repeats the error of a failed write.
+            # The body is discarded, so the error of its last write no longer matters.
             with contextlib.suppress(OSError):
                 self._file.close()
 
+        disk_call.exception()
         asyncio.get_running_loop().run_in_executor(None, close_file)
 
 

@@ -72,7 +72,8 @@ class Transfer:
             raise RetryableError(ErrorCode.WRONG_OFFSET, message)
         if offset == 0 or self._partial is None:
             self._discard_body()
-            self.update_id, self._partial = update_id, self._buffers.create_body(capacity)
+            self._partial = await self._buffers.create_body(capacity)
+            self.update_id = update_id
         partial = self._partial
         try:
             await partial.append_body(_SkippingBody(body, partial.size - offset))

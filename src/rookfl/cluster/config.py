@@ -97,7 +97,7 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
 class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
     # Aggregators that can fail together, such as those on one host, share a failure domain.
     failure_domain: NodeName
-    upload_memory_bytes: Annotated[int, Meta(ge=0)] = 256 * 2**20
+    upload_memory_bytes: Annotated[int, Meta(ge=0)] = 128 * 2**20
 
 
 class EtcdMemberConfig(Settings, frozen=True):
