@@ -59,8 +59,6 @@ about 8%), checkpoint copies and etcd polls. etcd itself took 8–9 CPU seconds 
 
 Waiting for readiness after a short `send` or `recv`, instead of trying again, removed 40% of the
 socket calls and changed nothing measurable (96 against 95 CPU seconds), so it was dropped.
-<<<<<<< Updated upstream
-=======
 
 ## Spilling with instant phones
 
@@ -70,4 +68,3 @@ spilled became slower, and so it collected most of the transfers. A fifth of its
 spill threads. An upload now waits for a buffer, through TCP backpressure, as long as one was
 taken or released in the last 0.25 s. Slow phones hold buffers for many seconds, so they still spill at once.
 With the queue, the default pool was halved to 128 MiB.
->>>>>>> Stashed changes
