@@ -150,15 +150,14 @@ def test_peer_and_etcd_listeners_require_a_client_certificate(create_cluster):
 
     assert get_status(config.listener.url, "/health/ready", anonymous_context) == 200
     node_context = config.peer_tls.create_client_context()
-    assert get_status(config.peer_listener.url, WITNESS_PATH, node_context, "POST") == 401
-    for url, path in [
-        (config.peer_listener.url, "/health/ready"),
-        (config.etcd_member.client_listener.url, "/version"),
-        (config.etcd_member.peer_listener.url, "/version"),
+    for url, path, method, expected_status in [
+        (config.peer_listener.url, WITNESS_PATH, "POST", 401),
+        (config.etcd_member.client_listener.url, "/version", "GET", 200),
+        (config.etcd_member.peer_listener.url, "/version", "GET", 200),
     ]:
-        assert get_status(url, path, node_context) == 200
+        assert get_status(url, path, node_context, method) == expected_status
         with pytest.raises((ssl.SSLError, ConnectionError)):
-            get_status(url, path, anonymous_context)
+            get_status(url, path, anonymous_context, method)
 
 
 def test_etcd_requests_with_tls_are_not_logged(create_cluster):
