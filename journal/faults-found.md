@@ -57,3 +57,13 @@ into a log that is not rotated. The line is dropped (`tests/integration/test_loc
 Found by reading the driver. If every holder of a checkpoint reaches etcd but no coordinator reaches
 it, the holders look alive, and each leader in turn fails and resigns. The attempt is now abandoned
 by the first fetch that fails 30 node timeouts after the seal.
+
+## A check-in storm never ended
+
+Found with 1,000 simulator processes and TLS, when 800,000 phones arrived within 60 s at 4
+aggregators: about three times what they can complete handshakes for, as after a long outage. Each
+aggregator accepted 16,000 connections, which then took turns, so every handshake outlasted the
+phone's 5 s timeout and was wasted. No round opened in 4 minutes. The listener now takes turns like
+a connection, and its backlog with TLS is 512, so the excess waits in the phones' SYN retries
+(`tests/unit/test_device_http.py`). With that change and 7 aggregators, under 3% of the check-ins failed, and
+none after the first two minutes. The run with 4 was not repeated.

@@ -217,3 +217,32 @@ async def test_loop_iteration_serves_a_bounded_number_of_ready_connections():
     await scheduler.close()
     for client, _ in pairs:
         client.close()
+
+
+async def test_listener_waits_for_its_turn_behind_ready_streams():
+    served_count, served_counts_at_accept = 0, []
+
+    async def serve(stream):
+        nonlocal served_count
+        await stream.receive_pending()
+        served_count += 1
+
+    def accept():
+        listener.accept()[0].close()
+        served_counts_at_accept.append(served_count)
+
+    scheduler, pairs = Scheduler(), [socket.socketpair() for _ in range(200)]
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        scheduler.add_listener(listener, accept)
+        for _, connection in pairs:
+            connection.setblocking(False)
+            scheduler.add_connection(connection, serve)
+        await asyncio.sleep(0)
+        for client, _ in pairs:
+            stack.enter_context(client).send(b"x")
+        stack.enter_context(socket.create_connection(listener.getsockname()))
+        while not served_counts_at_accept:  # noqa: ASYNC110 (counts loop iterations)
+            await asyncio.sleep(0)
+        await scheduler.close()
+    assert served_counts_at_accept[0] >= len(pairs) - 32

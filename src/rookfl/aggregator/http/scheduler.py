@@ -21,10 +21,16 @@ class Scheduler:
 
     def __init__(self) -> None:
         self.streams: dict[int, Stream] = {}
+        self._listeners: dict[int, Callable[[], None]] = {}
         self._epoll = select.epoll()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self._epoll, self._dispatch_events)
         self._check_timeouts()
+
+    def add_listener(self, listener: socket.socket, accept: Callable[[], None]) -> None:
+        """Call `accept` in turn with the streams, so that it cannot outpace them under overload."""
+        self._listeners[listener.fileno()] = accept
+        self._epoll.register(listener, select.EPOLLIN)
 
     def add_connection(
         self, connection: socket.socket, serve: Callable[[Stream], Coroutine[Any, Any, None]]
@@ -50,7 +56,10 @@ class Scheduler:
 
     def _dispatch_events(self) -> None:
         for descriptor, events in self._epoll.poll(0, _TURNS_PER_ITERATION):
-            self.streams[descriptor].handle_events(events)
+            if accept := self._listeners.get(descriptor):
+                accept()
+            else:
+                self.streams[descriptor].handle_events(events)
 
     def _check_timeouts(self) -> None:
         now = self._loop.time()

@@ -30,7 +30,9 @@ logger = logging.getLogger(__name__)
 
 Handler = Callable[[Request], Awaitable[Response]]
 
-_ACCEPTS_PER_ITERATION = 64
+_ACCEPTS_PER_TURN = 128
+# About 0.5 s of handshakes. In a longer queue every client would time out before its turn.
+_TLS_BACKLOG = 512
 _LINGER_SECONDS = 120.0
 # The other descriptors are left for etcd, peers and spilled uploads.
 _CONNECTION_SHARE = 0.8
@@ -43,11 +45,11 @@ async def serve_requests(
     """Listen for the duration of the context. A handler is cancelled if its client disconnects."""
     server_socket, ssl_context = open_listener(listener, tls)
     max_connection_count = _CONNECTION_SHARE * resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-    scheduler, loop = Scheduler(), asyncio.get_running_loop()
+    scheduler = Scheduler()
 
     def accept_connections() -> None:
         # The event loop's own server accepts one connection per iteration, too few under load.
-        for _ in range(_ACCEPTS_PER_ITERATION):
+        for _ in range(_ACCEPTS_PER_TURN):
             try:
                 connection, _ = server_socket.accept()
             except OSError:
@@ -68,12 +70,11 @@ async def serve_requests(
     with server_socket:
         server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         server_socket.setblocking(False)
-        server_socket.listen(BACKLOG)
-        loop.add_reader(server_socket.fileno(), accept_connections)
+        server_socket.listen(_TLS_BACKLOG if ssl_context else BACKLOG)
+        scheduler.add_listener(server_socket, accept_connections)
         try:
             yield
         finally:
-            loop.remove_reader(server_socket.fileno())
             await scheduler.close()
 
 
