@@ -28,14 +28,20 @@ def compute_reference_step(optimizer, shapes, parent, moments, mean, step_number
         rate *= max(optimizer.min_rate_fraction, linear_decay)
         return rate * first / (np.sqrt(second) + optimizer.epsilon), next_moments
 
-    tail = optimizer.tail_rate_fraction * min(1, optimizer.decay_rounds / step_number) ** 0.5
-    rate = optimizer.learning_rate * max(tail, linear_decay)
-    rate /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
-    steps, start = [], 0
+    layout, stop = [], 0
     for name, shape in sorted(shapes.items()):
-        span = slice(start, start := start + math.prod(shape))
-        sides = [(math.prod(shape[:i]), math.prod(shape[i:])) for i in range(len(shape) + 1)]
-        delta = mean[span].reshape(min(sides, key=sum))
+        layout.append((name, shape, slice(stop, stop := stop + math.prod(shape))))
+    tail = optimizer.tail_rate_fraction * min(1, optimizer.decay_rounds / step_number) ** 0.5
+    fine_tune = moments.get("fine_tune", optimizer.fine_tune)
+    if fine_tune is None:
+        fine_tune = any(_is_trained(_reshape(parent[span], shape)) for _, shape, span in layout)
+    next_moments["fine_tune"] = fine_tune
+    fraction = tail * min(1, step_number / 10) if fine_tune else max(tail, linear_decay)
+    rate = optimizer.learning_rate * fraction
+    rate /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
+    steps = []
+    for name, shape, span in layout:
+        delta = _reshape(mean[span], shape)
         is_wide = delta.shape[0] < delta.shape[1]
         direction = _compute_direction(
             optimizer, name, delta.T if is_wide else delta, update_moment
@@ -45,6 +51,21 @@ def compute_reference_step(optimizer, shapes, parent, moments, mean, step_number
             scale = max(scale, 0.1)
         steps.append(rate * scale * (direction.T if is_wide else direction).ravel())
     return np.concatenate(steps), next_moments
+
+
+def _reshape(values, shape):
+    sides = [(math.prod(shape[:i]), math.prod(shape[i:])) for i in range(len(shape) + 1)]
+    return values.reshape(min(sides, key=sum))
+
+
+def _is_trained(matrix):
+    columns = matrix if matrix.shape[0] < matrix.shape[1] else matrix.T
+    units = _divide_rows(columns, np.sum(columns**2, axis=1, keepdims=True))
+    statistic = pair_count = 0
+    for block in np.split(units, range(64, len(units), 64)):
+        statistic += units.shape[1] * np.sum(np.triu(block @ block.T, 1) ** 2)
+        pair_count += math.comb(np.count_nonzero(block.any(axis=1)), 2)
+    return statistic > 1.25 * pair_count + 60
 
 
 def _compute_direction(optimizer, name, delta, update_moment):

@@ -40,8 +40,6 @@ ARMS = {
     "no-clipping": create_default_recipe(adaptive_clipping=False),
     "no-step-budget": create_default_recipe(training={"max_step_count": 1000}),
     "close-first-3000": create_default_recipe(goal_count=3000),
-    "close-tail-0.1": create_default_recipe(close_tail_fraction=0.1),
-    "close-tail-0.2": create_default_recipe(close_tail_fraction=0.2),
     "close-deadline-25": create_default_recipe(close_tail_fraction=0, deadline_seconds=25),
     "close-deadline-150": create_default_recipe(close_tail_fraction=0),
     **{

@@ -33,13 +33,13 @@ class Attempt(Struct, frozen=True):
 
 
 class InProcessJob:
-    def __init__(self, case, config, split, preset="small"):
+    def __init__(self, case, config, split, preset="small", initial_model=None):
         self._case, self._config = case, config
         self._sizes = next_word.PRESET_SIZES[preset]
         self.settings = next_word.parse_sgd_settings(config.assigned_training)
         self._held_out_set = _get_held_out_set(case.scenario.language_seed, split)
-        self._model = next_word.create_model(preset, case.scenario.seed)
-        self._latest = create_initial_version("accuracy", config, self._model)
+        self.model = initial_model or next_word.create_model(preset, case.scenario.seed)
+        self._latest = create_initial_version("accuracy", config, self.model)
         self._cohort_size = config.cohort_size
 
     def run_attempt(self, round_id):
@@ -72,8 +72,8 @@ class InProcessJob:
                 entries=accumulator.entries.values(),
             )
             content = self._latest.blobs[self._latest.record.model_digest]
-            self._model = tensors.decode_tensors(content)
-            accuracies = next_word.compute_accuracies(self._model, self._held_out_set)
+            self.model = tensors.decode_tensors(content)
+            accuracies = next_word.compute_accuracies(self.model, self._held_out_set)
         self._cohort_size = rounds.get_next_cohort_size(config, len(invitations), len(counted))
         return Attempt(
             seconds=close_time + timeline.ROUND_OVERHEAD_SECONDS,
@@ -85,8 +85,8 @@ class InProcessJob:
         )
 
     def sum_updates(self, plan, reports):
-        schema = tensors.get_schema(self._model)
-        base = tensors.flatten_tensors(self._model)
+        schema = tensors.get_schema(self.model)
+        base = tensors.flatten_tensors(self.model)
         apply_encoding(base, schema, self._config.download_encoding)
         accumulator = Accumulator(base.size)
         generator = np.random.default_rng([self._case.scenario.seed, self._latest.record.version])

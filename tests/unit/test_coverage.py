@@ -18,17 +18,19 @@ def measure_tail(invited_counts, *samples):
     return history.get_tail_fraction()
 
 
-def test_slow_stratum_counts_by_its_invitations_and_not_by_its_updates():
+def test_slowest_stratum_decides():
     samples = [(1, {}), (8, {"a/3": 2900, "a/0": 75}), (9, {"a/3": 2900, "a/0": 80})]
     last_sample = 10, {"a/3": 2900, "a/0": 100}
     tail_fraction = measure_tail({"a/3": 3000, "a/0": 1000}, *samples, last_sample)
-    assert tail_fraction == pytest.approx(1000 / 4000 * 25 / 100 + 3 / 3000)
+    assert tail_fraction == pytest.approx(25 / 100 + 3 / 3000)
 
 
-@pytest.mark.parametrize(("earlier_count", "count"), [(0, 0), (4, 10)])
-def test_stratum_that_has_hardly_started_keeps_the_round_open(earlier_count, count):
-    samples = (8, {"a/0": 4000, "b/0": earlier_count}), (10, {"a/0": 4000, "b/0": count})
-    assert measure_tail({"a/0": 5900, "b/0": 100}, *samples) == 1
+@pytest.mark.parametrize(
+    ("fast_count", "silent_count", "expected"), [(5900, 100, 1), (5900, 99, 0.02), (190, 11, 1)]
+)
+def test_stratum_without_updates_keeps_the_round_open(fast_count, silent_count, expected):
+    samples = (8, {"a/3": 150}), (10, {"a/3": 150})
+    assert measure_tail({"a/3": fast_count, "b/0": silent_count}, *samples) == expected
 
 
 def test_small_strata_are_pooled_by_link_class():

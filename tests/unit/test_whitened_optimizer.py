@@ -7,11 +7,17 @@ from hypothesis import strategies as st
 
 from benchmarks.reference_optimizers import compute_reference_step
 from rookfl.core.config import WhitenedConfig
-from rookfl.core.optimizers import compute_step, get_whitened_learning_rate
+from rookfl.core.optimizers import compute_step, get_whitened_learning_rate, is_model_trained
 from rookfl.core.tensors import flatten_tensors, get_schema
 
 CONFIG = WhitenedConfig(
-    learning_rate=0.5, beta1=0.55, beta2=0.7, damping=1e-4, decay_rounds=4, tail_rate_fraction=0.1
+    learning_rate=0.5,
+    beta1=0.55,
+    beta2=0.7,
+    damping=1e-4,
+    decay_rounds=4,
+    tail_rate_fraction=0.1,
+    fine_tune=False,
 )
 SHAPES = st.one_of(
     st.lists(st.integers(1, 5), max_size=4).map(tuple), st.sampled_from([(70, 130), (150, 65)])
@@ -25,11 +31,11 @@ def compute_first_step(tensor, delta):
 
 
 @settings(derandomize=True, deadline=None, max_examples=30)
-@given(st.lists(SHAPES, min_size=1, max_size=6), st.integers(0, 2**32))
-def test_steps_match_the_independent_reference(shapes, seed):
+@given(st.lists(SHAPES, min_size=1, max_size=6), st.integers(0, 2**32), st.sampled_from([0, 1]))
+def test_steps_match_the_independent_reference(shapes, seed, mean_value):
     generator, config = np.random.default_rng(seed), WhitenedConfig(decay_rounds=2)
     model = {
-        f"t{index}": generator.normal(size=shape).astype(np.float32)
+        f"t{index}": generator.normal(mean_value, size=shape).astype(np.float32)
         for index, shape in enumerate(shapes)
     }
     parent, state, moments = flatten_tensors(model).astype(np.float64), {}, {}
@@ -77,5 +83,25 @@ def test_empty_tensor_is_skipped():
 
 
 def test_rate_decays_linearly_and_then_with_the_inverse_square_root():
-    rates = [get_whitened_learning_rate(CONFIG, step_number) for step_number in (1, 3, 16, 400)]
+    rates = [get_whitened_learning_rate(CONFIG, number, False) for number in (1, 3, 16, 400)]
     assert rates == pytest.approx([0.5, 0.25, 0.05 / 2, 0.05 / 10])
+
+
+@pytest.mark.parametrize("shape", [(9,), (3, 2), (512, 16), (64, 64), (32, 3584), (64, 32, 3, 3)])
+def test_random_initialization_is_not_taken_for_training(shape):
+    generator = np.random.default_rng(0)
+    for _ in range(20):
+        tensors = np.zeros(shape), generator.normal(size=shape), generator.uniform(-1, 1, shape)
+        assert not any(is_model_trained({"w": tensor.astype(np.float32)}) for tensor in tensors)
+
+
+def test_trained_model_gets_small_steps_in_every_round():
+    generator = np.random.default_rng(0)
+    random = generator.normal(size=(200, 20))
+    trained = random + 0.5 * np.outer(generator.normal(size=200), generator.normal(size=20))
+    state = {}
+    # The first model decides, so the second step is small although its model is random.
+    for step_number, tensor in enumerate([trained, random], start=1):
+        model = {"w": tensor.astype(np.float32)}
+        step, state = compute_step(WhitenedConfig(), state, model, random.ravel(), step_number)
+        assert 0 < np.linalg.norm(step) < 0.02 * np.linalg.norm(tensor)

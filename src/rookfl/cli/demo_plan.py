@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from rookfl.core.config import AdamConfig, JobConfig
+from rookfl.core.config import JobConfig, WhitenedConfig
 from rookfl.simulator.scenario import Scenario
 
 _COHORT_SIZE = 6000
@@ -28,11 +28,8 @@ def create_demo_plan(core_count: int, round_count: int | None) -> DemoPlan:
     # Up to 16 cores, a round is limited by CPU time, and its duration grows by this factor.
     slowdown = max(1.0, 16 / core_count)
     round_count = round_count or max(5, round(35 / slowdown))
-    optimizer = AdamConfig(
-        learning_rate=0.2,
-        warmup_rounds=min(5, max(1, round_count // 3)),
-        decay_rounds=round_count * 3 // 2,
-    )
+    # A short run ends its decay early, so that its last version is not a noisy one.
+    optimizer = WhitenedConfig(decay_rounds=min(WhitenedConfig().decay_rounds, round_count + 2))
     return DemoPlan(
         round_count=round_count,
         aggregator_count=min(max(core_count // 4, 3), 8),

@@ -55,6 +55,8 @@ class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):
     damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.1
     decay_rounds: PositiveInt = 27
     tail_rate_fraction: Fraction = 0.07
+    # Unset, it is true if the initial model's matrices are not random.
+    fine_tune: bool | None = None
 
 
 OptimizerConfig = AverageConfig | AdamConfig | WhitenedConfig
@@ -70,7 +72,7 @@ class JobConfig(Settings, frozen=True):
     max_cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] | None = None
     quorum: PositiveInt = 3000
     deadline_seconds: Seconds = 150.0
-    close_tail_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.15
+    close_tail_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.2
     goal_count: PositiveInt | None = None
     max_version: PositiveInt | None = None
 

@@ -1,4 +1,4 @@
-"""The measure behind the early close: how much of a round's weight is still arriving.
+"""The measure behind the early close: whether any stratum's updates are still arriving.
 
 It uses no completion rate from earlier rounds. An early close lowers those rates, so a rule that
 compared against them would close earlier in every round (journal/close-rule.md).
@@ -14,8 +14,8 @@ from rookfl.core.selection import get_link_class
 _WINDOW_FRACTION = 0.2
 # Smaller strata are pooled by link class, because they often have no update by chance.
 _MIN_GROUP_SIZE = 100
-# A group that received more than this fraction of its updates in the window has just started.
-_MAX_GROUP_TAIL_FRACTION = 0.5
+# A pool that is still smaller is waited for only if it has this share of the invitations.
+_MIN_GROUP_SHARE = 0.05
 # With no arrival among n, the 95% confidence bound of the rate is 3 / n.
 _CONFIDENCE_COUNT = 3
 
@@ -40,20 +40,21 @@ class ArrivalHistory:
             self._samples.popleft()
 
     def get_tail_fraction(self) -> float:
-        """Return the fraction of a group's updates that arrived in the window, averaged by size.
+        """Return the largest fraction of any group's updates that arrived in the window.
 
-        The result is 1 if the samples do not span the window, or if a group has hardly started.
+        The result is 1 if the samples do not span the window, or if a group has no update. A mean
+        over the groups would let a fast majority close the round on a slow minority.
         """
         (first_age, earlier_counts), (round_age, counts) = self._samples[0], self._samples[-1]
         if first_age > _get_window_start(round_age) or not counts.total():
             return 1.0
-        tail_fraction = _CONFIDENCE_COUNT / counts.total()
-        for group, invited_count in self._invited_counts.items():
-            fraction = 1 - earlier_counts[group] / counts[group] if counts[group] else 1.0
-            if fraction > _MAX_GROUP_TAIL_FRACTION and invited_count >= _MIN_GROUP_SIZE:
-                return 1.0
-            tail_fraction += fraction * invited_count / self._invited_counts.total()
-        return min(tail_fraction, 1.0)
+        min_size = min(_MIN_GROUP_SIZE, _MIN_GROUP_SHARE * self._invited_counts.total())
+        tail_fraction = max(
+            1 - earlier_counts[group] / counts[group] if counts[group] else 1.0
+            for group, invited_count in self._invited_counts.items()
+            if invited_count >= min_size
+        )
+        return min(1.0, tail_fraction + _CONFIDENCE_COUNT / counts.total())
 
     def _sum_groups(self, counts: Mapping[str, int]) -> Counter[str]:
         totals: Counter[str] = Counter()

@@ -5,6 +5,7 @@ Only exactly rounded operations are used, so every machine derives the same step
 
 import math
 from fractions import Fraction
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,6 +21,7 @@ _MAX_BIAS_CORRECTION_STEPS = 10_000
 # A relative step could never move a bias, or any other tensor that starts at 0.
 _FALLBACK_SCALE = 0.1
 _FULL_RATE_MATRIX_COUNT = 3
+_FINE_TUNE_WARMUP_ROUNDS = 10
 # Keeps a row of zeros at zero. Every other row is many orders of magnitude larger.
 _TINY = 1e-100
 
@@ -45,10 +47,24 @@ def get_adam_learning_rate(config: AdamConfig, step_number: int) -> float:
     return config.learning_rate * warmup * decay
 
 
-def get_whitened_learning_rate(config: WhitenedConfig, step_number: int) -> float:
+def get_whitened_learning_rate(config: WhitenedConfig, step_number: int, fine_tune: bool) -> float:
     """Decay linearly, then with the inverse square root, which needs no known last round."""
     tail = config.tail_rate_fraction * math.sqrt(min(1.0, config.decay_rounds / step_number))
+    if fine_tune:
+        # The large early steps would erase what the initial model has learned.
+        return config.learning_rate * tail * min(1.0, step_number / _FINE_TUNE_WARMUP_ROUNDS)
     return config.learning_rate * max(tail, 1 - (step_number - 1) / config.decay_rounds)
+
+
+def is_model_trained(model: Tensors) -> bool:
+    """Return whether any matrix has columns that correlate more than random ones would."""
+    return any(
+        whitening.has_correlated_columns(
+            _view_as_tall_matrix(tensor.ravel(), tensor.shape).astype(np.float64, order="C")
+        )
+        for tensor in model.values()
+        if tensor.size
+    )
 
 
 def compile_optimizers() -> None:
@@ -86,11 +102,14 @@ def _compute_whitened_step(
 ) -> tuple[Vector, Tensors]:
     """docs/learning.md defines the step, and journal/server-optimizer.md gives the reasons."""
     step = np.empty_like(mean_delta)
-    next_state: Tensors = {}
+    fine_tune = config.fine_tune
+    if fine_tune is None:
+        fine_tune = bool(state["fine_tune"][0]) if state else is_model_trained(model)
+    next_state: Tensors = {"fine_tune": np.array([fine_tune], np.float32)}
     # The relative changes of consecutive layers add up in the model's output.
     matrix_count = sum(tensor.ndim > 1 for tensor in model.values())
     depth_factor = _FULL_RATE_MATRIX_COUNT / max(matrix_count, _FULL_RATE_MATRIX_COUNT)
-    rate = depth_factor * get_whitened_learning_rate(config, step_number)
+    rate = depth_factor * get_whitened_learning_rate(config, step_number, fine_tune)
 
     def update_average(key: str, value: Vector, beta: float) -> Vector:
         average = beta * _get_moment(state, key) + (1 - beta) * value
@@ -121,7 +140,7 @@ def _compute_whitened_step(
     return step, next_state
 
 
-def _view_as_tall_matrix(values: Vector, shape: tuple[int, ...]) -> Vector:
+def _view_as_tall_matrix(values: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
     """Split the axes where the two sides are most nearly equal, and put the longer side first."""
     row_counts = (math.prod(shape[:index]) for index in range(len(shape) + 1))
     matrix = values.reshape(min(row_counts, key=lambda count: count + values.size // count), -1)

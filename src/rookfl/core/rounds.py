@@ -10,7 +10,7 @@ from rookfl.core.config import JobConfig
 # Selection of the next cohort starts when this fraction of the closing count has reported.
 _SELECTION_START_FRACTION = 0.95
 # It also starts when the tail fraction is within this factor of `close_tail_fraction`.
-_SELECTION_START_TAIL_FACTOR = 2.0
+_SELECTION_START_TAIL_FACTOR = 1.5
 # The expected number of updates is kept this many standard deviations above the quorum. The
 # completion rate comes from a single attempt, which doubles the variance.
 _QUORUM_MARGIN = 6.0

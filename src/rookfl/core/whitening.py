@@ -46,6 +46,23 @@ def compute_gram_blocks(matrix: Matrix) -> Matrix:
 
 
 @numba.njit(nogil=True, cache=True)
+def has_correlated_columns(matrix: Matrix) -> bool:
+    """Apply a chi-squared test of independence to the pairs of columns within each block."""
+    blocks = compute_gram_blocks(matrix)
+    statistic, pair_count = 0.0, 0
+    for first in range(len(blocks)):
+        offset = first % BLOCK_SIZE
+        for second in range(offset):
+            norms = blocks[first, offset] * blocks[first - offset + second, second]
+            if norms > 0:
+                statistic += len(matrix) * blocks[first, second] * blocks[first, second] / norms
+                pair_count += 1
+    # For independent values, the statistic has mean pair_count and variance 2 * pair_count, so
+    # this bound is at least 5 standard deviations above the mean.
+    return statistic > 1.25 * pair_count + 60
+
+
+@numba.njit(nogil=True, cache=True)
 def _invert_damped(block: Matrix, damping: float) -> Matrix:
     """Invert `identity + block / (damping * mean eigenvalue)` by Gauss-Jordan elimination."""
     size = block.shape[0]
