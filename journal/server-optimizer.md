@@ -74,9 +74,7 @@ matrices fixed that.
 | 7-layer classifier | 0.50 | 1.7 | 0.89 | 1.54 |
 | 7-layer regression | 0.16 | 0.69 | 0.31 | 0.82 |
 
-The defaults are wrong for fine-tuning: a trained classifier's loss went from 0.21 to 3.8, and needed
-30 rounds to return. With `learning_rate = 0.03` it peaked at 0.22. No convolutional, recurrent or
-attention model was tried.
+No convolutional, recurrent or attention model was tried.
 
 ## Schedule
 
@@ -90,3 +88,30 @@ the version, so a run needs no known end. Tail fractions of 0.05, 0.1 and 0.2 en
 One step on 2,084,864 parameters takes 75 ms of one core, and Adam's takes 79 ms. The state is about
 the model's size, half of Adam's. The loops have a fixed order and no fast-math; a test pins a step's
 digest, which is the same with AVX-512 and with `NUMBA_CPU_NAME=generic`.
+
+## Trained initial models
+
+The first version of the defaults destroyed a trained model, which is the usual start in production.
+`python -m experiments.warm_start` pretrains with Adam and then runs 40 rounds (one seed).
+
+| Initial model | Invited | Schedule | Version 0 | Lowest | Round 40 |
+|---|---|---|---|---|---|
+| Trained | 1,500 | From scratch | 55.2 | 8.1 | 41.2 |
+| Trained | 1,500 | Default | 55.2 | 55.2 | 56.5 |
+| Half-trained | 1,500 | Default | 42.4 | 42.4 | 52.5 |
+| Trained | 50 | Default | 55.2 | 51.9 | 52.3 |
+| Random | 50 | Default | 0.0 | 0.0 | 40.9 |
+
+Options, of which only the last was built:
+
+- A small default rate. From scratch, a rate of 0.03 is slower than Adam on most of the models above.
+- A rate that follows the signal-to-noise ratio of the mean delta. A model that was trained on other
+  data has a strong signal too, and a large step creates the signal that would justify the next.
+- **Test version 0 for randomness.** The columns of a randomly initialized matrix are uncorrelated,
+  and training correlates them. The test needs no update, so it does not depend on the cohort or the
+  data. A trained model gets only the tail's rate, which is what a run from scratch uses once it is
+  trained. A false alarm costs speed. A miss (tiny matrices, vectors only, very little training)
+  costs what the model had learned, and `fine_tune = true` prevents it.
+
+With 30 updates per round, noise still costs a trained model 3 points. A rate that scales with the
+number of updates should fix that, and was not built.

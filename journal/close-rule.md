@@ -1,0 +1,77 @@
+# Closing a round, and growing the cohort
+
+## Problem
+
+Dropouts are mostly silent, so a round cannot wait for every report. With the 8-bit download and the
+4-bit upload, the last finisher arrives after about 45 s, and the default deadline is 150 s. A tuned
+deadline fits one model size and one population. Closing too early cuts off whole dialects.
+
+Prototype results, with propensity weights (a different draw of the language, baseline 57.5):
+
+| Rule | Round (s) | Accuracy | Worst dialect |
+|---|---|---|---|
+| First 3,000 | 61 | 55.6 | 35.0 |
+| Quorum, and 12% of each region's invitations | 63 | 55.9 | 41.4 |
+| Quorum, and 10% of each link class's invitations | 68 | 56.4 | 45.4 |
+| Deadline 100 s | 100 | 56.9 | 51.4 |
+| Deadline 132 s | 132 | 56.8 | 51.8 |
+
+## Options
+
+Rejected by reasoning:
+
+- **Close when each stratum has a fraction of its expected updates.** The expectation is learned from
+  rounds that closed early, so each round would close earlier than the last.
+- **The same, learned only from occasional rounds that run to the deadline.** One such round costs
+  as much as three others, and the target is reached in about 23.
+- **An adaptive deadline from the last round's arrival times.** Those are censored in the same way.
+
+What was built looks only at the present round. A stratum's *tail fraction* is the share of its
+updates that arrived in the last fifth of the round's age. It has no time constant and no memory.
+The question was how to combine the strata. The table gives the range over six rounds of the closing
+time in seconds, and of the percentage of the four slowest dialects' finishers that were counted.
+
+| Combination, threshold | Default | Time zones | Slow phones with most text |
+|---|---|---|---|
+| Mean, 0.15 | 20–24 s, 29–54% | 8–25 s, 3–62% | 16–30 s, 13–68% |
+| Mean, 0.05 | 37–40 s, 96–100% | 16–34 s, 25–97% | 36–40 s, 93–100% |
+| Root mean square, 0.15 | 34–37 s, 92–97% | 8–28 s, 3–78% | 24–34 s, 48–87% |
+| Maximum over link classes, 0.15 | 34–37 s, 92–97% | 22–34 s, 38–94% | 35–39 s, 84–100% |
+| Maximum over strata, 0.3 | 34–37 s, 92–98% | 18–28 s, 24–78% | 26–42 s, 52–100% |
+| **Maximum over strata, 0.2** | 37–40 s, 96–100% | 22–41 s, 44–100% | 42–46 s, 100% |
+
+## The wrong first choice
+
+The mean at 0.15 came first, because it was best on the tuning scenario: 24 rounds of 28.6 s, or
+686 s to target, for 57.21 at round 100. That was 7.2 times faster than the best control, and 1.8
+times at equal encoding. The weights hid that it counted under half of the slowest phones.
+
+It broke the promise on the time-zone scenario, with a gap of 3.8 points and 18 on the worst dialect.
+There a fast majority finished in 8 to 15 s and diluted the slow minority's tail fraction. On
+validation users at round 55, it gave 55.7, a threshold of 0.07 gave 57.0, and the full deadline gave
+58.2. The maximum makes rounds half as long again on the tuning scenario, and was chosen because the
+promise matters more than the ratio. The time-zone and slow-text scenarios informed this choice, so
+they no longer count as unseen for the close rule.
+
+## Details
+
+- Strata with under 100 invitations are pooled by link class, or chance would leave one empty in most
+  rounds. A stratum that is large enough and has no update holds the round until the deadline.
+- `3 / update count` is added, so a round with 15 updates or fewer never closes early.
+- The leader keeps the samples in memory, and discards them when a shard's owner fails or changes. A
+  pause in the commits would look like the end of the arrivals.
+
+## Cohort growth
+
+In a prototype, one region's outage left 2,840 finishers and every later round was abandoned. The next
+cohort is now sized so that the last sealed attempt's completion rate would put the expected count 6
+standard deviations above the quorum, up to `max_cohort_size`. At 60% completion it stays 6,000.
+Attempts that lost a shard while open are ignored. An attempt that reached `goal_count` understates
+the rate, so it shrinks the cohort by 5% instead. The cohort size is not an input to any weight.
+
+In the `collapse` scenario, FedAdam with a fixed cohort and deadline abandoned 165 of the 178
+attempts from the collapse on, over two seeds. [Learning](../docs/learning.md) has the default's figure.
+
+Prototype results on the weights, which were kept as they were: without propensity weights 55.7 and
+45.1 on the worst dialect; with them 56.8 and 51.8; post-stratification the same; invitations tilted
+toward slow strata 56.2 and 46.3 alone, and no gain on top of the weights.
