@@ -225,3 +225,26 @@ def test_text_in_a_request_is_caught(history):
     request = check_in.request | {"typed_text": "hello"}
 
     assert get_broken_promises(add_event(history, replace(check_in, request=request))) == {"P22"}
+
+
+def test_weight_that_breaks_the_rule_is_caught(history):
+    first, *others = get_entries(history)
+    entries = [replace(first, weight=first.weight + 1), *others]
+
+    assert "P2" in get_broken_promises(replace_entries(history, entries))
+
+
+def test_publication_of_an_abandoned_round_is_caught(history):
+    attempt = HistoryIndex(history).attempts[decode_manifest(history.manifests[1]).round_id]
+    accepted = next(item for item in attempt.replies if item.reply.get("status") == "accepted")
+    refusal = replace(accepted, reply={"code": "round_abandoned", "retryable": False})
+
+    assert "P10" in get_broken_promises(add_event(history, refusal))
+
+
+def test_second_ticket_for_one_phone_is_caught(history):
+    exchanges = history.select_events(Exchange)
+    check_in = next(item for item in exchanges if item.reply.get("status") == "assigned")
+    second_check_in = replace(check_in, reply=check_in.reply | {"ticket": "other"})
+
+    assert get_broken_promises(add_event(history, second_check_in)) == {"P21"}
