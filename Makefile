@@ -3,7 +3,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 INSTALLED := .venv/.installed
 # A test worker runs whole clusters, so it gets several cores.
-TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores >= 32 ? 8 : cores >= 8 ? cores / 4 : 2)))
+TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores >= 32 ? 8 : (cores + 3) / 4)))
 
 .PHONY: install demo test lint lock
 
