@@ -1,0 +1,46 @@
+"""`format_1/` holds a job as format version 1 stores it. Never regenerate it."""
+
+import itertools
+import shutil
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from rookfl.core.manifest import decode_manifest
+from rookfl.core.verification import verify_version
+from rookfl.storage import records
+from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.snapshot import decode_snapshot
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "format_1"
+JOB_RECORD = (FIXTURE_DIRECTORY / "job.msgpack").read_bytes()
+
+
+def decode_job(content):
+    return decode_snapshot({records.JOB_PREFIX + "job": content}).jobs["job"]
+
+
+@pytest.fixture
+def blobs(tmp_path):
+    store = BlobStore(shutil.copytree(FIXTURE_DIRECTORY / "blobs", tmp_path / "blobs"))
+    return {
+        digest: store.read_blob(BlobId("job", record.version, digest))
+        for record in decode_job(JOB_RECORD).recent_versions
+        for digest in record.digests
+    }
+
+
+def test_stored_versions_are_rederived_bit_for_bit(blobs):
+    pairs = itertools.pairwise(decode_job(JOB_RECORD).recent_versions)
+    results = [verify_version(record, parent, blobs) for parent, record in pairs]
+    assert [(result.version, result.is_rederived) for result in results] == [(1, True), (2, True)]
+
+
+def test_later_formats_are_refused(blobs):
+    job = msgspec.msgpack.decode(JOB_RECORD)
+    with pytest.raises(msgspec.ValidationError, match="format_version 2"):
+        decode_job(msgspec.msgpack.encode(job | {"format_version": 2}))
+    manifest = msgspec.json.decode(blobs[decode_job(JOB_RECORD).latest.manifest_digest])
+    with pytest.raises(ValueError, match="format_version 2"):
+        decode_manifest(msgspec.json.encode(manifest | {"format_version": 2}))
