@@ -3,7 +3,7 @@
 ## Problem
 
 Dropouts are mostly silent, so a round cannot wait for every report. With the 8-bit download and the
-4-bit upload, the last finisher arrives after about 45 s, and the default deadline is 150 s. A tuned
+4-bit upload, the last finisher arrives after about 40 s, and the default deadline is 150 s. A tuned
 deadline fits one model size and one population. Closing too early cuts off whole dialects.
 
 Prototype results, with propensity weights (a different draw of the language, baseline 57.5):
@@ -70,7 +70,7 @@ Attempts that lost a shard while open are ignored. An attempt that reached `goal
 the rate, so it shrinks the cohort by 5% instead. The cohort size is not an input to any weight.
 
 In the `collapse` scenario, FedAdam with a fixed cohort and deadline abandoned 165 of the 178
-attempts from the collapse on, over two seeds. [Learning](../docs/learning.md) has the default's figure.
+attempts from the collapse on, over two seeds. The defaults abandoned 1.
 
 Prototype results on the weights, which were kept as they were: without propensity weights 55.7 and
 45.1 on the worst dialect; with them 56.8 and 51.8; post-stratification the same; invitations tilted

@@ -27,8 +27,10 @@ with per-region variates, and 56.9 with Mime's term from an extra round trip; wi
 
 ## Decision
 
-Limiting the steps is what limits drift, so every assignment carries `max_step_count = 4`. It also
-bounds the training time: a phone with 512 examples needed up to 100 s. The proximal term is on at
+Every assignment carries `max_step_count = 4`. That keeps a device out of the heavy regime and bounds
+its training time: a phone with 512 examples needs up to 100 s. It was expected to shorten rounds and
+did not. With one epoch and no budget, the early close leaves out 70 more phones per round, and the
+accuracy is the same (57.69 against 57.60). The proximal term is on at
 0.1. It gained nothing here, but it costs no bytes and no accuracy, and it bounds the drift of a
 device that ignores the step budget.
 

@@ -54,7 +54,8 @@ search scored round 16, and the second (`--rounds 24`) scored round 24.
   was removed; it would also have shrunk frozen tensors.
 
 With real phones, dropout and encodings, replacing the default by the controls' tuned Adam and
-nothing else gives the `adam` row in [the ablations](accuracy-benchmark.md#each-part-by-itself).
+nothing else raises the rounds to target from 22 to 32
+([ablations](accuracy-benchmark.md#each-part-by-itself)).
 
 ## Transfer
 
@@ -64,7 +65,7 @@ The same settings at 600 invited, mean of rounds 28 to 32, one seed: 54.2 with 4
 `python -m experiments.other_models` runs the defaults on regressions and classifiers that they were
 not tuned on. It found one failure. The loss of a 7-layer classifier rose from 2.7 to 838 by round
 10, because relative changes add up over layers. Dividing the rate by a third of the number of
-matrices fixed that.
+matrices fixed that. The table is from that time, when the rate was 0.6.
 
 | Loss at round 30 | Default | Default without the division | Adam 0.03 | Adam 0.2 |
 |---|---|---|---|---|
