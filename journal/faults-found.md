@@ -45,7 +45,8 @@ round then took 71 s (one run each; the three changes were not timed separately)
 
 With the leader's disk capped at 20 operations a second, publications were 10 to 11 s apart instead
 of 2 s. The other coordinators formed the majority, so the leader lacked its own latest blobs; it
-fetched them and waited for their fsync before the next step. It now leaves that to the catch-up task.
+fetched them and waited for their fsync before the next step. It now leaves that to the catch-up task,
+and the worst gaps are 3.7 to 5.4 s.
 
 ## etcd logged a warning for every request
 
@@ -65,5 +66,7 @@ aggregators: about three times what they can complete handshakes for, as after a
 aggregator accepted 16,000 connections, which then took turns, so every handshake outlasted the
 phone's 5 s timeout and was wasted. No round opened in 4 minutes. The listener now takes turns like
 a connection, and its backlog with TLS is 512, so the excess waits in the phones' SYN retries
-(`tests/unit/test_device_http.py`). With that change and 7 aggregators, under 3% of the check-ins failed, and
-none after the first two minutes. The run with 4 was not repeated.
+(`tests/unit/test_device_http.py`). With that change and 7 aggregators, failures stopped within two
+minutes and the first round published. With 4 the overload did not end in 4 minutes: rounds opened,
+but 44% of the check-ins on the sampled machine failed, and the first round got 439 updates. Four
+are too few for this load even without a storm. Transfers have no priority over handshakes; that is open.

@@ -1,0 +1,81 @@
+# The independent check of the promises
+
+The check was made separately from the writing of the servers and of the history checker: list what
+the project promises, see what the checker covers, and run it on the final code (`bac2296`). Its first
+pass led to four small server changes, which are in `faults-found.md`.
+
+## The promises, and what checks them
+
+"Mutation" means that `tests/robustness/test_checker.py` plants the defect and sees it caught.
+
+| Promise | Check in `tests/robustness` | Shown able to fail |
+|---|---|---|
+| P1, P2: a version is exactly its manifest, by the declared rule | `check_models`, `check_manifests` | Mutation (P2 added now) |
+| P3, P4: no phantom update, no residue | `check_manifests`, `check_models` | Mutation |
+| P5, P6, P7: at most once, in its own attempt, on its base | `check_manifests`, `check_replies` | Mutation |
+| P8: receipts are listed, refusals are not, a retry gets the same receipt | `check_replies` | Mutation; a broken server |
+| P9, P10, P11: quorum, abandon and retry, rounds close | `check_manifests`, `check_attempts` | Mutation (P10 added now) |
+| P12, P17: one history, nothing unpublished | `check_chain`, `check_downloads` | Mutation |
+| P13, P14: saved on a majority, at once, with optimizer state | Copies counted before each fault; every coordinator supplies every version at the end; P1 | Mutation (P13); a broken server (P14) |
+| P15, P16: latest or a refusal; no read without a majority | `check_freshness` | Mutation; a broken server |
+| P18: progress, also unattended after an outage | `check_progress` | Mutation |
+| P21, P22, P23: selection, no text in requests, bounded memory | `check_selection`, `check_privacy`, `check_memory` | Mutation (P21 added now) |
+| A fault within the model costs no attempt | `check_attempts`, `find_lost_updates` | Not shown separately |
+| Empty or old disks catch up, and corrupt blobs are repaired | The injector waits for readiness and for the blobs | Not shown |
+
+The checker does not cover these:
+
+| Promise | Where it stands |
+|---|---|
+| P19, P20: accuracy | `benchmarks/accuracy` and `tests/integration/test_accuracy.py`; not rerun here |
+| A wiped member does not vote before it has caught up | `tests/integration/test_etcd_membership.py`. A history shows only the consequences. |
+| Without a majority, refusals are quick | Measured from the final histories: 14,889 answered reads, all a retryable 503, median 2 ms, worst 1.5 s |
+| One node's death costs at most 5 s | Reported, not asserted. See below. |
+| Power loss, slow disks, etcd's wall clock, overload | Only on separate machines |
+| Losing every holder of a checkpoint abandons the attempt within the stated time | The abandonment occurs in the runs; its timing is not checked |
+
+## Runs
+
+One run per 4-core virtual machine:
+
+| Commit | Seeds | Faults | Versions | Violations | Attempts lost within the fault model |
+|---|---|---|---|---|---|
+| `a7b7e69` | 100 to 131, 400 s | 1,200 | 4,167 | 0 | 0 |
+| `e0e6342` with the listener change | 300 to 323, 240 s | 554 | 1,868 | 0 | 0 |
+| `bac2296` | 500 to 535, 400 s | 1,344 | 4,405 | 0 | 0 |
+
+One virtual machine per node, with TLS. The load and the checker are those of `tests.robustness`,
+and the faults came from outside. The full-size load ran on 18 or 19 machines, whose clocks were
+aligned to within 1 ms of one of them; the script that spread it is not in the repository.
+
+| Commit | Coordinators | Faults | Versions | Violations |
+|---|---|---|---|---|
+| `d96f6dd` | 3, 3, 5, 5 | 84: two-way and one-way partitions, power loss up to every node, slow disks, clocks off by 4,000 s | 689 | 0 |
+| About `bce7d14` | 3, 5 | 8: each coordinator's machine replaced in turn, two of five at once, with and without a bootstrap request | 870 | 0 |
+| `11d7573` with the checkpoint change | 5 | Full size: leader and an aggregator lost during uploads, twice | 4 | 0 |
+| `bac2296` | 3, 3, 5, 5 | 60, of the same kinds as the first row | 552 | 0 |
+| `bac2296` | 3 | Full size, as above | 5 | 0 from the checker; see below |
+
+A replaced machine was ready 15 to 31 s after its start command, with 200 to 400 versions to fetch
+and kernels to compile. Machines were not replaced again on `bac2296`; its campaign wipes disks.
+
+The last run printed one P13 violation, "no recovery", from the script that polled readiness. The
+script had ended with the load, 1 s before the two nodes started again. The coordinator was a voter
+2 s after its start, then supplied every version, and both were ready when asked later. The run was
+not repeated.
+
+At full size no process group exceeded 1.0 GiB of resident memory, and shared memory did not grow.
+
+## What misses its target
+
+- **5 s for one node's death.** The servers meet it: a shard moves in 2 to 3 s. A phone on a silent
+  aggregator does not, because the SDK waits 12 s (the server's 8 s hold plus 4 s). That gave shard
+  gaps of 6.9 s and 12.1 s with 100 phones, and 13.2 s at full size. At full size a power loss with
+  resets gave 8.7 s, on machines where a receipt took 3 to 8 s anyway. An earlier full-size run had
+  27.6 s. A shorter timeout would also cut phones on poor links, and was not tried.
+- In the final campaign two gaps exceeded 5 s (5.1 s and 5.8 s). Both faults paused two aggregators
+  and also affected two coordinators. A phone can then time out twice, which is the likely cause.
+- Publication gaps of about 15 s are mostly rounds that the load makes wait for the deadline. Two
+  ordinary rounds took 10 s and 12 s, each with an aggregator paused.
+- In the first campaign a new leader once took 3.2 s to publish a sealed round. The cause was not found.
+- A check-in storm on an undersized cluster does not end by itself (`faults-found.md`).
