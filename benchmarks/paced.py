@@ -130,8 +130,8 @@ async def measure_paced_round(
         "close_to_assignment_seconds": round(min(delays), 3),
         "close_to_last_assignment_seconds": round(max(delays), 3),
         "server_cpu_seconds": round(cpu_seconds, 1),
-        # An upper bound: every loopback byte that is not a phone's model or update.
-        "checkpoint_traffic_share": round(other_bytes / sent_size, 3),
+        # Checkpoints, but also TCP retransmissions and every other loopback byte of the machine.
+        "overhead_traffic_share": round(other_bytes / sent_size, 3),
         "concurrent_download_count": count_peak_overlap(
             (t.assigned_at, t.downloaded_at) for t in timelines if t.downloaded_at
         ),
