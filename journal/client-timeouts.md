@@ -35,3 +35,15 @@ new connection to another node.
 Under the same load the first round then opened and ended with its 2,999 updates. The second round
 did not open within the test's 120 s. The test demands a full cohort, and the likely cause is that
 the process could not renew 6,000 candidacies within one hold period.
+
+## Open: a silent aggregator costs a phone 12 s
+
+The shard moves in 2 to 3 s, but a phone with a request in flight learns that only from its read
+timeout (`promise-check.md`). A shorter timeout would cut phones on poor links and phones that wait
+for a group commit. The design that avoids both: once an upload has made no progress for about 2 s,
+ask another entry URL for its status, and give the request up only on evidence, that is a receipt or
+`wrong_node` with another origin. `missing` is no evidence, since a load balancer may have reached
+the same owner. Probing on a timer alone would add about 1,800 requests per second during a round of
+slow uploads, so the SDK must see progress, which `Transport` does not report for a body of bytes.
+The probes also add load exactly when an aggregator is saturated, so the change needs the full-size
+fault runs again. It is not built.
