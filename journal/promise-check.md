@@ -79,3 +79,8 @@ At full size no process group exceeded 1.0 GiB of resident memory, and shared me
   ordinary rounds took 10 s and 12 s, each with an aggregator paused.
 - In the first campaign a new leader once took 3.2 s to publish a sealed round. The cause was not found.
 - A check-in storm on an undersized cluster does not end by itself (`faults-found.md`).
+- **The short run in CI is marginal on 2 cores.** On two 2-core virtual machines it failed once and
+  passed once. After every node is killed, seven processes start together; reads resumed after
+  17.4 s in the failing run, against a limit of 15 s (P13, P18), and recovery took 13.8 s in the other.
+  No safety promise broke. Missing bytecode caches were a wrong guess: allowing them barely changed the import
+  time of 2.3 s, of which `ml_dtypes` takes 1.1 s. The limit was left as it is.
