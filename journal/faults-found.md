@@ -70,3 +70,10 @@ a connection, and its backlog with TLS is 512, so the excess waits in the phones
 minutes and the first round published. With 4 the overload did not end in 4 minutes: rounds opened,
 but 44% of the check-ins on the sampled machine failed, and the first round got 439 updates. Four
 are too few for this load even without a storm. Transfers have no priority over handshakes; that is open.
+
+## Slow start-up on 2 cores
+
+On a 2-core machine the short fault run failed once: after every node was killed, reads resumed in
+17.4 s against the limit of 15 s, with seven processes starting together. `ml_dtypes` took 1.0 s of
+each process's 2.5 s of imports, and served only to read bfloat16 models. A shift by 16 bits replaces
+it.

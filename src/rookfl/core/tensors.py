@@ -5,7 +5,6 @@ import math
 from collections.abc import Iterator, Mapping
 from typing import Any
 
-import ml_dtypes
 import numpy as np
 import safetensors
 import safetensors.numpy
@@ -23,7 +22,7 @@ _FLOAT_DTYPES: dict[str, Any] = {
     "F64": np.float64,
     "F32": np.float32,
     "F16": np.float16,
-    "BF16": ml_dtypes.bfloat16,
+    "BF16": np.uint16,
 }
 
 
@@ -87,6 +86,9 @@ def import_model(content: bytes) -> Tensors:
                 f"supported dtypes are {', '.join(_FLOAT_DTYPES)}"
             )
         values = np.frombuffer(view["data"], _FLOAT_DTYPES[view["dtype"]])
+        if view["dtype"] == "BF16":
+            # bfloat16 is the upper half of a float32. Importing ml_dtypes for it takes a second.
+            values = (values.astype(np.uint32) << 16).view(np.float32)
         with np.errstate(over="ignore"):
             tensors[name] = values.astype(np.float32).reshape(view["shape"])
         if not np.isfinite(tensors[name]).all():
