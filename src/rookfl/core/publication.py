@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
-from fnmatch import fnmatchcase
 
 import numpy as np
 
@@ -82,7 +81,7 @@ def derive_version(
     step, state = compute_step(config.optimizer, state, model, mean_delta, parent.version + 1)
     # An adaptive step on a normalization statistic can make a variance negative.
     for name, span in tensors.iterate_slices(schema):
-        if any(fnmatchcase(name, pattern) for pattern in config.averaged_tensors):
+        if tensors.matches_any_pattern(name, config.averaged_tensors):
             step[span] = mean_delta[span]
     parameters = (tensors.flatten_tensors(model) + step).astype(np.float32)
     if not np.isfinite(parameters).all():

@@ -2,7 +2,8 @@
 
 import hashlib
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from fnmatch import fnmatchcase
 from typing import Any
 
 import numpy as np
@@ -41,6 +42,10 @@ def get_schema(tensors: Mapping[str, NDArray[Any]]) -> Schema:
 
 def count_parameters(schema: Schema) -> int:
     return sum(math.prod(shape) for shape in schema.values())
+
+
+def matches_any_pattern(tensor_name: str, patterns: Iterable[str]) -> bool:
+    return any(fnmatchcase(tensor_name, pattern) for pattern in patterns)
 
 
 def iterate_slices(schema: Schema) -> Iterator[tuple[str, slice]]:

@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Sequence
-from fnmatch import fnmatchcase
 
 import msgspec
 import numpy as np
@@ -11,7 +10,7 @@ from msgspec import Struct
 
 from rookfl.core.config import Encoding
 from rookfl.core.quantization import dequantize_values, quantize_values
-from rookfl.core.tensors import Schema, Tensors, decode_tensors, encode_tensors
+from rookfl.core.tensors import Schema, Tensors, decode_tensors, encode_tensors, matches_any_pattern
 
 # safetensors writes several metadata keys in a random order, which would change a file's digest.
 METADATA_KEY = "rookfl.quantization.v1"
@@ -35,9 +34,7 @@ class _Header(Struct, frozen=True):
 def find_exact_tensors(schema: Schema, patterns: Sequence[str]) -> tuple[str, ...]:
     """Return the names that match one of `patterns` and would otherwise be quantized."""
     return tuple(
-        name
-        for name in select_quantized_tensors(schema, ())
-        if any(fnmatchcase(name, pattern) for pattern in patterns)
+        name for name in select_quantized_tensors(schema, ()) if matches_any_pattern(name, patterns)
     )
 
 
