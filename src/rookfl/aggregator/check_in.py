@@ -77,9 +77,7 @@ class CheckInService:
             round_id, context = self._rounds.get(job_id, (None, None))
             if context is None or round_id != round_.round_id:
                 return None
-            pseudonym = selection.compute_pseudonym(
-                job_key, round_.round_id, device_id, job.is_private
-            )
+            pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
             if pseudonym in context.members:
                 return None
         last_slot, next_slot = self._get_slots(job, job_key, device_id)
@@ -104,9 +102,7 @@ class CheckInService:
         last_slot, _ = self._get_slots(job, job_key, device_id)
         delay_seconds = self._get_candidate_delay(job, job_key, device_id, last_slot)
         if (pool := self._pools.get(job_id)) and delay_seconds is not None:
-            pseudonym = selection.compute_pseudonym(
-                job_key, pool.round_id, device_id, job.is_private
-            )
+            pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
             stratum = selection.format_stratum(request.locale, request.link_class)
             poll_count = pool.poll_count
             if not await pool.wait_for_release(
@@ -174,7 +170,7 @@ class CheckInService:
         context = await self._resources.load_round(job.job_id, round_.round_id)
         self._rounds[job.job_id] = round_.round_id, context
         job_key = self._resources.get_job_key(job)
-        pseudonym = selection.compute_pseudonym(job_key, round_.round_id, device_id, job.is_private)
+        pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
         stratum = context.members.get(pseudonym)
         if stratum is None:
             return None
@@ -234,7 +230,7 @@ class CheckInService:
         if last_slot < job.selecting_round.phase_started_at:
             # Thinning may cancel a candidate's slot. Rejected, it would leave but still be invited.
             round_id = job.selecting_round.round_id
-            pseudonym = selection.compute_pseudonym(job_key, round_id, device_id, job.is_private)
+            pseudonym = job.compute_pseudonym(job_key, round_id, device_id)
             return 0.0 if pseudonym in self._pools.get(job.job_id, ()) else None
         allowance_seconds = _ARRIVAL_ALLOWANCE_FRACTION * job.config.selection_window_seconds
         return last_slot + allowance_seconds - self._view.get_time()

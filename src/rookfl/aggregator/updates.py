@@ -15,7 +15,6 @@ from rookfl.aggregator.transfers import Transfer
 from rookfl.core.accumulator import NonFiniteUpdateError
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import is_accepting_updates
-from rookfl.core.selection import compute_pseudonym
 from rookfl.protocol.device import MAX_HOLD_SECONDS, Aborted, Missing, Receipt, UpdateStatus
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
 from rookfl.protocol.tickets import Ticket, verify_ticket
@@ -55,7 +54,7 @@ class UpdateService:
         job = await self._view.get_job(job_id)
         job_key = self._resources.get_job_key(job)
         ticket = verify_ticket(self._resources.get_ticket_keys(job), text)
-        pseudonym = compute_pseudonym(job_key, ticket.round_id, device_id, job.is_private)
+        pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
         if ticket.pseudonym != pseudonym.hex():
             raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
         if ticket.round_id != round_id:

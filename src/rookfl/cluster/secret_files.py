@@ -8,7 +8,7 @@ from rookfl.protocol.config_files import read_secret
 from rookfl.protocol.key_rings import FileKeyRing, KeyRing, derive_key
 from rookfl.protocol.operator import Role
 
-# Keys the pseudonyms, shards and privacy noise of every job, so it never rotates.
+# Keys the pseudonyms, slots and shards of every job, so it never rotates.
 CLUSTER_KEY_FILE = "cluster.key"
 
 

@@ -11,9 +11,7 @@ from rookfl.coordinator.dashboard.monitor import ACTIVITY_FILE, ActivityMonitor
 from rookfl.coordinator.dashboard.page import DashboardPage
 from rookfl.coordinator.dashboard.routes import CONTENT_PATH, PUBLIC_PATHS, create_dashboard_routes
 from rookfl.coordinator.metrics import CoordinatorCollector
-from rookfl.protocol.key_rings import KeyRing
-from rookfl.server.http import create_json_response
-from rookfl.server.listener import parse_bearer_token
+from rookfl.server.http import create_json_response, has_token
 from rookfl.server.metrics import (
     LIVE_PATH,
     LIVE_REPLY,
@@ -46,7 +44,7 @@ class Monitoring:
         return [
             web.get(LIVE_PATH, self._get_liveness),
             web.get(METRICS_PATH, self._get_metrics),
-            *create_dashboard_routes(page, lambda request: _has_token(request, operator_token)),
+            *create_dashboard_routes(page, lambda request: has_token(request, operator_token)),
         ]
 
     def extend_middleware(self, check_operator_token: Middleware) -> Middleware:
@@ -56,7 +54,7 @@ class Monitoring:
         async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
             if request.path in (LIVE_PATH, *PUBLIC_PATHS):
                 return await handler(request)
-            if request.path in (METRICS_PATH, CONTENT_PATH) and _has_token(
+            if request.path in (METRICS_PATH, CONTENT_PATH) and has_token(
                 request, self._runtime.monitoring_token
             ):
                 return await handler(request)
@@ -70,7 +68,3 @@ class Monitoring:
     async def _get_metrics(self, request: web.Request) -> web.Response:
         await self._collector.load_evaluations()
         return web.Response(body=self._metrics.encode_metrics(), headers=PROMETHEUS_HEADERS)
-
-
-def _has_token(request: web.Request, key_ring: KeyRing) -> bool:
-    return key_ring.accepts_token(parse_bearer_token(request.headers.get("Authorization", "")))

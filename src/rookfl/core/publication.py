@@ -169,7 +169,8 @@ def derive_rollback(
 
     The spent privacy budget stays spent. `privacy_state` is the blob of `parent.privacy_digest`.
     """
-    account, blobs = parent.privacy, {compute_digest(restored_model): restored_model}
+    model_digest = compute_digest(restored_model)
+    account, blobs = parent.privacy, {model_digest: restored_model}
     if account and config.privacy and is_lost:
         account = accounting.close_account(config.privacy, account)
     elif parent.privacy_digest:
@@ -178,7 +179,7 @@ def derive_rollback(
         parent_manifest,
         version=parent.version + 1,
         parent_manifest_digest=parent.manifest_digest,
-        model_digest=compute_digest(restored_model),
+        model_digest=model_digest,
         sum_digest=None,
         optimizer_digest=None,
         config=config,

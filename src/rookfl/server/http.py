@@ -35,14 +35,16 @@ def create_json_response(message: object, status: int = 200) -> web.Response:
     )
 
 
+def has_token(request: web.Request, key_ring: KeyRing) -> bool:
+    return key_ring.accepts_token(parse_bearer_token(request.headers.get("Authorization", "")))
+
+
 def create_token_middleware(key_ring: KeyRing, token_name: str) -> Middleware:
     @web.middleware
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
-        if request.path != READY_PATH:
-            token = parse_bearer_token(request.headers.get("Authorization", ""))
-            if not key_ring.accepts_token(token):
-                message = f"the bearer token is not the {token_name}"
-                raise RefusalError(ErrorCode.UNAUTHENTICATED, message)
+        if request.path != READY_PATH and not has_token(request, key_ring):
+            message = f"the bearer token is not the {token_name}"
+            raise RefusalError(ErrorCode.UNAUTHENTICATED, message)
         return await handler(request)
 
     return check_token

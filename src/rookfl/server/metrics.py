@@ -12,7 +12,6 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from rookfl.protocol.errors import UnavailableError
 from rookfl.server import logs
 from rookfl.server.runtime import NodeRuntime
 
@@ -80,11 +79,9 @@ class NodeMetrics(Collector):
             ["node", "role", "failure_domain", "release"],
         )
         yield create_metric("node_ready", "1 if the node accepts work.", view.is_ready)
-        is_connected = False
-        with contextlib.suppress(UnavailableError):
-            view.check_connection()
-            is_connected = True
-        yield create_metric("etcd_connected", "1 if it reaches an etcd majority.", is_connected)
+        yield create_metric(
+            "etcd_connected", "1 if it reaches an etcd majority.", view.is_connected
+        )
         yield create_metric(
             "log_records_total",
             "Log records, suppressed ones included.",

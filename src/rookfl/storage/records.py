@@ -13,7 +13,7 @@ from rookfl.core.config import MAX_COHORT_SIZE, JobConfig
 from rookfl.core.manifest import RoundPlan, VersionRecord
 from rookfl.core.migrations import FORMAT_VERSION, Fields, decode_stored_record
 from rookfl.core.rounds import Round
-from rookfl.core.selection import Cohort
+from rookfl.core.selection import Cohort, compute_pseudonym
 from rookfl.protocol.operator import JobState, Role
 
 STATE_PREFIX = "state/"
@@ -115,6 +115,10 @@ class Job(Struct, frozen=True, kw_only=True):
     def next_round_id(self) -> int | None:
         """The round that opens next, even if its selection has not started."""
         return self.last_round_id + 1 if self.state == "running" else None
+
+    def compute_pseudonym(self, job_key: bytes, round_id: int, device_id: str) -> bytes:
+        """A private job's pseudonyms have the device tag that its participation limit needs."""
+        return compute_pseudonym(job_key, round_id, device_id, has_tag=self.is_private)
 
     def get_retained_digests(self, record: VersionRecord) -> list[str]:
         """Re-deriving a version needs its sum, and its parent's model and optimizer state."""

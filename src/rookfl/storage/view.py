@@ -54,12 +54,12 @@ class ClusterView:
         self._error: UnavailableError | None = None
 
     @property
-    def _is_connected(self) -> bool:
+    def is_connected(self) -> bool:
         return self._error is None and self._snapshot_number > 0
 
     @property
     def is_ready(self) -> bool:
-        return self.accepts_work and self._is_connected and self._detector.has_classified_all()
+        return self.accepts_work and self.is_connected and self._detector.has_classified_all()
 
     def get_time(self) -> float:
         """Return the cluster time."""
@@ -80,7 +80,7 @@ class ClusterView:
 
     def check_connection(self) -> None:
         """Raise `UnavailableError` unless the last transaction succeeded."""
-        if not self._is_connected:
+        if not self.is_connected:
             raise UnavailableError(f"{self.node.name} cannot reach an etcd majority")
 
     async def read(self) -> Snapshot:
@@ -154,7 +154,7 @@ class ClusterView:
         # Before the first read the cluster time is unknown, and writing it would overwrite this
         # node's last heartbeat, which may hold the highest time. After an error, a node whose
         # requests reach etcd but whose replies are lost must not look alive.
-        if not self._is_connected:
+        if not self.is_connected:
             return {}
         node = self.node
         heartbeat = Heartbeat(

@@ -51,7 +51,7 @@ async def fetch_version(
         if is_manifest:
             content = await client.get_blob(job.job_id, record.version, digest)
         else:
-            content = await client.get_model(job.job_id, record.version)
+            content = await client.get_blob(job.job_id, record.version, digest, record.model_size)
             if job.config.control_variates:
                 content = encode_tensors(split_controls(decode_tensors(content))[0])
                 digest = compute_digest(content)
