@@ -4,13 +4,13 @@ from rookfl.aggregator.candidates import CandidatePool
 
 
 async def add_candidates(pool, ranks):
-    tasks = {r: asyncio.create_task(pool.wait_for_release(bytes([r]), "en/0", 600)) for r in ranks}
+    tasks = {r: asyncio.create_task(pool.wait_for_release(bytes([r]), "en/0")) for r in ranks}
     await asyncio.sleep(0)
     return tasks
 
 
 async def test_lower_ranks_displace_higher_ones():
-    pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=600)
+    pool = CandidatePool(round_id=1, cohort_size=2, hold_seconds=600, return_seconds=600)
     tasks = await add_candidates(pool, [9, 3, 7, 8, 5])
     assert list(pool.get_candidates()) == [bytes([3]), bytes([5])]
     assert await asyncio.gather(tasks[7], tasks[8], tasks[9]) == [True] * 3
@@ -20,7 +20,7 @@ async def test_lower_ranks_displace_higher_ones():
 
 
 async def test_disconnected_device_is_no_candidate():
-    pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=600)
+    pool = CandidatePool(round_id=1, cohort_size=2, hold_seconds=600, return_seconds=600)
     task = (await add_candidates(pool, [1]))[1]
     task.cancel()
     await asyncio.wait([task])
@@ -29,13 +29,15 @@ async def test_disconnected_device_is_no_candidate():
 
 async def test_pending_device_stays_a_candidate_for_return_seconds():
     for return_seconds, expected in [(600, {b"1": "en/0"}), (0, {})]:
-        pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=return_seconds)
-        assert not await pool.wait_for_release(b"1", "en/0", hold_seconds=0)
+        pool = CandidatePool(
+            round_id=1, cohort_size=2, hold_seconds=0, return_seconds=return_seconds
+        )
+        assert not await pool.wait_for_release(b"1", "en/0")
         assert pool.get_candidates() == expected
 
 
 async def test_candidate_counts_only_after_its_delay():
-    pool = CandidatePool(round_id=1, cohort_size=2, return_seconds=600)
-    await pool.wait_for_release(b"recent", "en/0", hold_seconds=0, delay_seconds=600)
-    await pool.wait_for_release(b"late", "en/0", hold_seconds=0, delay_seconds=-1)
+    pool = CandidatePool(round_id=1, cohort_size=2, hold_seconds=0, return_seconds=600)
+    await pool.wait_for_release(b"recent", "en/0", delay_seconds=600)
+    await pool.wait_for_release(b"late", "en/0", delay_seconds=-1)
     assert list(pool.get_candidates()) == [b"late"]

@@ -1,9 +1,10 @@
 """The devices that wait at this aggregator for a round's selection."""
 
 import asyncio
+import contextlib
 from dataclasses import dataclass, field
 
-from rookfl.storage.signals import wait_for_event
+from rookfl.aggregator.timeouts import SharedTimeout
 
 
 @dataclass
@@ -21,10 +22,13 @@ class CandidatePool:
     A device that was told to check in again stays a candidate for `return_seconds`.
     """
 
-    def __init__(self, round_id: int, cohort_size: int, return_seconds: float) -> None:
+    def __init__(
+        self, round_id: int, cohort_size: int, hold_seconds: float, return_seconds: float
+    ) -> None:
         self.round_id = round_id
         # The number of times that the leader has asked for the candidates.
         self.poll_count = 0
+        self._hold_limit = SharedTimeout(hold_seconds)
         self._return_seconds = return_seconds
         self.cohort_size = cohort_size
         self._candidates: dict[bytes, _Candidate] = {}
@@ -48,11 +52,12 @@ class CandidatePool:
         return {key: self._candidates[key].stratum for key in present[: self.cohort_size]}
 
     async def wait_for_release(
-        self, pseudonym: bytes, stratum: str, hold_seconds: float, delay_seconds: float = 0.0
+        self, pseudonym: bytes, stratum: str, delay_seconds: float = 0.0
     ) -> bool:
         """Add a candidate that counts after `delay_seconds`.
 
-        Return True once the selection ends or lower ranks displace it.
+        Return True once the selection ends or lower ranks displace it, and False after
+        `hold_seconds`.
         """
         eligible_at = self._loop.time() + delay_seconds
         candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum, eligible_at))
@@ -60,7 +65,8 @@ class CandidatePool:
         try:
             if len(self._candidates) > 2 * self.cohort_size:
                 self._release_except(self.get_candidates(includes_recent=True))
-            await wait_for_event(candidate.released, hold_seconds)
+            with contextlib.suppress(TimeoutError), self._hold_limit:
+                await candidate.released.wait()
             candidate.expires_at = self._loop.time() + self._return_seconds
             return candidate.released.is_set()
         finally:

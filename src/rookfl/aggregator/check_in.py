@@ -105,9 +105,7 @@ class CheckInService:
             pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
             stratum = selection.format_stratum(request.locale, request.link_class)
             poll_count = pool.poll_count
-            if not await pool.wait_for_release(
-                pseudonym, stratum, device.CANDIDATE_HOLD_SECONDS, delay_seconds
-            ):
+            if not await pool.wait_for_release(pseudonym, stratum, delay_seconds):
                 if pool.poll_count == poll_count and self._is_selection_overdue(job_id):
                     # Candidates that the leader cannot reach would wait here forever.
                     raise UnavailableError("the leader does not reach this aggregator")
@@ -285,8 +283,9 @@ class CheckInService:
             if job_id in self._pools:
                 self._pools[job_id].cohort_size = job.candidate_limit
             elif round_id is not None:
+                return_seconds = _RETURN_FACTOR * self._view.timeout_seconds
                 self._pools[job_id] = CandidatePool(
-                    round_id, job.candidate_limit, _RETURN_FACTOR * self._view.timeout_seconds
+                    round_id, job.candidate_limit, device.CANDIDATE_HOLD_SECONDS, return_seconds
                 )
         self._view.jobs_with_candidates = [
             job_id for job_id, pool in self._pools.items() if pool.has_candidates()

@@ -1,6 +1,5 @@
 """The HTTP form of the device protocol (docs/protocol.md)."""
 
-import contextlib
 import functools
 import re
 from collections.abc import Awaitable, Callable, Mapping
@@ -12,7 +11,8 @@ import msgspec
 from rookfl.aggregator.http.bodies import read_body
 from rookfl.aggregator.http.messages import Request, Response, create_json_response
 from rookfl.aggregator.service import Aggregator
-from rookfl.aggregator.updates import Upload, limit_hold_time
+from rookfl.aggregator.timeouts import create_hold_limit
+from rookfl.aggregator.updates import Upload
 from rookfl.protocol import device
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
 from rookfl.protocol.key_rings import KeyRing
@@ -21,7 +21,6 @@ from rookfl.protocol.tokens import verify_device_token
 from rookfl.server.listener import parse_bearer_token, parse_integer
 
 _MAX_CHECK_IN_SIZE = 4096
-_NO_LIMIT = contextlib.nullcontext()
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)
 
 
@@ -39,6 +38,7 @@ class DeviceRoutes:
         self._updates = aggregator.updates
         self._device_key = device_key
         self._node_routes = node_routes
+        self._hold_limit = create_hold_limit()
         routes: list[tuple[str, str, Callable[..., Awaitable[Response]]]] = [
             ("POST", device.CHECK_IN_PATH, self._post_check_in),
             ("GET", device.LATEST_VERSION_PATH, self._get_latest_version),
@@ -71,12 +71,11 @@ class DeviceRoutes:
 
     async def _post_check_in(self, request: Request, job_id: str) -> Response:
         device_id = self._authenticate_device(request)
-        # A timer costs a quarter as much as a whole rejection, so only a wait gets one.
-        async with _NO_LIMIT if request.is_body_received else limit_hold_time():
+        with self._hold_limit:
             check_in = await _read_check_in(request)
         reply: device.CheckInReply | None
         if not (reply := self._check_ins.find_rejection(job_id, device_id, check_in)):
-            async with limit_hold_time():
+            with self._hold_limit:
                 reply = await self._check_ins.check_in(job_id, device_id, check_in)
         self._counters.check_in_counts[type(reply)] += 1
         return create_json_response(reply)
@@ -96,7 +95,7 @@ class DeviceRoutes:
 
     async def _get_model(self, request: Request, job_id: str, digest: str) -> Response:
         self._authenticate_device(request)
-        async with limit_hold_time():
+        with self._hold_limit:
             model = await self._check_ins.load_published_model(job_id, digest)
         headers = {
             "Accept-Ranges": "bytes",

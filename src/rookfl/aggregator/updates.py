@@ -1,8 +1,6 @@
 """Upload, status and abort. Every final answer comes from committed state."""
 
-import asyncio
-import contextlib
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from rookfl.aggregator.buffers import UploadBuffers
@@ -11,11 +9,12 @@ from rookfl.aggregator.http.bodies import Body
 from rookfl.aggregator.resources import JobResources
 from rookfl.aggregator.shard import Shard
 from rookfl.aggregator.shard_manager import ShardManager
+from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.transfers import Transfer
 from rookfl.core.accumulator import NonFiniteUpdateError
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import is_accepting_updates
-from rookfl.protocol.device import MAX_HOLD_SECONDS, Aborted, Missing, Receipt, UpdateStatus
+from rookfl.protocol.device import Aborted, Missing, Receipt, UpdateStatus
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
 from rookfl.protocol.tickets import Ticket, verify_ticket
 from rookfl.storage.records import Job
@@ -48,6 +47,7 @@ class UpdateService:
         self._shards = shards
         self._buffers = buffers
         self._transfers: dict[Shard, dict[str, Transfer]] = {}
+        self._hold_limit = create_hold_limit()
         view.listeners.append(self._close_late_transfers)
 
     async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
@@ -100,7 +100,7 @@ class UpdateService:
         self, ticket: Ticket, waits_for_transfer: bool = False
     ) -> Shard | Receipt | Aborted:
         """Return the ticket's committed report, or else a local shard that accepts one now."""
-        async with limit_hold_time():
+        with self._hold_limit:
             has_read = False
             while True:
                 job = self._view.snapshot.jobs[ticket.job_id]
@@ -200,16 +200,6 @@ class UpdateService:
         for shard in [shard for shard in self._transfers if not shard.is_accepting]:
             for transfer in self._transfers.pop(shard).values():
                 transfer.close()
-
-
-@contextlib.asynccontextmanager
-async def limit_hold_time() -> AsyncIterator[None]:
-    """Answer with a retryable error before the device's own read timeout expires."""
-    try:
-        async with asyncio.timeout(MAX_HOLD_SECONDS):
-            yield
-    except TimeoutError:
-        raise UnavailableError(f"no definite answer within {MAX_HOLD_SECONDS} s") from None
 
 
 def _check_base(ticket: Ticket, upload: Upload) -> None:

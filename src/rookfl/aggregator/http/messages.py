@@ -31,7 +31,6 @@ class Request(msgspec.Struct, frozen=True):
     headers: Mapping[str, str]
     body: Body
     framed_body: FramedBody
-    is_body_received: bool
     is_keep_alive: bool
 
 
@@ -100,7 +99,6 @@ async def receive_request(connection: Connection) -> Request:
         headers=headers,
         body=GzipBody(framed_body) if encoding == "gzip" else framed_body,
         framed_body=framed_body,
-        is_body_received=framed_body.size is not None and framed_body.size <= len(stream.pending),
         is_keep_alive=is_http_11 and "close" not in headers.get("connection", "").lower(),
     )
 
