@@ -128,6 +128,7 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
 
     from rookfl.server.log_file import redirect_stderr
     from rookfl.server.logs import configure_logging
+    from rookfl.server.memory import configure_allocator
 
     async def run_until_signal() -> None:
         task = asyncio.create_task(node)
@@ -138,6 +139,7 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
     if log_file:
         redirect_stderr(log_file)
     configure_logging(name)
+    configure_allocator()
     # Each device holds a connection, and the usual soft limit is 1,024 descriptors.
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
