@@ -1,8 +1,14 @@
+import asyncio
+import gc
 import platform
 import subprocess
 import sys
+import weakref
 
 import pytest
+
+from tests.unit.http_server import start_server
+from tests.waiting import wait_until
 
 MEASURE_RETAINED_SIZE = """
 import psutil
@@ -23,3 +29,27 @@ print(psutil.Process().memory_info().rss - initial_size)
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="mallopt is specific to glibc")
 def test_freed_models_are_returned_to_the_kernel():
     assert int(subprocess.check_output([sys.executable, "-c", MEASURE_RETAINED_SIZE])) < 8 * 2**20
+
+
+@pytest.fixture
+def disable_garbage_collection():
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("disable_garbage_collection")
+@pytest.mark.parametrize("use_tls", [False, True])
+async def test_disconnection_frees_the_request_without_a_garbage_collection(use_tls):
+    references = []
+
+    async def handle_request(request):
+        references.append(weakref.ref(request.connection.stream))
+        await asyncio.Future()
+
+    async with start_server(handle_request, use_tls) as server:
+        _, writer = await server.connect()
+        writer.write(b"GET / HTTP/1.1\r\n\r\n")
+        await wait_until(lambda: references, 30)
+        writer.transport.abort()
+        await wait_until(lambda: references[0]() is None, 30)

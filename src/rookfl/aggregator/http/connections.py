@@ -81,6 +81,9 @@ class ConnectionTable:
             self.anonymous.pop(connection, None)
             self.connections.remove(connection)
             stream.close()
+            # A cancelled task's traceback refers to the stream. The cycle would keep the request's
+            # shard or model until a full garbage collection.
+            del stream.task
 
         connection = Connection(self, stream)
         self.connections.add(connection)
