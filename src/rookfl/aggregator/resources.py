@@ -14,9 +14,12 @@ from rookfl.protocol.updates import get_max_update_size
 from rookfl.storage.blobs import BlobId
 from rookfl.storage.peers import GetBlob, PeerTransport, fetch_content
 from rookfl.storage.records import Job
+from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
 _CACHE_SIZE = 8
+# Few devices ask for an older version, which is then fetched again.
+_RETAINED_VERSION_COUNT = 2
 
 
 @dataclass(frozen=True)
@@ -53,6 +56,8 @@ class JobResources:
         self._load_copy = alru_cache(2 * _CACHE_SIZE)(self._derive_quantized_model)
         self.load_entries = alru_cache(_CACHE_SIZE)(self._fetch_entries)
         self.load_round = alru_cache(4 * _CACHE_SIZE)(self._fetch_round)
+        self._jobs = view.snapshot.jobs
+        view.listeners.append(self._evict_old_data)
 
     def get_job_key(self, job: Job) -> bytes:
         return _derive_job_key(self._cluster_key, job)
@@ -115,6 +120,20 @@ class JobResources:
     async def _fetch_blob(self, blob_id: BlobId) -> bytes:
         coordinators = self._view.snapshot.get_coordinators()
         return await fetch_content(self._transport, coordinators, GetBlob(blob_id))
+
+    def _evict_old_data(self, snapshot: Snapshot) -> None:
+        previous_jobs, self._jobs = self._jobs, snapshot.jobs
+        for job_id, job in snapshot.jobs.items():
+            if (previous := previous_jobs.get(job_id, job)) is job:
+                continue
+            for round_ in job.ended_rounds:
+                self.load_round.cache_invalidate(job_id, round_.round_id)
+            copy_settings = previous.config.download_encoding, previous.config.averaged_tensors
+            for record in previous.recent_versions:
+                if record.version <= job.latest.version - _RETAINED_VERSION_COUNT:
+                    self.load_model.cache_invalidate(job_id, record)
+                    self.load_entries.cache_invalidate(job_id, record)
+                    self._load_copy.cache_invalidate(job_id, record, *copy_settings)
 
 
 def _derive_job_key(key: bytes, job: Job) -> bytes:
