@@ -32,6 +32,7 @@ _DISK_THREAD_COUNT = 4
 _TURNOVER_SECONDS = 0.25
 # Below the 10 s for which a phone's HTTP library waits on one write.
 _MAX_QUEUE_SECONDS = 5.0
+_RELEASE_INTERVAL_SECONDS = 1.0
 
 
 class _DiskThread(ThreadPoolExecutor):
@@ -92,6 +93,13 @@ class UploadBuffers:
                 return array
         # NumPy asks for huge pages, which makes both the socket copy and the add faster.
         return np.empty(size, np.uint8)
+
+    async def release_free_arrays(self) -> None:
+        """Shrink the pool after a peak, slowly enough that steady uploads rarely fault a page."""
+        while True:
+            await asyncio.sleep(_RELEASE_INTERVAL_SECONDS)
+            for _ in range(len(self.free_arrays) // 2):
+                self.free_arrays.popleft()
 
     def lease_array(self, array: NDArray[np.uint8], size: int) -> memoryview:
         """Free `array` once no view of the result is left, so the result can outlive its body."""
