@@ -122,6 +122,59 @@ async def test_tls_session_is_resumed():
         assert await asyncio.to_thread(connect_twice, server) == [False, True]
 
 
+async def test_descriptor_stays_open_while_a_handshake_thread_uses_it(monkeypatch):
+    is_started, release = threading.Event(), threading.Event()
+
+    def block_handshake(session):
+        is_started.set()
+        release.wait(120)
+
+    monkeypatch.setattr("OpenSSL.SSL.Connection.do_handshake", block_handshake)
+    async with start_server(handle_request, use_tls=True) as server:
+        try:
+            _, writer = await server.connect(use_tls=False)
+            writer.write(b"\x16")
+            await wait_until(is_started.is_set)
+            [connection] = server.table.connections
+            writer.close()
+            await wait_until(lambda: not server.table.connections)
+            assert connection.stream._connection.fileno() >= 0
+        finally:
+            release.set()
+        await wait_until(lambda: connection.stream._connection.fileno() == -1)
+
+
+@pytest.mark.parametrize(("update_count", "is_served"), [(3, True), (1000, False)])
+async def test_key_updates_are_limited(update_count, is_served):
+    async with start_server(handle_request, use_tls=True) as server:
+        pipes = dict.fromkeys(["stdin", "stdout", "stderr"], asyncio.subprocess.PIPE)
+        client = await asyncio.create_subprocess_exec(
+            "openssl", "s_client", "-connect", f"{HOST}:{server.port}", **pipes
+        )
+        with contextlib.suppress(asyncio.IncompleteReadError):
+            for _ in range(update_count):
+                client.stdin.write(b"k\n")
+                await client.stderr.readuntil(b"KEYUPDATE")
+            client.stdin.write(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+        assert (b"served" in await client.stdout.read()) == is_served
+        await client.wait()
+        assert (await send_request(await server.connect(), "/"))[0] == 200
+
+
+@pytest.mark.parametrize(
+    ("cipher", "is_accepted"),
+    [("ECDHE-ECDSA-AES128-GCM-SHA256", True), ("ECDHE-ECDSA-AES128-SHA", False)],
+)
+async def test_tls_12_has_the_ciphers_of_the_ssl_module(cipher, is_accepted):
+    async with start_server(handle_request, use_tls=True) as server:
+        context = ssl.create_default_context(cadata=server.client_context.get_ca_certs(True)[0])
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_ciphers(cipher)
+        server.client_context = context
+        with contextlib.nullcontext() if is_accepted else pytest.raises(ssl.SSLError):
+            assert (await send_request(await server.connect(), "/"))[0] == 200
+
+
 async def test_device_beyond_its_request_limit_is_refused_until_one_ends():
     async with start_server(handle_request) as server:
         held = [await server.connect() for _ in range(MAX_COUNT_PER_DEVICE)]

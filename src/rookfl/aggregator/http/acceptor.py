@@ -4,15 +4,15 @@ import asyncio
 import contextlib
 import select
 import socket
-import ssl
 import time
 from collections.abc import Callable
 
 from rookfl.aggregator.http.handshakes import HandshakeQueue
 from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.stream import Stream
-from rookfl.aggregator.http.tls import TlsStream
-from rookfl.server.listener import BACKLOG
+from rookfl.aggregator.http.tls import TlsStream, create_tls_context
+from rookfl.cluster.config import ListenerConfig, TlsConfig
+from rookfl.server.listener import BACKLOG, open_listener
 
 _ACCEPTS_PER_TURN = 32
 # The accept queue is first in, first out. In a longer one every client would time out in a burst.
@@ -21,27 +21,25 @@ _PAUSE_SECONDS = 0.01
 
 
 class Acceptor:
-    """Passes each connection of `listener` to `add_stream`."""
+    """Passes each connection at `address` to `add_stream`."""
 
     def __init__(
         self,
-        listener: socket.socket,
-        context: ssl.SSLContext | None,
+        address: ListenerConfig,
+        tls: TlsConfig | None,
         scheduler: Scheduler,
         add_stream: Callable[[Stream], None],
     ) -> None:
+        listener, policy = open_listener(address, tls)
         self._listener = listener
-        self._context = context
+        self._context = create_tls_context(tls, policy) if tls and policy else None
         self._scheduler = scheduler
         self._add_stream = add_stream
         self._handshakes = HandshakeQueue()
         self._loop = asyncio.get_running_loop()
-        if context is not None:
-            # Each ticket costs CPU time, and a device resumes its session with one.
-            context.num_tickets = 1
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
         listener.setblocking(False)
-        listener.listen(_TLS_BACKLOG if context else BACKLOG)
+        listener.listen(_TLS_BACKLOG if tls else BACKLOG)
         self._start_handle = self._loop.call_soon(self._start_accepting)
 
     def close(self) -> None:

@@ -43,7 +43,7 @@ class HandshakeQueue:
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)
 
-    async def run_step(self, step: Callable[[], bool], is_first: bool) -> bool:
+    async def run_step(self, step: Callable[[], int], is_first: bool) -> int:
         """Return `step()`. Later steps do not wait, since most of their cost is already paid."""
         if is_first and self._running_count >= MAX_RUNNING_COUNT:
             await self._wait_for_slot()

@@ -26,7 +26,6 @@ from rookfl.protocol.errors import (
     UnavailableError,
     create_error_reply,
 )
-from rookfl.server.listener import open_listener
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +69,7 @@ async def serve_requests(
         for listener, handler in handlers.items():
             serve = functools.partial(_serve_connection, handler=handler)
             add_stream = functools.partial(table.add_stream, serve=serve)
-            acceptors.append(Acceptor(*open_listener(listener, tls), scheduler, add_stream))
+            acceptors.append(Acceptor(listener, tls, scheduler, add_stream))
             stack.callback(acceptors[-1].close)
         stack.callback(asyncio.create_task(check_connections()).cancel)
         yield table

@@ -118,9 +118,9 @@ class Stream:
 
     async def send(self, head: bytes, body: bytes | memoryview = b"") -> None:
         if len(body) <= _SHORT_BODY_SIZE:
-            await self._send_content(memoryview(head + body))
+            await self._write_all(memoryview(head + body))
         else:
-            await self._send_content(memoryview(head))
+            await self._write_all(memoryview(head))
             self._start_transfer()
             await self._send_long_body(body)
 
@@ -142,7 +142,7 @@ class Stream:
 
     async def _send_long_body(self, body: bytes | memoryview) -> None:
         if not isinstance(body, bytes) or len(body) < _MIN_FILE_SIZE:
-            await self._send_content(memoryview(body))
+            await self._write_all(memoryview(body))
             return
         file, offset = get_memory_file(body), 0
         while offset < len(body):
@@ -154,9 +154,6 @@ class Stream:
             except OSError:
                 raise asyncio.CancelledError from None
             self.record_activity()
-
-    async def _send_content(self, content: memoryview) -> None:
-        await self._write_all(content)
 
     async def _write_all(self, content: memoryview) -> None:
         while content:

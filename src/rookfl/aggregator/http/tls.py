@@ -1,23 +1,52 @@
-"""A stream with TLS. An SSLSocket would make one or two system calls per 16 KiB record."""
+"""A stream with TLS, through pyOpenSSL (journal/tls.md).
+
+The `ssl` module uses the system's OpenSSL, whose release 3.0 has no AVX-512 code for AES-GCM, and
+it returns to Python after each record that it writes.
+"""
 
 import asyncio
+import contextlib
 import functools
+import itertools
 import select
 import socket
 import ssl
+import threading
+
+from OpenSSL import SSL
 
 from rookfl.aggregator.http.handshakes import HandshakeQueue
 from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.stream import Stream
+from rookfl.cluster.config import TlsConfig
 
 _RECORD_SIZE = 16 * 1024
-_MAX_ENCRYPTED_RECORD_SIZE = _RECORD_SIZE + 2048
-# A download on a slow link holds up to one batch of ciphertext.
-_SEND_BATCH_SIZE = 8 * _RECORD_SIZE
-# A MemoryBIO never shrinks, so each connection's gets only a few records at a time.
-_FEED_SIZE = 2 * _RECORD_SIZE
-# Filled and consumed without an await in between, so all streams share it.
-_CIPHERTEXT = memoryview(bytearray(32 * _RECORD_SIZE))
+_MAX_RECORDS_PER_READ = 256
+# A key update or an alert causes about three.
+_MAX_STATE_CHANGES = 256
+# SSL_MODE_ENABLE_PARTIAL_WRITE, which pyOpenSSL sets but does not export.
+_MODE_PARTIAL_WRITE = 1
+
+
+def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
+    """Return a server context with the protocol versions and ciphers of `policy`."""
+    context = SSL.Context(SSL.TLS_SERVER_METHOD)
+    context.set_min_proto_version(policy.minimum_version)
+    ciphers = policy.get_ciphers()
+    for is_tls_13, set_ciphers in (
+        (True, context.set_tls13_ciphersuites),
+        (False, context.set_cipher_list),
+    ):
+        names = (item["name"] for item in ciphers if (item["protocol"] == "TLSv1.3") == is_tls_13)
+        set_ciphers(":".join(names).encode())
+    context.set_options(
+        SSL.OP_CIPHER_SERVER_PREFERENCE | SSL.OP_NO_COMPRESSION | SSL.OP_NO_RENEGOTIATION
+    )
+    context.set_mode(SSL.MODE_RELEASE_BUFFERS)
+    context.clear_mode(_MODE_PARTIAL_WRITE)
+    context.use_certificate_chain_file(tls.certificate_file)
+    context.use_privatekey_file(tls.key_file)
+    return context
 
 
 class TlsStream(Stream):
@@ -28,97 +57,100 @@ class TlsStream(Stream):
         self,
         connection: socket.socket,
         scheduler: Scheduler,
-        context: ssl.SSLContext,
+        context: SSL.Context,
         handshakes: HandshakeQueue,
     ) -> None:
         super().__init__(connection, scheduler)
         self._context = context
         self._handshakes = handshakes
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        # Held by a handshake thread while it uses the descriptor, and forever after `close`.
+        self._descriptor_lock = threading.Lock()
 
     @functools.cached_property
-    def _session(self) -> ssl.SSLObject:
+    def _session(self) -> SSL.Connection:
         # A connection that is shed never allocates it.
-        return self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        session = SSL.Connection(self._context, self._connection)
+        session.set_accept_state()
+        return session
+
+    def close(self) -> None:
+        if self._descriptor_lock.acquire(blocking=False):
+            super().close()
+        else:
+            # A new connection could get the same descriptor, and the thread would write to it.
+            self._queue.remove_socket(self._descriptor)
+            self._loop.call_later(0.01, self.close)
 
     async def complete_handshake(self) -> None:
-        is_first, is_complete = True, False
-        while not is_complete:
-            await self._wait_for_events(select.EPOLLIN)
-            size = super()._read_available(_CIPHERTEXT[:_RECORD_SIZE])
-            self._incoming.write(_CIPHERTEXT[:size])
+        events, is_first = select.EPOLLIN, True
+        while events:
+            await self._wait_for_events(events)
             try:
-                is_complete = await self._handshakes.run_step(self._advance_handshake, is_first)
-            except ssl.SSLError:
-                # The alert tells the client which parameter is unsupported.
-                await self._write_all(memoryview(self._outgoing.read()))
+                events = await self._handshakes.run_step(self._advance_handshake, is_first)
+            except SSL.Error:
                 raise asyncio.CancelledError from None
-            if flight := self._outgoing.read():
-                is_first = False
-                await self._write_all(memoryview(flight))
+            # The key exchange, which is the costly step, follows the complete ClientHello.
+            is_first = not any(self._session.server_random() or b"")
+        _limit_state_changes(self._session, self._connection)
 
-    def _advance_handshake(self) -> bool:
-        """Runs on another thread, which never touches the socket: that may be closed meanwhile."""
+    def _advance_handshake(self) -> int:
+        """Runs on another thread. Return the events to wait for, or 0 if none are needed."""
+        if not self._descriptor_lock.acquire(blocking=False):
+            return 0
         try:
             self._session.do_handshake()
-        except ssl.SSLWantReadError:
-            return False
-        return True
+        except SSL.WantReadError:
+            return select.EPOLLIN
+        except SSL.WantWriteError:
+            return select.EPOLLOUT
+        finally:
+            self._descriptor_lock.release()
+        return 0
 
     def _has_buffered_input(self) -> bool:
-        return self._incoming.pending > 0 or self._session.pending() > 0
+        return self._session.pending() > 0
 
     def _read_available(self, target: memoryview) -> int:
-        if size := self._decrypt_into(target, 0):
-            return size
-        ciphertext = _CIPHERTEXT[: max(len(target), _RECORD_SIZE)]
-        ciphertext = ciphertext[: super()._read_available(ciphertext)]
-        for start in range(0, len(ciphertext), _FEED_SIZE):
-            self._incoming.write(ciphertext[start : start + _FEED_SIZE])
-            # An incomplete record raises an exception, which is slow, so only the last one may.
-            is_last = start + _FEED_SIZE >= len(ciphertext)
-            size += self._decrypt_into(target[size:], 0 if is_last else _MAX_ENCRYPTED_RECORD_SIZE)
-        if self._outgoing.pending > _RECORD_SIZE:
-            # The client provokes alerts, which would accumulate until the next response.
-            raise asyncio.CancelledError
+        size, capacity, receive_into = 0, len(target), self._session.recv_into
+        try:
+            for _ in range(_MAX_RECORDS_PER_READ):
+                size += receive_into(target[size : size + _RECORD_SIZE])
+                if size == capacity:
+                    break
+        except SSL.WantReadError:
+            pass
+        except SSL.Error:
+            raise asyncio.CancelledError from None
         return size
 
-    def _decrypt_into(self, target: memoryview, reserved_size: int) -> int:
-        """Decrypt until `target` is full or at most `reserved_size` bytes of input are left."""
-        size, capacity, incoming, session = 0, len(target), self._incoming, self._session
+    def _write_available(self, content: memoryview) -> int:
+        """Return all or 0. After 0, OpenSSL continues within `content`, so it must be repeated."""
+        self.record_activity()
         try:
-            while size < capacity and (incoming.pending > reserved_size or session.pending()):
-                read_size: int = session.read(capacity - size, target[size:])  # type: ignore[assignment]
-                if read_size == 0:
-                    raise asyncio.CancelledError
-                size += read_size
-        except ssl.SSLWantReadError:
-            pass
-        except ssl.SSLError:
+            size = self._session.send(content)
+        except SSL.WantWriteError:
+            return 0
+        except SSL.Error:
             raise asyncio.CancelledError from None
+        self._moved_size += size
         return size
 
     async def _send_long_body(self, body: bytes | memoryview) -> None:
-        await self._send_content(memoryview(body))
+        # Each record is one system call, and would otherwise pass the network stack alone.
+        self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        await self._write_all(memoryview(body))
+        self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
-    async def _send_content(self, content: memoryview) -> None:
-        for start in range(0, len(content), _SEND_BATCH_SIZE):
-            if self._moved_size >= self._turn_size:
-                await self._wait_for_events(select.EPOLLOUT)
-            batch = self._encrypt_batch(content[start : start + _SEND_BATCH_SIZE])
-            if remainder := bytes(batch[self._write_available(batch) :]):
-                await self._wait_for_events(select.EPOLLOUT)
-                await self._write_all(memoryview(remainder))
 
-    def _encrypt_batch(self, content: memoryview) -> memoryview:
-        # The allocator would map and unmap a new buffer of this size, which doubles the cost.
-        size, write, read = 0, self._session.write, self._outgoing.read
-        try:
-            while content:
-                content = content[write(content[:_RECORD_SIZE]) :]
-                record = read()
-                _CIPHERTEXT[size : size + len(record)] = record
-                size += len(record)
-        except ssl.SSLError:
-            raise asyncio.CancelledError from None
-        return _CIPHERTEXT[:size]
+def _limit_state_changes(session: SSL.Connection, connection: socket.socket) -> None:
+    """A read returns only with data, so a stream of key updates would block the event loop."""
+    counter = itertools.count()
+
+    def count_change(session: SSL.Connection, location: int, result: int) -> None:
+        if next(counter) == _MAX_STATE_CHANGES:
+            with contextlib.suppress(OSError):
+                connection.shutdown(socket.SHUT_RDWR)
+                while connection.recv(_RECORD_SIZE):
+                    pass
+
+    session.set_info_callback(count_change)
