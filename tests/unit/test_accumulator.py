@@ -111,11 +111,14 @@ def test_queued_bodies_sum_like_their_decoded_vectors(sizes, uploads, is_uniform
 
 
 @pytest.mark.parametrize("weight", [1, 2**31 - 1, 2**31, 2**32 + 1])
-def test_ties_round_to_even_with_any_weight(weight):
+@pytest.mark.parametrize("count", [1, 4, 7, 8])
+def test_ties_round_to_even_with_any_weight(weight, count):
     delta = np.float32([0.5, 1.5, 2.5, -0.5, -1.5, -2.5, 2**30, -(2**30)] * 9)
     total = np.zeros(delta.size, np.int64)
-    kernels.add_fixed_point(total, [kernels.wrap_vector(delta)], [1.0], [weight])
-    assert total.tolist() == [weight * value for value in [0, 2, 2, 0, -2, -2, 2**30, -(2**30)] * 9]
+    weights = [*range(1, count), weight]
+    kernels.add_fixed_point(total, [kernels.wrap_vector(delta)] * count, [1.0] * count, weights)
+    rounded_values = [0, 2, 2, 0, -2, -2, 2**30, -(2**30)] * 9
+    assert total.tolist() == [sum(weights) * value for value in rounded_values]
 
 
 @pytest.mark.parametrize(

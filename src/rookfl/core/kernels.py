@@ -26,6 +26,7 @@ FLOAT32_BITS = 32
 CHECKSUM_MODULUS = 2**53 - 111
 MAX_BATCH_SIZE = 8
 
+_GROUP_SIZE = 4
 # 1,024 products of a 32-bit value and a 20-bit coefficient cannot overflow int64.
 _TILE_SIZE = 1024
 # Adding this rounds as `rint` does, and leaves the integer in the low 32 bits of the float64.
@@ -118,12 +119,17 @@ def _dequantize_tile(source: ByteVector, count: int, bit_count: int, tile: Float
 
 
 @numba.njit(inline="always")
+def _view_values(content: ByteVector, run: IntVector, start: int, count: int) -> FloatVector:
+    return content[run[1] + 4 * start :][: 4 * count].view(np.float32)
+
+
+@numba.njit(inline="always")
 def _read_tile(
     content: ByteVector, run: IntVector, start: int, count: int, tile: FloatVector
 ) -> FloatVector:
     """Return `count` values of `run` from index `start`, which is a multiple of the tile size."""
     if run[2] == FLOAT32_BITS:
-        return content[run[1] + 4 * start :][: 4 * count].view(np.float32)
+        return _view_values(content, run, start, count)
     source = content[run[1] + start // BLOCK_SIZE * _get_block_size(run[2]) :]
     _dequantize_tile(source, count, run[2], tile)
     return tile[:count]
@@ -173,6 +179,12 @@ def compute_norm(delta: EncodedDelta) -> float:
     return math.sqrt(_sum_squares(*delta, np.zeros(_TILE_SIZE), np.empty(_TILE_SIZE, np.float32)))
 
 
+@numba.njit(inline="always")
+def _round_value(value: np.float32, scale: float) -> np.int64:
+    rounded = np.float64(np.float64(value) * scale + _ROUNDING_OFFSET)
+    return np.int64(np.int32(rounded.view(np.int64)))
+
+
 @_compile_loop
 def _add_tile(
     total: IntVector,
@@ -183,11 +195,40 @@ def _add_tile(
 ) -> np.int64:
     checksum = np.int64(0)
     for offset in range(values.size):
-        rounded = np.float64(np.float64(values[offset]) * scale + _ROUNDING_OFFSET)
-        value = np.int32(rounded.view(np.int64))
+        value = _round_value(values[offset], scale)
         total[offset] += np.int64(weight) * value
-        checksum += np.int64(value) * coefficients[offset]
+        checksum += value * coefficients[offset]
     return checksum
+
+
+@_compile_loop
+def _add_tile_group(
+    total: IntVector,
+    tiles: tuple[FloatVector, ...],
+    coefficients: NDArray[np.int32],
+    scales: NDArray[np.float64],
+    weights: IntVector,
+) -> tuple[np.int64, ...]:
+    """Like `_add_tile` for four deltas with 32-bit weights. Their cache misses overlap."""
+    tile_0, tile_1, tile_2, tile_3 = tiles
+    scale_0, scale_1, scale_2, scale_3 = scales[0], scales[1], scales[2], scales[3]
+    weight_0, weight_1 = np.int32(weights[0]), np.int32(weights[1])
+    weight_2, weight_3 = np.int32(weights[2]), np.int32(weights[3])
+    checksum_0 = checksum_1 = checksum_2 = checksum_3 = np.int64(0)
+    for offset in range(tile_0.size):
+        value_0 = _round_value(tile_0[offset], scale_0)
+        value_1 = _round_value(tile_1[offset], scale_1)
+        value_2 = _round_value(tile_2[offset], scale_2)
+        value_3 = _round_value(tile_3[offset], scale_3)
+        total[offset] += (
+            value_0 * weight_0 + value_1 * weight_1 + value_2 * weight_2 + value_3 * weight_3
+        )
+        coefficient = coefficients[offset]
+        checksum_0 += value_0 * coefficient
+        checksum_1 += value_1 * coefficient
+        checksum_2 += value_2 * coefficient
+        checksum_3 += value_3 * coefficient
+    return checksum_0, checksum_1, checksum_2, checksum_3
 
 
 @_compile_loop
@@ -201,14 +242,27 @@ def _add_batch(
     tile: FloatVector,
     coefficients: NDArray[np.int32],
 ) -> None:
-    run_start = 0
+    run_start, has_narrow_weights = 0, max(weights) < 2**31
     for run in layout:
+        # A quantized run is bound by its decoding and not by memory, so groups gain nothing.
+        is_grouped = has_narrow_weights and run[2] == FLOAT32_BITS
+        grouped_count = weights.size - weights.size % _GROUP_SIZE if is_grouped else 0
         for start in range(0, run[0], _TILE_SIZE):
             count = min(_TILE_SIZE, run[0] - start)
             total_tile = total[run_start + start :]
             for offset in range(count):
                 coefficients[offset] = _get_coefficient(run_start + start + offset)
-            for index in range(weights.size):
+            for first in range(0, grouped_count, _GROUP_SIZE):
+                tiles = (
+                    _view_values(contents[first], run, start, count),
+                    _view_values(contents[first + 1], run, start, count),
+                    _view_values(contents[first + 2], run, start, count),
+                    _view_values(contents[first + 3], run, start, count),
+                )
+                factors = coefficients, scales[first:], weights[first:]
+                for index, part in enumerate(_add_tile_group(total_tile, tiles, *factors), first):
+                    checksums[index] = (checksums[index] + part) % CHECKSUM_MODULUS
+            for index in range(grouped_count, weights.size):
                 values = _read_tile(contents[index], run, start, count, tile)
                 arguments = total_tile, values, coefficients, scales[index]
                 weight = weights[index]
