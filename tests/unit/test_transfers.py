@@ -64,7 +64,7 @@ def list_open_files(directory):
 
 
 async def wait_for_disk(buffers):
-    for thread in set(itertools.islice(buffers.disk_threads, 100)):
+    for thread in set(itertools.islice(buffers.spill_space.disk_threads, 100)):
         await asyncio.wrap_future(thread.submit(int))
 
 
@@ -170,6 +170,34 @@ async def test_upload_spills_while_silent_uploads_hold_the_memory(tmp_path):
     assert not silent_task.done()
     silent.close()
     await silent_task
+
+
+async def test_silent_upload_moves_to_disk_and_resumes_intact(tmp_path, monkeypatch):
+    monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 0)
+    monkeypatch.setattr("rookfl.aggregator.buffers._TURNOVER_SECONDS", 600)
+    buffers = UploadBuffers(CAPACITY, tmp_path)
+    silent = Transfer(buffers)
+    silent_task = await start_silent_upload(silent)
+    assert await receive_body(Transfer(buffers), SourceBody(CONTENT[::-1])) == CONTENT[::-1]
+    assert (buffers.reserved_size, silent.received_size) == (0, 2_500_000)
+    assert not silent_task.done()
+    assert await receive_body(silent, SourceBody(CONTENT[2_500_000:]), 2_500_000) == CONTENT
+
+
+@pytest.mark.parametrize("iteration_count", range(0, 24, 2))
+@pytest.mark.parametrize("directory_name", [".", "missing"])
+async def test_upload_that_is_cut_during_its_move_keeps_its_bytes(
+    tmp_path, monkeypatch, iteration_count, directory_name
+):
+    monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 0)
+    buffers = UploadBuffers(CAPACITY, tmp_path / directory_name)
+    silent = Transfer(buffers)
+    await start_silent_upload(silent)
+    buffers._interrupt_silent_bodies()
+    for _ in range(iteration_count):
+        await asyncio.sleep(0.0001)
+    assert await receive_body(silent, SourceBody(CONTENT[2_500_000:]), 2_500_000) == CONTENT
+    assert buffers.reserved_size == 0
 
 
 @MEMORY_LIMITS

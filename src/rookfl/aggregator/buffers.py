@@ -2,81 +2,76 @@
 
 import asyncio
 import contextlib
-import itertools
-import os
-import secrets
-import tempfile
 import weakref
 from collections import deque
-from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, BinaryIO
 
 import numpy as np
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
 from rookfl.aggregator.http.bodies import Body
+from rookfl.aggregator.spill import SpilledBody, SpillSpace
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.signals import Signal
 
-# A block fits in the L2 cache between the copy and the cipher.
-_BLOCK_SIZE = 512 * 1024
-# Smaller reads are joined, because each write costs a thread switch.
-_MIN_WRITE_SIZE = 32 * 1024
-# Complete bodies that are being read back from disk use memory beyond the limit.
-_MAX_CONCURRENT_READS = 2
-_DISK_THREAD_COUNT = 4
 _TURNOVER_SECONDS = 0.25
+_SILENCE_SECONDS = 0.5
 # Below the 10 s for which a phone's HTTP library waits on one write.
 _MAX_QUEUE_SECONDS = 5.0
 _RELEASE_INTERVAL_SECONDS = 1.0
 
 
-class _DiskThread(ThreadPoolExecutor):
-    def __init__(self) -> None:
-        super().__init__(1, "spill")
-        self.block = np.empty(_BLOCK_SIZE, np.uint8).data
-
-
 class UploadBuffers:
     def __init__(self, memory_limit: int, spill_directory: Path) -> None:
-        self.spill_directory = spill_directory
-        self.read_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_READS)
-        # A body keeps to one thread, which runs its calls in order.
-        self.disk_threads = itertools.cycle([_DiskThread() for _ in range(_DISK_THREAD_COUNT)])
-        # All spilled bodies receive into this block.
-        self.socket_block = np.empty(_BLOCK_SIZE, np.uint8).data
+        self.spill_space = SpillSpace(spill_directory, self._lease_buffer)
         # The bodies in memory that no request is writing, oldest first.
         self.suspended_bodies: dict[MemoryBody, None] = {}
+        # The bodies in memory that wait for bytes, with the time of their last read, oldest first.
+        self.receiving_bodies: dict[MemoryBody, float] = {}
         self.reserved_size = 0
+        self.released = Signal()
         self._memory_limit = memory_limit
         self._queue = asyncio.Lock()
-        self._turnover = Signal()
         self._turnover_at = 0.0
         self.free_arrays: deque[NDArray[np.uint8]] = deque()
 
     async def create_body(self, capacity: int) -> "PartialBody":
-        """Queue for memory while the pool turns over quickly, and spill otherwise.
+        if capacity <= self._memory_limit:
+            with contextlib.suppress(TimeoutError):
+                await self._wait_for_memory(capacity)
+                return PartialBody(self, MemoryBody(self, capacity))
+        return PartialBody(self, SpilledBody(self.spill_space, capacity))
+
+    async def _wait_for_memory(self, size: int) -> None:
+        """Queue while the pool turns over quickly, and raise `TimeoutError` otherwise.
 
         Spilling costs several times the CPU of an upload to memory, so an aggregator that spilled
         whenever its pool was full would fall further behind.
         """
-        if capacity <= self._memory_limit:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_MAX_QUEUE_SECONDS), self._queue:
-                    while not self._evict_bodies(capacity):
-                        async with asyncio.timeout_at(self._turnover_at + _TURNOVER_SECONDS):
-                            await self._turnover.wait()
-                    self.record_turnover()
-                    return MemoryBody(self, capacity)
-        return SpilledBody(self, capacity)
+        if not self._queue.locked() and self._evict_bodies(size):
+            self.record_turnover()
+            return
+        async with asyncio.timeout(_MAX_QUEUE_SECONDS), self._queue:
+            while not self._evict_bodies(size):
+                # This is not turnover: slow uploads would keep each other in the queue.
+                self._interrupt_silent_bodies()
+                async with asyncio.timeout_at(self._turnover_at + _TURNOVER_SECONDS):
+                    await self.released.wait()
 
     def record_turnover(self) -> None:
         self._turnover_at = asyncio.get_running_loop().time()
-        self._turnover.notify()
+        self.released.notify()
+
+    def _interrupt_silent_bodies(self) -> None:
+        """A few vanished devices would otherwise hold the whole pool, and all others spill."""
+        silent_since = asyncio.get_running_loop().time() - _SILENCE_SECONDS
+        while self.receiving_bodies:
+            body, read_at = next(iter(self.receiving_bodies.items()))
+            if read_at > silent_since:
+                break
+            del self.receiving_bodies[body]
+            if not body.interruption.expired():
+                body.interruption.reschedule(0)
 
     def _evict_bodies(self, size: int) -> bool:
         """Evict suspended bodies, which are rarely resumed. Return whether `size` bytes fit."""
@@ -107,10 +102,16 @@ class UploadBuffers:
         weakref.finalize(lease, self.free_arrays.append, array)
         return lease.data
 
+    def _lease_buffer(self, size: int) -> memoryview:
+        return self.lease_array(self.allocate_array(size), size)
+
 
 class MemoryBody:
+    interruption: asyncio.Timeout
+
     def __init__(self, buffers: UploadBuffers, capacity: int) -> None:
         self.size = 0
+        self.capacity = capacity
         self._buffers = buffers
         self._array = buffers.allocate_array(capacity)
         self._buffer = self._array.data[:capacity]
@@ -118,14 +119,27 @@ class MemoryBody:
         buffers.reserved_size += capacity
 
     async def append_body(self, body: Body) -> None:
-        """Read until `body` ends or the capacity is reached. Cancellation keeps what was read."""
+        """Raise `TimeoutError` if `body` is silent while another upload needs the memory."""
+        receiving_bodies, loop = self._buffers.receiving_bodies, asyncio.get_running_loop()
         self._buffers.suspended_bodies.pop(self, None)
-        while size := await body.read_into(self._buffer[self.size :]):
-            self.size += size
+        async with asyncio.timeout(None) as self.interruption:
+            while True:
+                receiving_bodies[self] = loop.time()
+                try:
+                    size = await body.read_into(self._buffer[self.size :])
+                finally:
+                    receiving_bodies.pop(self, None)
+                if size == 0:
+                    return
+                self.size += size
+
+    def get_content(self) -> memoryview:
+        """The result is valid until `close`."""
+        return self._buffer[: self.size]
 
     async def read_content(self) -> memoryview:
-        """Call it once, and then only `close`."""
         self._is_leased = True
+        self._buffers.record_turnover()
         return self._buffers.lease_array(self._array, self.size)
 
     def suspend(self) -> None:
@@ -140,92 +154,50 @@ class MemoryBody:
             if not self._is_leased:
                 self._buffers.free_arrays.append(self._array)
             del self._array
-            self._buffers.record_turnover()
+            self._buffers.released.notify()
         self.size, self._buffer = 0, memoryview(b"")
 
 
-class SpilledBody:
-    """Has the methods of `MemoryBody`. Only its disk thread uses the file."""
+class PartialBody:
+    """The bytes of one upload so far, in memory or on disk."""
 
-    _file: BinaryIO
-    _disk_call: Future[None]
-
-    def __init__(self, buffers: UploadBuffers, capacity: int) -> None:
-        self.size = 0
+    def __init__(self, buffers: UploadBuffers, store: MemoryBody | SpilledBody) -> None:
         self._buffers = buffers
-        self._capacity = capacity
-        # The key encrypts one file and exists only in memory, so a fixed nonce is safe.
-        self._cipher = Cipher(algorithms.AES(secrets.token_bytes(32)), modes.GCM(bytes(12)))
-        self._encryptor = self._cipher.encryptor()
-        self._unwritten = b""
-        self._is_finalized = False
-        self._thread = next(buffers.disk_threads)
-        self._exit_stack = contextlib.ExitStack()
-        self._start_disk_call(self._create_file)
+        self._store = store
+
+    @property
+    def size(self) -> int:
+        return self._store.size
 
     async def append_body(self, body: Body) -> None:
-        block = self._buffers.socket_block
-        await self._wait_for_disk()
-        while size := await body.read_into(block[: self._capacity - self.size]):
-            if self._is_finalized:
-                raise UnavailableError("an earlier request has already ended this body")
-            self._unwritten += self._encryptor.update(block[:size])
-            self.size += size
-            if len(self._unwritten) >= _MIN_WRITE_SIZE:
-                await self._start_write()
+        """Read until `body` ends or the capacity is reached. Cancellation keeps what was read."""
+        while isinstance(store := self._store, MemoryBody):
+            with contextlib.suppress(TimeoutError):
+                return await store.append_body(body)
+            # With a full disk, the body stays in memory.
+            with contextlib.suppress(UnavailableError):
+                await self._move_to_disk(store)
+        return await store.append_body(body)
 
     async def read_content(self) -> memoryview:
-        if not self._is_finalized:
-            self._is_finalized = True
-            self._encryptor.finalize()
-        await self._start_write()
-        await self._wait_for_disk()
-        async with self._buffers.read_semaphore:
-            array = self._buffers.allocate_array(self._capacity)
-            buffer = self._buffers.lease_array(array, self._capacity)
-            self._start_disk_call(self._read_blocks, buffer)
-            await self._wait_for_disk()
-        return buffer[: self.size]
+        """Call it once, and then only `close`."""
+        return await self._store.read_content()
 
     def suspend(self) -> None:
-        """A file can wait until the round closes."""
+        """Allow the eviction of a body in memory. A file can wait until the round closes."""
+        if isinstance(self._store, MemoryBody):
+            self._store.suspend()
 
     def close(self) -> None:
-        self.size, self._unwritten = 0, b""
-        self._start_disk_call(self._exit_stack.close)
+        self._store.close()
 
-    async def _start_write(self) -> None:
-        # The previous write has normally ended by now, so this costs no task switch.
-        await self._wait_for_disk()
-        self._start_disk_call(self._write_block, self._unwritten)
-        self._unwritten = b""
-
-    async def _wait_for_disk(self) -> None:
+    async def _move_to_disk(self, source: MemoryBody) -> None:
+        target = SpilledBody(self._buffers.spill_space, source.capacity)
         try:
-            if not self._disk_call.done():
-                await asyncio.shield(asyncio.wrap_future(self._disk_call))
-            self._disk_call.result()
-        except OSError as error:
-            raise UnavailableError(f"cannot buffer the upload: {error.strerror}") from error
-        except InvalidTag:
-            raise UnavailableError("the disk has corrupted the buffered upload") from None
-
-    def _start_disk_call(self, function: Callable[..., None], *arguments: Any) -> None:
-        self._disk_call = self._thread.submit(function, *arguments)
-
-    def _create_file(self) -> None:
-        directory = self._buffers.spill_directory
-        self._file = self._exit_stack.enter_context(tempfile.TemporaryFile(dir=directory))  # noqa: SIM115
-
-    def _write_block(self, ciphertext: bytes) -> None:
-        self._file.write(ciphertext)
-        self._file.flush()
-
-    def _read_blocks(self, buffer: memoryview) -> None:
-        decryptor, offset, block = self._cipher.decryptor(), 0, self._thread.block
-        while size := os.preadv(self._file.fileno(), [block], offset):
-            offset += decryptor.update_into(block[:size], buffer[offset:])
-        decryptor.finalize_with_tag(self._encryptor.tag)
-
-
-PartialBody = MemoryBody | SpilledBody
+            await target.append_content(source.get_content())
+            await target.wait_for_disk()
+        except BaseException:
+            target.close()
+            raise
+        self._store = target
+        source.close()
