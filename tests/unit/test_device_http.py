@@ -219,3 +219,11 @@ async def test_silent_connection_is_closed(monkeypatch, sent, use_tls):
         writer.write(sent)
         with contextlib.suppress(ConnectionResetError):
             assert await reader.read() == b""
+
+
+async def test_unread_short_body_is_not_parsed_as_the_next_request():
+    async with connect_to_server() as (reader, writer):
+        unread_request = build_request(b"GET /download HTTP/1.1\r\n\r\n", path="/unread")
+        writer.write(unread_request + build_request(b"second"))
+        assert json.loads((await read_response(reader))[2]) == "unread"
+        assert json.loads((await read_response(reader))[2]) == get_digest(b"second")

@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl
 import msgspec
 
 from rookfl.aggregator.http.bodies import read_body
-from rookfl.aggregator.http.messages import Request, Response, create_json_response
+from rookfl.aggregator.http.messages import ReceivedBody, Request, Response, create_json_response
 from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.updates import Upload
@@ -22,6 +22,9 @@ from rookfl.server.listener import parse_bearer_token, parse_integer
 
 _MAX_CHECK_IN_SIZE = 4096
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)
+_METRICS_DECODER = msgspec.json.Decoder(dict[str, float])
+_UPDATE_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
+_RANGE_PATTERN = re.compile(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
 
 
 class DeviceRoutes:
@@ -71,8 +74,11 @@ class DeviceRoutes:
 
     async def _post_check_in(self, request: Request, job_id: str) -> Response:
         device_id = self._authenticate_device(request)
-        with self._hold_limit:
-            check_in = await _read_check_in(request)
+        if isinstance(request.body, ReceivedBody) and request.body.size <= _MAX_CHECK_IN_SIZE:
+            check_in = _parse_check_in(request.body.content)
+        else:
+            with self._hold_limit:
+                check_in = _parse_check_in(await read_body(request.body, _MAX_CHECK_IN_SIZE))
         reply: device.CheckInReply | None
         if not (reply := self._check_ins.find_rejection(job_id, device_id, check_in)):
             with self._hold_limit:
@@ -119,7 +125,7 @@ class DeviceRoutes:
     async def _put_update(self, request: Request, job_id: str, round_id: str) -> Response:
         ticket = await self._check_ticket(request, job_id, round_id)
         update_id = _get_header(request, device.UPDATE_ID_HEADER)
-        if not re.fullmatch(r"[0-9a-f]{32}", update_id):
+        if not _UPDATE_ID_PATTERN.fullmatch(update_id):
             message = f"{device.UPDATE_ID_HEADER} must be 32 lowercase hexadecimal digits"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         base_version = _get_header(request, device.BASE_VERSION_HEADER)
@@ -164,8 +170,7 @@ def _compile_path(template: str) -> re.Pattern[str]:
     return re.compile(re.sub(r"\{\w+\}", "([^/]+)", template))
 
 
-async def _read_check_in(request: Request) -> device.CheckIn:
-    content = await read_body(request.body, _MAX_CHECK_IN_SIZE)
+def _parse_check_in(content: bytearray | memoryview) -> device.CheckIn:
     try:
         return _CHECK_IN_DECODER.decode(content or b"{}")
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -191,7 +196,7 @@ def _parse_example_count(request: Request) -> int:
 def _parse_metrics(request: Request) -> dict[str, float]:
     text = _get_header(request, device.METRICS_HEADER, default="{}")
     try:
-        return msgspec.json.decode(text, type=dict[str, float])
+        return _METRICS_DECODER.decode(text)
     except msgspec.DecodeError as error:
         message = f"{device.METRICS_HEADER} must be a JSON object of numbers: {error}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
@@ -200,7 +205,7 @@ def _parse_metrics(request: Request) -> dict[str, float]:
 def _parse_range(request: Request, size: int, entity_tag: str) -> range | None:
     """Return the requested bytes, or None for all. HTTP lets a server ignore a `Range` header."""
     text = request.headers.get("range", "")
-    match = re.fullmatch(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))", text)
+    match = _RANGE_PATTERN.fullmatch(text)
     if match is None or request.headers.get("if-range", entity_tag) != entity_tag:
         return None
     first, last, suffix_size = match.groups()

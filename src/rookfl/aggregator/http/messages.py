@@ -1,6 +1,5 @@
 """Requests and responses, and the parsing and formatting of their heads."""
 
-import contextlib
 import functools
 import time
 from collections.abc import Callable, Mapping
@@ -18,8 +17,23 @@ from rookfl.protocol.errors import ErrorCode, RefusalError
 MAX_HEAD_SIZE = 16 * 1024
 
 _JSON_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
-_IGNORE_UPGRADE = contextlib.suppress(httptools.HttpParserUpgrade)
-_STATUS_LINES = {status: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
+# Without these a body is plain bytes of a declared length.
+_BODY_HEADERS = frozenset(["content-encoding", "expect", "transfer-encoding"])
+
+
+class ReceivedBody:
+    """A body that arrived whole with its head, as that of a check-in does."""
+
+    is_consumed = True
+
+    def __init__(self, content: bytearray) -> None:
+        self.content = content
+        self.size = len(content)
+
+    async def read_into(self, target: memoryview) -> int:
+        size = min(len(self.content), len(target))
+        target[:size] = _pop_prefix(self.content, size)
+        return size
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -30,7 +44,7 @@ class Request(msgspec.Struct, frozen=True):
     # Names are lowercase. Repeated headers are joined with commas.
     headers: Mapping[str, str]
     body: Body
-    framed_body: FramedBody
+    framed_body: FramedBody | ReceivedBody
     is_keep_alive: bool
 
 
@@ -65,24 +79,52 @@ def create_json_response(message: object, status: HTTPStatus = HTTPStatus.OK) ->
 async def receive_request(connection: Connection) -> Request:
     """Return the next request once its head has arrived."""
     stream = connection.stream
-    content = await _receive_head(stream)
+    await stream.wait_for_request()
+    while not (stream.pending and (content := _pop_head(stream.pending))):
+        await stream.receive_pending()
+    stream.start_request()
     head = _Head()
     parser = httptools.HttpRequestParser(head)
     try:
-        # A server may ignore `Upgrade`, which `curl --http2` sends.
-        with _IGNORE_UPGRADE:
+        try:  # noqa: SIM105 (`contextlib.suppress` takes 5% of this function's time)
             parser.feed_data(content)
+        except httptools.HttpParserUpgrade:
+            pass  # A server may ignore `Upgrade`, which `curl --http2` sends.
         url = httptools.parse_url(head.target)
     except httptools.HttpParserError as error:
         raise _create_request_error(f"the request is not valid HTTP: {error}") from error
 
     headers = head.headers
     is_http_11 = parser.get_http_version() == "1.1"
+    body, framed_body = _create_body(stream, headers, is_http_11)
+    method = parser.get_method().decode()
+    path, query = (url.path or b"/").decode("latin-1"), (url.query or b"").decode("latin-1")
+    is_keep_alive = is_http_11 and "close" not in headers.get("connection", "").lower()
+    return Request(connection, method, path, query, headers, body, framed_body, is_keep_alive)
+
+
+def format_response_head(response: Response, is_keep_alive: bool) -> bytes:
+    head = _format_first_lines(response.status, is_keep_alive, int(time.time()))
+    # A cache would apply the length in a 304 response to its stored copy.
+    if response.status != 304:
+        head += f"Content-Length: {len(response.body)}\r\n"
+    for name, value in response.headers.items():
+        head += f"{name}: {value}\r\n"
+    return (head + "\r\n").encode()
+
+
+def _create_body(
+    stream: Stream, headers: dict[str, str], is_http_11: bool
+) -> tuple[Body, FramedBody | ReceivedBody]:
+    """Return the decoded body, and the body as it is sent."""
+    # The parser allows any number of leading zeros, and `int` raises beyond 4,300 digits.
+    size = int(headers.get("content-length", "").lstrip("0") or 0)
+    if size <= len(stream.pending) and _BODY_HEADERS.isdisjoint(headers):
+        body = ReceivedBody(_pop_prefix(stream.pending, size))
+        return body, body
     expects_continue = is_http_11 and headers.get("expect", "").lower() == "100-continue"
     framed_body: FramedBody
     if "transfer-encoding" not in headers:
-        # The parser allows any number of leading zeros, and `int` raises beyond 4,300 digits.
-        size = int(headers.get("content-length", "").lstrip("0") or 0)
         framed_body = SizedBody(stream, expects_continue, size)
     elif is_http_11 and headers["transfer-encoding"].lower() == "chunked":
         framed_body = ChunkedBody(stream, expects_continue)
@@ -91,51 +133,37 @@ async def receive_request(connection: Connection) -> Request:
     encoding = headers.get("content-encoding", "identity").lower()
     if encoding not in ("identity", "gzip"):
         raise _create_request_error("the only supported Content-Encoding is gzip")
-    return Request(
-        connection=connection,
-        method=parser.get_method().decode(),
-        path=(url.path or b"/").decode("latin-1"),
-        query=(url.query or b"").decode("latin-1"),
-        headers=headers,
-        body=GzipBody(framed_body) if encoding == "gzip" else framed_body,
-        framed_body=framed_body,
-        is_keep_alive=is_http_11 and "close" not in headers.get("connection", "").lower(),
-    )
+    return GzipBody(framed_body) if encoding == "gzip" else framed_body, framed_body
 
 
-def format_response_head(response: Response, is_keep_alive: bool) -> bytes:
-    head = f"{_STATUS_LINES[response.status]}\r\nDate: {_format_date(int(time.time()))}\r\n"
-    # A cache would apply the length in a 304 response to its stored copy.
-    if response.status is not HTTPStatus.NOT_MODIFIED:
-        head += f"Content-Length: {len(response.body)}\r\n"
+def _pop_head(pending: bytearray) -> bytearray | None:
+    # Some clients send an empty line after a body.
+    while pending.startswith(b"\r\n"):
+        del pending[:2]
+    end = pending.find(b"\r\n\r\n", 0, MAX_HEAD_SIZE)
+    if end >= 0:
+        return _pop_prefix(pending, end + 4)
+    if len(pending) >= MAX_HEAD_SIZE:
+        raise _create_request_error(f"the request's head exceeds {MAX_HEAD_SIZE} bytes")
+    return None
+
+
+def _pop_prefix(content: bytearray, size: int) -> bytearray:
+    prefix = content[:size]
+    del content[:size]
+    return prefix
+
+
+@functools.lru_cache(maxsize=32)
+def _format_first_lines(status: HTTPStatus, is_keep_alive: bool, timestamp: int) -> str:
+    lines = [f"HTTP/1.1 {status.value} {status.phrase}"]
+    lines.append(f"Date: {formatdate(timestamp, usegmt=True)}")
     # HTTP requires the challenge, and some clients raise an I/O error on a 401 without one.
-    if response.status is HTTPStatus.UNAUTHORIZED:
-        head += "WWW-Authenticate: Bearer\r\n"
-    for name, value in response.headers.items():
-        head += f"{name}: {value}\r\n"
-    return (head + ("\r\n" if is_keep_alive else "Connection: close\r\n\r\n")).encode()
-
-
-async def _receive_head(stream: Stream) -> bytearray:
-    await stream.wait_for_request()
-    while True:
-        # Some clients send an empty line after a body.
-        while stream.pending.startswith(b"\r\n"):
-            del stream.pending[:2]
-        end = stream.pending.find(b"\r\n\r\n", 0, MAX_HEAD_SIZE)
-        if end >= 0:
-            head = stream.pending[: end + 4]
-            del stream.pending[: end + 4]
-            stream.start_request()
-            return head
-        if len(stream.pending) >= MAX_HEAD_SIZE:
-            raise _create_request_error(f"the request's head exceeds {MAX_HEAD_SIZE} bytes")
-        await stream.receive_pending()
-
-
-@functools.lru_cache(maxsize=1)
-def _format_date(timestamp: int) -> str:
-    return formatdate(timestamp, usegmt=True)
+    if status is HTTPStatus.UNAUTHORIZED:
+        lines.append("WWW-Authenticate: Bearer")
+    if not is_keep_alive:
+        lines.append("Connection: close")
+    return "\r\n".join([*lines, ""])
 
 
 def _create_request_error(message: str) -> RefusalError:
