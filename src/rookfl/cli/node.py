@@ -1,7 +1,6 @@
 """`rookfl coordinator` and `rookfl aggregator` run one node; `rookfl node` manages all."""
 
 import logging
-import resource
 import signal
 import time
 from collections.abc import Coroutine
@@ -126,6 +125,7 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
 
     import uvloop
 
+    from rookfl.server.descriptors import prepare_descriptors
     from rookfl.server.log_file import redirect_stderr
     from rookfl.server.logs import configure_logging
     from rookfl.server.memory import configure_allocator
@@ -140,9 +140,7 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
         redirect_stderr(log_file)
     configure_logging(name)
     configure_allocator()
-    # Each device holds a connection, and the usual soft limit is 1,024 descriptors.
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    prepare_descriptors()
     _logger.info("%s is starting", name)
     try:
         uvloop.run(run_until_signal())
