@@ -239,3 +239,21 @@ async def test_busy_queues_share_time_in_bounded_batches(monkeypatch, request_co
             await asyncio.sleep(0)
     assert max(turn_counts) == 16
     assert seconds["transfers"] / seconds["requests"] == pytest.approx(2, rel=0.1)
+
+
+async def test_requests_go_first_for_half_a_second_after_transfers_were_idle(monkeypatch):
+    turns = []
+    monkeypatch.setattr(time, "perf_counter", lambda: len(turns) / 1000)
+
+    with contextlib.ExitStack() as stack:
+        scheduler = stack.enter_context(contextlib.closing(Scheduler()))
+        for name, turn_count in [("requests", 10), ("transfers", 2000)]:
+            connection, _ = map(stack.enter_context, socket.socketpair())
+            queue = getattr(scheduler, name)
+            queue.add_socket(
+                connection.fileno(), select.EPOLLOUT, lambda _, n=name: turns.append(n)
+            )
+            while len(turns) < turn_count:  # noqa: ASYNC110 (each iteration gives one turn)
+                await asyncio.sleep(0)
+    assert turns.index("transfers") == pytest.approx(500, abs=5)
+    assert turns[500:].count("transfers") == pytest.approx(1000, abs=5)

@@ -14,6 +14,8 @@ from collections.abc import Callable
 _TRANSFER_WEIGHT = 2
 # A pause of the process is charged to one queue, which must not lose its turns for long.
 _MAX_BALANCE_SECONDS = 0.05
+# Requests go first during a short peak of transfers, which the sockets' buffers absorb.
+_REQUEST_CREDIT_SECONDS = 1.0
 
 
 class ReadyQueue:
@@ -70,8 +72,8 @@ class Scheduler:
         if self._balance_seconds > 0:
             queue, other_queue = other_queue, queue
         if not (ready := queue.poll_events()):
-            # An idle queue saves no credit.
-            self._balance_seconds = 0.0
+            if queue is self.transfers:
+                self._balance_seconds = -_REQUEST_CREDIT_SECONDS
             queue, ready = other_queue, other_queue.poll_events()
         self._is_serving, self._started_at = True, time.perf_counter()
         for descriptor, events in ready:
@@ -84,4 +86,4 @@ class Scheduler:
         self._is_serving = False
         cost_seconds = queue.cost_factor * (time.perf_counter() - self._started_at)
         balance_seconds = min(self._balance_seconds + cost_seconds, _MAX_BALANCE_SECONDS)
-        self._balance_seconds = max(balance_seconds, -_MAX_BALANCE_SECONDS)
+        self._balance_seconds = max(balance_seconds, -_REQUEST_CREDIT_SECONDS)
