@@ -1,5 +1,6 @@
 """What the commands that call the operator API share."""
 
+import gc
 import inspect
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
@@ -56,9 +57,14 @@ def operator_command(command: Callable[..., Awaitable[None]]) -> Callable[..., N
 def run_operation(
     connection: Connection, operation: Callable[["OperatorClient"], Awaitable[T]]
 ) -> T:
+    # Scanning the imported objects, while they load and again at exit, takes a fifth of a command.
+    gc.disable()
     import asyncio
 
     from rookfl.client import HttpTransport, OperatorClient, TransportError
+
+    gc.freeze()
+    gc.enable()
 
     async def run_with_client() -> T:
         async with HttpTransport(connection.ca_file) as transport:
