@@ -182,7 +182,12 @@ async def test_connection_count_is_not_limited():
 
 
 def test_import_loads_no_server_code():
-    code = "import sys, rookfl.client; print(*sys.modules)"
+    code = "import sys; from rookfl.client import *; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
     assert "rookfl.client.device" in modules
     assert not {"numba", "rookfl.server", "rookfl.storage", "rookfl.cluster"} & set(modules)
+
+
+def test_operator_commands_do_not_load_numpy():
+    code = "import sys, rookfl.cli.main, rookfl.client, rookfl.cluster.local; print(*sys.modules)"
+    assert "numpy" not in subprocess.check_output([sys.executable, "-c", code], text=True).split()

@@ -1,14 +1,28 @@
 """The device SDK and the operator client (docs/sdk.md)."""
 
-from rookfl.client.blocking import DeviceClient
-from rookfl.client.device import AsyncDeviceClient, Outcome, RoundResult
-from rookfl.client.drift import DriftCorrection
+from importlib import import_module
+from typing import TYPE_CHECKING
+
 from rookfl.client.operator import OperatorClient
-from rookfl.client.training import TrainingFunction, TrainingResult, encode_delta
 from rookfl.client.transport import HttpTransport, Request, Response, Transport, TransportError
-from rookfl.protocol.encodings import decode_quantized
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
 from rookfl.protocol.tokens import issue_device_token
+
+if TYPE_CHECKING:
+    from rookfl.client.blocking import DeviceClient
+    from rookfl.client.device import AsyncDeviceClient, Outcome, RoundResult
+    from rookfl.client.drift import DriftCorrection
+    from rookfl.client.training import TrainingFunction, TrainingResult, encode_delta
+    from rookfl.protocol.encodings import decode_quantized
+else:
+
+    def __getattr__(name: str) -> object:
+        """Import the device SDK on first use. It loads NumPy, which an operator does not need."""
+        for module_name in (".device", ".blocking", ".drift", ".training", "..protocol.encodings"):
+            if name in __all__ and hasattr(module := import_module(module_name, __name__), name):
+                return getattr(module, name)
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+
 
 __all__ = [
     "AsyncDeviceClient",

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.errors import ClusterError
-from rookfl.storage.blobs import sync_directory
+from rookfl.storage.directories import sync_directory
 
 _logger = logging.getLogger(__name__)
 

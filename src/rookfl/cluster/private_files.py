@@ -3,7 +3,7 @@
 import os
 from pathlib import Path
 
-from rookfl.storage.blobs import sync_directory
+from rookfl.storage.directories import sync_directory
 
 
 def write_private_file(path: Path, content: str) -> None:

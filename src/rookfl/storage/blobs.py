@@ -9,6 +9,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from rookfl.core.tensors import compute_digest
+from rookfl.storage.directories import sync_directory
 
 logger = logging.getLogger(__name__)
 
@@ -75,11 +76,3 @@ class BlobStore:
 
     def _get_path(self, blob_id: BlobId) -> Path:
         return self._directory / blob_id.job_id / str(blob_id.version) / blob_id.digest
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
