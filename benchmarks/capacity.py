@@ -18,6 +18,7 @@ from benchmarks.floor import measure_floor
 from benchmarks.harness import BenchmarkJob, EncodingOption
 from benchmarks.instant_phones import JOB_ID, Behavior, Phone
 from rookfl.cluster.local import LocalCluster
+from rookfl.core.config import MAX_SHARD_COUNT
 
 
 async def measure_round(
@@ -50,6 +51,7 @@ async def measure_capacity(
         sum(counts.values()),
         goal_count=counts[Behavior.UPLOAD],
         max_version=round_count,
+        max_shard_count=min(MAX_SHARD_COUNT, len(cluster.aggregator_names)),
         selection_window_seconds=0.05,
         **encoding.get_settings(),
     )
