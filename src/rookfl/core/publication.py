@@ -216,7 +216,9 @@ def _apply_mean_delta(
     }
     if optimized:
         schema = tensors.get_schema(optimized)
-        delta = np.concatenate([steps[name].ravel() for name in schema])
+        delta = mean_delta
+        if len(optimized) < len(model):
+            delta = np.concatenate([steps[name].ravel() for name in schema])
         try:
             step, state = optimizers.compute_step(
                 config.optimizer, state, optimized, delta, step_number, effective_update_count
@@ -242,7 +244,8 @@ def _apply_mean_delta(
 def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
     if tensors.is_float_tensor(tensor):
         with np.errstate(over="ignore"):
-            values = np.asarray(tensor + step, np.float32)
+            values = np.empty(tensor.shape, np.float32)
+            np.add(tensor, step, out=values)
         if not np.isfinite(values).all():
             raise InvalidRoundError(
                 f"the optimizer step of tensor {name!r} overflows float32 or is NaN"

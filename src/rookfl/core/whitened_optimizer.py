@@ -78,7 +78,7 @@ class WhitenedOptimizer:
         for name, span in spans.items():
             direction = self._compute_direction(inputs, name, deltas[name], next_state)
             factor = rate * scales[name] / inputs.get_bias_correction(config.beta1)
-            _view_as_tall_matrix(step[span], model[name].shape)[:] = factor * direction
+            np.multiply(factor, direction, out=_view_as_tall_matrix(step[span], model[name].shape))
         if averaging_rate:
             step += averaging_rate * inputs.mean_delta
         return step, next_state
@@ -90,15 +90,17 @@ class WhitenedOptimizer:
         config = self.config
 
         def update_average(key: str, value: Vector, beta: float) -> Vector:
-            average = beta * inputs.get_moment(key) + (1 - beta) * value
-            next_state[key] = average.astype(np.float32)
-            return average
+            """Overwrite `value`, since page faults make a new array cost more than this pass."""
+            previous = inputs.state.get(key, np.zeros(value.shape, np.float32))
+            whitening.update_average(value, previous.reshape(value.shape), float(beta))
+            next_state[key] = value.astype(np.float32)
+            return value
 
         # Without the normalization, the rows of frequent words alone would decide the correlations.
         normalized = delta / np.sqrt(whitening.compute_row_powers(delta) + _TINY)
         gram = whitening.compute_gram_blocks(normalized)
         gram = update_average(f"gram/{name}", gram, config.beta2)
-        whitened = whitening.multiply_by_inverse(delta, gram, config.damping)
+        whitened = whitening.multiply_by_inverse(delta, gram, config.damping, result=normalized)
         powers = whitening.compute_row_powers(whitened)
         second = update_average(f"second/{name}", powers, config.beta2)
         whitened /= np.sqrt(second / inputs.get_bias_correction(config.beta2) + _TINY)
@@ -140,8 +142,7 @@ def _compute_agreement(
 
 
 def _compute_scale(tensor: NDArray[Any], delta: Vector) -> float:
-    values = tensor.astype(np.float64).reshape(1, -1)
-    scale = math.sqrt(whitening.compute_row_powers(values)[0, 0])
+    scale = math.sqrt(whitening.compute_row_powers(tensor.reshape(1, -1))[0, 0])
     return max(scale, _FALLBACK_SCALE) if scale == 0 or delta.shape[1] == 1 else scale
 
 

@@ -12,16 +12,18 @@ Matrix = NDArray[np.float64]
 
 # Columns are decorrelated in blocks, so the cost is linear in the number of parameters.
 BLOCK_SIZE = 64
+_TILE_ROW_COUNT = 32
 
 
 @numba.njit(nogil=True, cache=True)
-def compute_row_powers(matrix: Matrix) -> Matrix:
+def compute_row_powers(matrix: Matrix | NDArray[np.float32]) -> Matrix:
     """Return the mean square of each row, as a column."""
     powers = np.zeros((matrix.shape[0], 1))
     for row in range(matrix.shape[0]):
         total = 0.0
         for column in range(matrix.shape[1]):
-            total += matrix[row, column] * matrix[row, column]
+            value = np.float64(matrix[row, column])
+            total += value * value
         powers[row, 0] = total / matrix.shape[1]
     return powers
 
@@ -36,21 +38,58 @@ def compute_inner_product(left: Matrix, right: NDArray[np.float32]) -> float:
 
 
 @numba.njit(nogil=True, cache=True)
+def update_average(values: Matrix, previous: NDArray[np.float32], beta: float) -> None:
+    """Replace `values` with their exponential moving average."""
+    for row in range(values.shape[0]):
+        for column in range(values.shape[1]):
+            values[row, column] = beta * previous[row, column] + (1 - beta) * values[row, column]
+
+
+@numba.njit(nogil=True, cache=True)
+def _add_product(result: Matrix, left: Matrix, right: Matrix) -> None:
+    """Add `left @ right` to `result`. Each element receives its terms in ascending order."""
+    unrolled_count = len(right) - len(right) % 8
+    factors = np.empty(8)
+    for row in range(len(result)):
+        sums = result[row]
+        # Eight terms per load and store of a sum are three times as fast as one.
+        for first in range(0, unrolled_count, 8):
+            for index in range(8):
+                factors[index] = left[row, first + index]
+            rows = right[first : first + 8]
+            for column in range(sums.size):
+                total = sums[column]
+                for index in range(8):
+                    total += factors[index] * rows[index, column]
+                sums[column] = total
+        for index in range(unrolled_count, len(right)):
+            factor = left[row, index]
+            for column in range(sums.size):
+                sums[column] += factor * right[index, column]
+
+
+@numba.njit(nogil=True, cache=True)
+def _copy_values(target: Matrix, source: Matrix, count: int) -> None:
+    """The compiler vectorizes this loop, but not a slice assignment."""
+    for index in range(count):
+        target[index] = source[index]
+
+
+@numba.njit(nogil=True, cache=True)
 def compute_gram_blocks(matrix: Matrix) -> Matrix:
     """Return the diagonal blocks of `matrix.T @ matrix`, stacked and padded with zeros."""
     column_count = matrix.shape[1]
     blocks = np.zeros((column_count, min(column_count, BLOCK_SIZE)))
     for start in range(0, column_count, BLOCK_SIZE):
-        values, block = matrix[:, start : start + BLOCK_SIZE], blocks[start:]
-        row_values = np.empty(values.shape[1])
-        for row in range(values.shape[0]):
-            # The compiler vectorizes the loop over a contiguous copy, but not over a view.
-            for column in range(row_values.size):
-                row_values[column] = values[row, column]
-            for first in range(row_values.size):
-                factor = row_values[first]
-                for second in range(row_values.size):
-                    block[first, second] += factor * row_values[second]
+        size = min(BLOCK_SIZE, column_count - start)
+        block = np.zeros((size, size))
+        for row in range(0, len(matrix), _TILE_ROW_COUNT):
+            tile = np.empty((min(_TILE_ROW_COUNT, len(matrix) - row), size))
+            for index in range(len(tile)):
+                _copy_values(tile[index], matrix[row + index, start:], size)
+            _add_product(block, tile.T, tile)
+        for index in range(size):
+            _copy_values(blocks[start + index], block[index], size)
     return blocks
 
 
@@ -94,18 +133,15 @@ def _invert_damped(block: Matrix, damping: float) -> Matrix:
 
 
 @numba.njit(nogil=True, cache=True)
-def multiply_by_inverse(matrix: Matrix, blocks: Matrix, damping: float) -> Matrix:
-    """Multiply each block of columns by the damped inverse of its block in `blocks`."""
-    result = np.empty_like(matrix)
+def multiply_by_inverse(matrix: Matrix, blocks: Matrix, damping: float, result: Matrix) -> Matrix:
+    """Multiply each block of columns by the damped inverse of its block, into `result`."""
     for start in range(0, matrix.shape[1], BLOCK_SIZE):
         size = min(BLOCK_SIZE, matrix.shape[1] - start)
         inverse = _invert_damped(blocks[start : start + size, :size], damping)
-        sums = np.zeros(size)
-        for row in range(matrix.shape[0]):
-            for first in range(size):
-                factor = matrix[row, start + first]
-                for second in range(size):
-                    sums[second] += factor * inverse[first, second]
-            for column in range(size):
-                result[row, start + column], sums[column] = sums[column], 0.0
+        for row in range(0, len(matrix), _TILE_ROW_COUNT):
+            tile = matrix[row : row + _TILE_ROW_COUNT, start : start + size]
+            product = np.zeros(tile.shape)
+            _add_product(product, tile, inverse)
+            for index in range(len(tile)):
+                _copy_values(result[row + index, start:], product[index], size)
     return result
