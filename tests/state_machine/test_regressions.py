@@ -6,7 +6,7 @@ import random
 import pytest
 
 from rookfl.aggregator.checkpoints import CheckpointStore
-from rookfl.coordinator import driver
+from rookfl.coordinator import reduction
 from rookfl.core.rounds import Phase
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
@@ -130,7 +130,7 @@ def test_sealed_round_with_unreachable_live_holders_is_abandoned():
 
 
 def test_leader_limits_the_checkpoint_bytes_that_it_fetches_at_once(monkeypatch):
-    monkeypatch.setattr(driver, "_MAX_CONCURRENT_FETCH_BYTES", 8 * PARAMETER_COUNT)
+    monkeypatch.setattr(reduction, "_MAX_CONCURRENT_FETCH_BYTES", 8 * PARAMETER_COUNT)
     fetch_content, active, concurrent_counts = peers.fetch_content, [], []
 
     async def record_fetch(transport, nodes, request, *arguments):

@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec import structs
 
+from rookfl.core.tensors import Buffer
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.peers import (
@@ -32,12 +33,12 @@ class CheckpointStore:
         # Equal keys mean equal contents, and comparing those would take milliseconds.
         self._checkpoints[structs.astuple(checkpoint)[:-1]] = checkpoint
 
-    def get_checkpoint(self, digest: str) -> bytes:
+    def get_checkpoint(self, digest: str) -> Buffer:
         """Return the content, or no bytes if this node has no copy."""
         matches = (item.content for item in self._checkpoints.values() if item.digest == digest)
-        return bytes(next(matches, b""))
+        return next(matches, b"")
 
-    async def fetch_checkpoint(self, head: ShardHead, digest: str) -> bytes:
+    async def fetch_checkpoint(self, head: ShardHead, digest: str) -> Buffer:
         holders = self._view.snapshot.get_holders(head)
         content = self.get_checkpoint(digest)
         return content or await fetch_content(self._transport, holders, GetCheckpoint(digest))

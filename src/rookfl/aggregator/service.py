@@ -7,10 +7,12 @@ import msgspec
 from rookfl.aggregator.buffers import UploadBuffers
 from rookfl.aggregator.check_in import CheckInService
 from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.aggregator.reduction import SliceReducer
 from rookfl.aggregator.request_counters import RequestCounters
 from rookfl.aggregator.resources import JobResources
 from rookfl.aggregator.shard_manager import ShardManager
 from rookfl.aggregator.updates import UpdateService
+from rookfl.core.tensors import Buffer
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.storage import peers
@@ -32,18 +34,25 @@ class Aggregator:
         resources = JobResources(view, transport, cluster_key, ticket_keys)
         self._view = view
         self._checkpoints = CheckpointStore(view, transport)
+        self._reducer = SliceReducer(view, transport, self._checkpoints)
         self.shards = ShardManager(view, resources, self._checkpoints, task_group)
         self.counters = RequestCounters(view)
         self.check_ins = CheckInService(view, resources)
         self.updates = UpdateService(view, resources, self.shards, buffers)
 
-    async def handle_peer_request(self, request: peers.PeerRequest) -> bytes:
+    async def handle_peer_request(self, request: peers.PeerRequest) -> Buffer:
         match request:
             case peers.PutCheckpoint():
                 self._checkpoints.put_checkpoint(request)
                 return self._view.node.instance.encode()
             case peers.GetCheckpoint():
                 return self._checkpoints.get_checkpoint(request.digest)
+            case peers.GetReports():
+                return await self._reducer.encode_reports(request.digest)
+            case peers.GetSlice():
+                return self._reducer.get_slice(request)
+            case peers.SumSlices():
+                return await self._reducer.sum_slices(request)
             case peers.GetCandidates():
                 candidates = self.check_ins.get_candidates(request.job_id, request.round_id)
                 return msgspec.msgpack.encode(candidates)

@@ -15,9 +15,9 @@ import msgspec
 from rookfl.coordinator import transitions
 from rookfl.coordinator.arrivals import ArrivalMonitor
 from rookfl.coordinator.eligibility import EligibilityFilter
+from rookfl.coordinator.reduction import ShardReducer
 from rookfl.coordinator.replication import BlobReplicator
 from rookfl.core import rounds, tensors
-from rookfl.core.accumulator import Accumulator
 from rookfl.core.evaluation import summarize_metrics
 from rookfl.core.manifest import decode_manifest
 from rookfl.core.privacy.mechanism import derive_noise_key
@@ -27,7 +27,6 @@ from rookfl.core.selection import select_cohort
 from rookfl.core.weighting import create_plan
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import peers, records
-from rookfl.storage.hedging import call_hedged
 from rookfl.storage.records import Invitation, Job, Node, ShardHead
 from rookfl.storage.signals import wait_for_event
 from rookfl.storage.snapshot import Snapshot
@@ -37,8 +36,6 @@ logger = logging.getLogger(__name__)
 
 _FAST_POLL_SECONDS = 0.05
 _WAIT_REPORT_SECONDS = 3.0
-# More checkpoints at once fill the leader's link, and it is deposed for missing its heartbeats.
-_MAX_CONCURRENT_FETCH_BYTES = 48 * 2**20
 # In multiples of node_timeout_seconds.
 _CANDIDATE_TIMEOUT_FACTOR = 0.5
 _DRAIN_TIMEOUT_FACTOR = 2
@@ -65,6 +62,7 @@ class JobDriver:
         self._loop = asyncio.get_running_loop()
         self._arrivals = ArrivalMonitor(view, job_id)
         self._eligibility = EligibilityFilter(replicator)
+        self._reducer = ShardReducer(view, transport)
         self._wait_reported_at = 0.0
         self._quorum_reached_at: float | None = None
         self._holders_missing_since: float | None = None
@@ -283,20 +281,8 @@ class JobDriver:
         blobs = await self._replicator.read_blobs(job.job_id, parent, digests)
         invitation = await self._view.read_invitation(job.job_id, active.round_id)
         schema = tensors.get_schema(tensors.decode_tensors(blobs[parent.model_digest]))
-        accumulator = Accumulator(tensors.count_parameters(schema))
-        size = accumulator.total.nbytes
-        fetch_slots = asyncio.Semaphore(max(1, _MAX_CONCURRENT_FETCH_BYTES // size))
-
-        async def add_shard(head: ShardHead) -> None:
-            assert head.digest is not None
-            request = peers.GetCheckpoint(head.digest)
-            async with fetch_slots:
-                holders = self._view.snapshot.get_holders(head)
-                content = await peers.fetch_content(self._transport, holders, request, size)
-            accumulator.add_checkpoint(content)
-
         try:
-            await call_hedged(add_shard, heads, hedge_seconds=0, success_count=len(heads))
+            accumulator = await self._reducer.sum_shards(heads, tensors.count_parameters(schema))
         except UnavailableError as error:
             # The holders are alive, so other leaders get to try first.
             fetch_seconds = _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds

@@ -9,7 +9,7 @@ from rookfl.core.publication import Publication
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.hedging import call_hedged
+from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.peers import GetBlob, PeerTransport, PutBlob, fetch_content
 from rookfl.storage.view import ClusterView
 
@@ -91,8 +91,7 @@ class BlobReplicator:
                     raise UnavailableError(f"{name} has restarted")
 
             # The transfers, digests and fsyncs of the blobs overlap.
-            items = list(publication.blobs.items())
-            await call_hedged(put_blob, items, hedge_seconds=0, success_count=len(items))
+            await call_all(put_blob, list(publication.blobs.items()))
             return records.NODE_PREFIX + name, records.encode_record(node)
 
         names = list(self._coordinator_urls)

@@ -57,7 +57,7 @@ def add_version(job: Job, record: VersionRecord) -> Job:
 def open_round(
     job: Job, selecting: Round, invited_count: int, aggregators: Mapping[str, Node], now: float
 ) -> tuple[Job, list[ShardHead]]:
-    owners = _interleave_domains(aggregators)[: job.config.max_shard_count]
+    owners = interleave_domains(aggregators)[: job.config.max_shard_count]
     round_ = advance_round(
         selecting,
         Phase.OPEN,
@@ -120,7 +120,7 @@ def _end_round(job: Job, active: Round, ended: Round) -> Job:
     return apply_requests(job, ended.phase_started_at)
 
 
-def _interleave_domains(aggregators: Mapping[str, Node]) -> list[str]:
+def interleave_domains(aggregators: Mapping[str, Node]) -> list[str]:
     """Order the instances so that every prefix spreads evenly over the failure domains."""
     domain_counts: Counter[str] = Counter()
     ranks = {}

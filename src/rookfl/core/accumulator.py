@@ -14,7 +14,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.evaluation import MetricSums, add_metric_sums, create_metric_sums
 from rookfl.core.kernels import EncodedDelta
 from rookfl.core.manifest import RoundPlan, UpdateEntry
-from rookfl.core.tensors import FloatVector, IntVector
+from rookfl.core.tensors import Buffer, FloatVector, IntVector
 from rookfl.core.weighting import compute_scale, compute_weight
 
 _MAX_QUEUED_BYTES = 32 * 2**20
@@ -29,6 +29,10 @@ class _Checkpoint(Struct, frozen=True):
     aborted: list[str]
     total: memoryview
     metric_sums: MetricSums = msgspec.field(default_factory=dict)
+
+
+class _CheckpointTotal(Struct, frozen=True):
+    total: memoryview
 
 
 class Accumulator:
@@ -120,14 +124,18 @@ class Accumulator:
         checkpoint = _Checkpoint(entries, sorted(self.aborted), self.total.data, self.metric_sums)
         return msgspec.msgpack.encode(checkpoint)
 
-    def add_checkpoint(self, content: bytes) -> None:
+    def add_checkpoint(self, content: Buffer) -> None:
         """Add another accumulator's `encode_checkpoint` output to this one."""
+        total = get_checkpoint_total(content)
+        self._check_size(total.size)
+        self.add_reports(content)
+        self.total += total
+
+    def add_reports(self, content: Buffer) -> None:
+        """Add everything in a checkpoint except its sum, which the caller adds to `total`."""
         checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
-        total = np.frombuffer(checkpoint.total, np.int64)
         entries = {entry.pseudonym: entry for entry in checkpoint.entries}
         self._check_unreported([*entries, *checkpoint.aborted])
-        self._check_size(total.size)
-        self.total += total
         self.entries.update(entries)
         self.aborted.update(checkpoint.aborted)
         add_metric_sums(self.metric_sums, checkpoint.metric_sums)
@@ -141,6 +149,17 @@ class Accumulator:
         # The compiled loops do not check bounds.
         if size != self.total.size:
             raise ValueError(f"the vector has {size} values; expected {self.total.size}")
+
+
+def get_checkpoint_total(content: Buffer) -> IntVector:
+    """Return a view of the checkpoint's sum."""
+    return np.frombuffer(msgspec.msgpack.decode(content, type=_CheckpointTotal).total, np.int64)
+
+
+def encode_checkpoint_reports(content: Buffer) -> bytes:
+    """Return the checkpoint with an empty sum."""
+    checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
+    return msgspec.msgpack.encode(structs.replace(checkpoint, total=memoryview(b"")))
 
 
 def is_checksum_valid(total: IntVector, entries: Iterable[UpdateEntry]) -> bool:

@@ -11,6 +11,7 @@ import safetensors
 import safetensors.numpy
 from numpy.typing import NDArray
 
+Buffer = bytes | memoryview
 FloatVector = NDArray[np.float32]
 IntVector = NDArray[np.int64]
 # A model's tensors are float32, integer or boolean. Those of a delta are all float32.

@@ -14,7 +14,7 @@ from rookfl.cluster.config import NodeConfig
 from rookfl.cluster.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
 from rookfl.cluster.sessions import create_session
 from rookfl.core.kernels import compile_kernels
-from rookfl.core.tensors import MAX_MODEL_BYTES
+from rookfl.core.tensors import MAX_MODEL_BYTES, Buffer
 from rookfl.protocol.administration import CertificateStatus, NodeCredentials
 from rookfl.protocol.config_files import ConfigError, read_secret
 from rookfl.protocol.errors import UnavailableError
@@ -81,7 +81,7 @@ class NodeRuntime:
 
     def serve_peers(
         self,
-        handle_peer_request: Callable[[PeerRequest], Awaitable[bytes]],
+        handle_peer_request: Callable[[PeerRequest], Awaitable[Buffer]],
         routes: Iterable[web.AbstractRouteDef] = (),
     ) -> contextlib.AbstractAsyncContextManager[None]:
         async def post_peer_request(request: web.Request) -> web.Response:

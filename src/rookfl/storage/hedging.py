@@ -51,3 +51,10 @@ async def call_hedged(
         for task in running:
             if not task.cancel() and not task.cancelled():
                 task.exception()  # Marks the exception as retrieved, so asyncio does not log it.
+
+
+async def call_all(
+    call: Callable[[Target], Coroutine[Any, Any, Result]], targets: Sequence[Target]
+) -> list[Result]:
+    """Return the results of concurrent calls, in any order. The first error cancels the rest."""
+    return await call_hedged(call, targets, hedge_seconds=0, success_count=len(targets))

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct, structs
 
-from rookfl.core.tensors import compute_digest
+from rookfl.core.tensors import Buffer, IntVector, compute_digest
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.storage.blobs import BlobId
@@ -48,6 +48,29 @@ class GetCheckpoint(Struct, frozen=True, tag=True):
     digest: str
 
 
+class GetReports(Struct, frozen=True, tag=True):
+    """To a holder. The reply is a digest, then its content: the checkpoint with an empty sum."""
+
+    digest: str
+
+
+class GetSlice(Struct, frozen=True, tag=True):
+    """To a holder. The reply is the int64 values `start:stop` of the checkpoint's sum."""
+
+    digest: str
+    start: int
+    stop: int
+
+
+class SumSlices(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is the sum of the `GetSlice` replies of several checkpoints."""
+
+    # By checkpoint digest: the instance of the holder to ask.
+    holders: dict[str, str]
+    start: int
+    stop: int
+
+
 class PutCheckpoint(Struct, frozen=True, tag=True):
     """To an aggregator. The reply is its instance."""
 
@@ -79,7 +102,16 @@ class GetActivity(Struct, frozen=True, tag=True):
 
 
 PeerRequest = (
-    GetBlob | PutBlob | GetCheckpoint | PutCheckpoint | GetCandidates | ReadState | GetActivity
+    GetBlob
+    | PutBlob
+    | GetCheckpoint
+    | GetReports
+    | GetSlice
+    | SumSlices
+    | PutCheckpoint
+    | GetCandidates
+    | ReadState
+    | GetActivity
 )
 
 
@@ -165,6 +197,16 @@ async def fetch_content(
             raise UnavailableError(f"{node.name} has no intact copy of {digest}")
         return content
 
-    # A second copy of content that is merely large would halve the bandwidth of the first.
-    hedge_seconds = HEDGE_SECONDS + expected_size / _FETCH_BYTES_PER_SECOND
-    return (await call_hedged(fetch_from, nodes, hedge_seconds=hedge_seconds))[0]
+    return (await call_hedged(fetch_from, nodes, hedge_seconds=get_hedge_seconds(expected_size)))[0]
+
+
+def get_hedge_seconds(expected_size: int) -> float:
+    """A second copy of content that is merely large would halve the bandwidth of the first."""
+    return HEDGE_SECONDS + expected_size / _FETCH_BYTES_PER_SECOND
+
+
+def decode_slice(content: Buffer, value_count: int) -> IntVector:
+    """Return a view of the reply to `GetSlice` or `SumSlices`."""
+    if len(content) != 8 * value_count:
+        raise UnavailableError(f"a slice has {len(content)} bytes; expected {8 * value_count}")
+    return np.frombuffer(content, np.int64)
