@@ -163,3 +163,23 @@ def test_checksum_is_linear(values, shift):
     other = np.roll(values, shift)
     expected = kernels.compute_checksum(values) + kernels.compute_checksum(other)
     assert kernels.compute_checksum(values + other) == expected % kernels.CHECKSUM_MODULUS
+
+
+def test_updates_that_arrive_while_a_checkpoint_is_copied_are_only_in_the_next_one():
+    deltas = np.random.default_rng(0).random((3 * kernels.MAX_BATCH_SIZE, 5), np.float32)
+    expected = accumulate_updates(enumerate(deltas), 5)
+    accumulator = accumulate_updates(enumerate(deltas[:1]), 5)
+    content = accumulator.encode_checkpoint()
+    with accumulator.freeze_checkpoint() as parts:
+        for index, entry in list(enumerate(expected.entries.values()))[1:]:
+            accumulator.queue_update(
+                kernels.wrap_vector(deltas[index]),
+                CONFIG,
+                create_test_plan(CONFIG),
+                pseudonym=entry.pseudonym,
+                update_id=entry.update_id,
+                stratum=STRATUM,
+                example_count=index + 1,
+            )
+        assert b"".join(parts) == content
+    assert accumulator.encode_checkpoint() == expected.encode_checkpoint()

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from typing import TypeVar
 
+import numpy as np
 from msgspec import structs
 
 from rookfl.aggregator.checkpoints import CheckpointStore
@@ -231,25 +232,18 @@ class Shard:
 
     async def _create_checkpoint(self, head: ShardHead) -> ShardHead:
         """Replicate the present sum, and return the head that would commit it."""
-        content = self._accumulator.encode_checkpoint()
-        head = structs.replace(
-            head,
-            sequence=head.sequence + 1,
-            update_count=len(self._accumulator.entries),
-            stratum_update_counts=dict(
-                Counter(entry.stratum for entry in self._accumulator.entries.values())
-            ),
-            abort_count=len(self._accumulator.aborted),
-        )
-        digest = await asyncio.to_thread(compute_digest, content)
+        with self._accumulator.freeze_checkpoint() as parts:
+            entries = self._accumulator.entries.values()
+            head = structs.replace(
+                head,
+                sequence=head.sequence + 1,
+                update_count=len(entries),
+                stratum_update_counts=dict(Counter(entry.stratum for entry in entries)),
+                abort_count=len(self._accumulator.aborted),
+            )
+            digest, content = await asyncio.to_thread(_copy_checkpoint, parts)
         checkpoint = PutCheckpoint(
-            head.job_id,
-            head.round_id,
-            head.index,
-            head.epoch,
-            head.sequence,
-            digest,
-            memoryview(content),
+            head.job_id, head.round_id, head.index, head.epoch, head.sequence, digest, content
         )
         replica_count = self.context.config.checkpoint_replica_count
 
@@ -277,3 +271,9 @@ class Shard:
             else:
                 self.failing_since = None
                 return result
+
+
+def _copy_checkpoint(parts: list[memoryview]) -> tuple[str, memoryview]:
+    """Return the digest and the content. Unlike `bytes.join`, NumPy releases the GIL."""
+    content = np.concatenate(parts).data
+    return compute_digest(content), content

@@ -1,8 +1,9 @@
 """The exact running sum of a round's updates, and its checkpoint format."""
 
+import contextlib
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -14,6 +15,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.evaluation import MetricSums, add_metric_sums, create_metric_sums
 from rookfl.core.kernels import EncodedDelta
 from rookfl.core.manifest import RoundPlan, UpdateEntry
+from rookfl.core.messagepack import encode_parts
 from rookfl.core.tensors import Buffer, FloatVector, IntVector
 from rookfl.core.weighting import compute_scale, compute_weight
 
@@ -24,11 +26,11 @@ class NonFiniteUpdateError(ValueError):
     """The delta holds NaN or infinity. Nothing was added."""
 
 
-class _Checkpoint(Struct, frozen=True):
+class _Checkpoint(Struct, frozen=True, kw_only=True):
     entries: list[UpdateEntry]
     aborted: list[str]
-    total: memoryview
     metric_sums: MetricSums = msgspec.field(default_factory=dict)
+    total: memoryview
 
 
 class _CheckpointTotal(Struct, frozen=True):
@@ -44,6 +46,7 @@ class Accumulator:
         self.aborted: set[str] = set()
         self.metric_sums: MetricSums = {}
         self._queued: dict[str, tuple[UpdateEntry, EncodedDelta]] = {}
+        self._is_frozen = False
 
     @property
     def update_count(self) -> int:
@@ -96,13 +99,14 @@ class Accumulator:
         self._queued[pseudonym] = entry, delta
         add_metric_sums(self.metric_sums, metric_sums)
         queued_size = sum(delta.content.size for _, delta in self._queued.values())
-        if len(self._queued) == kernels.MAX_BATCH_SIZE or queued_size >= _MAX_QUEUED_BYTES:
+        is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= _MAX_QUEUED_BYTES
+        if is_full and not self._is_frozen:
             self.flush_updates()
 
     def flush_updates(self) -> None:
         batches = defaultdict(list)
-        for entry, delta in self._queued.values():
-            batches[delta.layout.tobytes()].append((entry, delta))
+        for index, (entry, delta) in enumerate(self._queued.values()):
+            batches[index // kernels.MAX_BATCH_SIZE, delta.layout.tobytes()].append((entry, delta))
         for batch in batches.values():
             checksums = kernels.add_fixed_point(
                 self.total,
@@ -119,10 +123,24 @@ class Accumulator:
         self.aborted.add(pseudonym)
 
     def encode_checkpoint(self) -> bytes:
+        with self.freeze_checkpoint() as parts:
+            return b"".join(parts)
+
+    @contextlib.contextmanager
+    def freeze_checkpoint(self) -> Iterator[list[memoryview]]:
+        """Yield a checkpoint in parts, which a thread can copy while `queue_update` only queues."""
         self.flush_updates()
-        entries = list(self.entries.values())
-        checkpoint = _Checkpoint(entries, sorted(self.aborted), self.total.data, self.metric_sums)
-        return msgspec.msgpack.encode(checkpoint)
+        checkpoint = _Checkpoint(
+            entries=list(self.entries.values()),
+            aborted=sorted(self.aborted),
+            metric_sums=self.metric_sums,
+            total=self.total.data,
+        )
+        self._is_frozen = True
+        try:
+            yield encode_parts(checkpoint)
+        finally:
+            self._is_frozen = False
 
     def add_checkpoint(self, content: Buffer) -> None:
         """Add another accumulator's `encode_checkpoint` output to this one."""

@@ -7,8 +7,9 @@ from typing import Protocol
 import aiohttp
 import msgspec
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import Struct
 
+from rookfl.core.messagepack import encode_parts
 from rookfl.core.tensors import Buffer, IntVector, compute_digest
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.key_rings import KeyRing
@@ -24,9 +25,6 @@ _FETCH_BYTES_PER_SECOND = 16 * 2**20
 BUFFER_SIZE = 4 * 2**20
 
 _MIN_BYTES_PER_SECOND = 2**20
-# MessagePack: an empty `bin 8` value, and the start of a `bin 32` value.
-_EMPTY_BINARY = b"\xc4\x00"
-_LONG_BINARY_MARKER = b"\xc6"
 
 
 class GetBlob(Struct, frozen=True, tag=True):
@@ -156,12 +154,9 @@ class HttpPeerTransport:
 
 
 def _encode_request(request: PeerRequest) -> list[memoryview]:
-    """Return the MessagePack form in parts, so that a large last field is not copied."""
-    if not isinstance(request, PutBlob | PutCheckpoint):
-        return [memoryview(msgspec.msgpack.encode(request))]
-    head = msgspec.msgpack.encode(structs.replace(request, content=b""))
-    length = _LONG_BINARY_MARKER + len(request.content).to_bytes(4)
-    return [memoryview(head.removesuffix(_EMPTY_BINARY) + length), memoryview(request.content)]
+    if isinstance(request, PutBlob | PutCheckpoint):
+        return encode_parts(request)
+    return [memoryview(msgspec.msgpack.encode(request))]
 
 
 async def _iterate_blocks(parts: Sequence[memoryview]) -> AsyncIterator[memoryview]:

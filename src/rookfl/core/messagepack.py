@@ -1,0 +1,17 @@
+"""MessagePack for records whose last field is too large to copy."""
+
+import msgspec
+from msgspec import Struct, structs
+
+# An empty `bin 8` value, and the start of a `bin 32` value.
+_EMPTY_BINARY = b"\xc4\x00"
+_LONG_BINARY_MARKER = b"\xc6"
+
+
+def encode_parts(record: Struct) -> list[memoryview]:
+    """Return the encoding in two parts. The second is a view of the record's last field."""
+    name = record.__struct_fields__[-1]
+    content = memoryview(getattr(record, name)).cast("B")
+    head = msgspec.msgpack.encode(structs.replace(record, **{name: b""}))
+    length = _LONG_BINARY_MARKER + len(content).to_bytes(4)
+    return [memoryview(head.removesuffix(_EMPTY_BINARY) + length), content]
