@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from typing import TypeVar
@@ -15,6 +16,7 @@ from rookfl.aggregator.resources import JobResources, RoundContext
 from rookfl.core.accumulator import Accumulator
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import Phase, is_accepting_updates
+from rookfl.core.selection import get_shard_index
 from rookfl.core.tensors import compute_digest, count_parameters
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.tickets import Ticket
@@ -36,6 +38,9 @@ _REPLACEMENT_INTERVAL_SECONDS = 1.0
 _BATCH_SIZE_PER_REPLICA = 128
 # The length of such a pause, as a fraction of the interval.
 _PAUSE_FRACTION = 1 / 16
+# While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
+_MAX_TRAFFIC_SHARE = 0.1
+_BACKOFF_FACTOR = 4
 # A checkpoint lists every update, so a small model's frequent commits would have a quadratic cost.
 _SPACING_SECONDS_PER_UPDATE = 0.0005
 _MAX_SPACING_SECONDS = 0.25
@@ -47,6 +52,7 @@ class Shard:
     context: RoundContext
     _accumulator: Accumulator
     _parser: UpdateParser
+    _invited_count: int
 
     def __init__(
         self,
@@ -66,9 +72,12 @@ class Shard:
         self._checkpoints = checkpoints
         self._loop = asyncio.get_running_loop()
         self._uncommitted: set[str] = set()
+        self._batch_started_at = math.inf
+        self._uploaded_size = 0
+        self._replicated_size = 0
         self._transfer_count = 0
         self._last_transfer_at = 0.0
-        self._last_commit_at = -_MAX_COMMIT_INTERVAL_SECONDS
+        self._last_commit_at = 0.0
         self._work_added = asyncio.Event()
         self._is_draining = False
         self._is_stopped = False
@@ -115,6 +124,7 @@ class Shard:
             example_count=example_count,
             metrics=metrics,
         )
+        self._uploaded_size += len(body)
         self._mark_uncommitted(ticket.pseudonym)
 
     @contextlib.contextmanager
@@ -153,6 +163,7 @@ class Shard:
                 await self._commit_batch()
 
     def _mark_uncommitted(self, pseudonym: str) -> None:
+        self._batch_started_at = min(self._batch_started_at, self._loop.time())
         self._uncommitted.add(pseudonym)
         self._work_added.set()
 
@@ -160,6 +171,10 @@ class Shard:
         head = self.head
         self.context = await self._resources.load_round(head.job_id, head.round_id)
         self._parser = UpdateParser(self.context.schema, self.context.plan.tensor_scales)
+        shard_count = len(self._view.snapshot.shard_heads[head.job_id])
+        self._invited_count = sum(
+            get_shard_index(member, shard_count) == head.index for member in self.context.members
+        )
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
         def create_accumulator() -> Accumulator:
@@ -198,9 +213,13 @@ class Shard:
             # Without a delay, an unreachable replacement would cause checkpoints back to back.
             due_at = self._last_commit_at + _REPLACEMENT_INTERVAL_SECONDS
             return due_at - self._loop.time() if self._has_leaving_replica() else None
+        if self._accumulator.update_count + len(self._accumulator.aborted) == self._invited_count:
+            return 0.0
         byte_count = 8 * count_parameters(self.context.schema) * replica_count
         interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
-        due_at = self._last_commit_at + interval
+        if self._replicated_size > _MAX_TRAFFIC_SHARE * self._uploaded_size:
+            interval *= _BACKOFF_FACTOR
+        due_at = self._batch_started_at + min(interval, _MAX_COMMIT_INTERVAL_SECONDS)
         # An abort alone does not justify an early checkpoint.
         if self._transfer_count == 0 and self._accumulator.update_count > self.head.update_count:
             due_at = min(due_at, self._last_transfer_at + _PAUSE_FRACTION * interval)
@@ -208,7 +227,7 @@ class Shard:
         return max(due_at, self._last_commit_at + spacing) - self._loop.time()
 
     async def _commit_batch(self) -> None:
-        self._last_commit_at = self._loop.time()
+        self._last_commit_at, self._batch_started_at = self._loop.time(), math.inf
         batch = set(self._uncommitted)
         head = structs.replace(self.head, is_drained=self._is_draining)
         if batch or self._lacks_replica() or self._has_leaving_replica():
@@ -246,6 +265,7 @@ class Shard:
             head.job_id, head.round_id, head.index, head.epoch, head.sequence, digest, content
         )
         replica_count = self.context.config.checkpoint_replica_count
+        self._replicated_size += replica_count * len(content)
 
         async def replicate() -> list[str]:
             while len(targets := self._checkpoints.get_replica_targets(head)) < replica_count:
