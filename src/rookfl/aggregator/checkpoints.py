@@ -1,6 +1,7 @@
 """Shard checkpoints in memory, and their replication to other failure domains."""
 
 import asyncio
+from collections import Counter
 
 from msgspec import structs
 
@@ -14,7 +15,7 @@ from rookfl.storage.peers import (
     PutCheckpoint,
     fetch_content,
 )
-from rookfl.storage.records import Node, ShardHead
+from rookfl.storage.records import Node, ShardHead, get_domain_ranks
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
@@ -47,8 +48,13 @@ class CheckpointStore:
         """Return one live aggregator of each other failure domain: ready ones, holders first."""
         snapshot, own_domain = self._view.snapshot, self._view.node.failure_domain
         nodes = [node for node in snapshot.live_nodes.values() if node.role == "aggregator"]
-        # Starting after this node spreads the replicas of different shards evenly.
-        nodes.sort(key=lambda n: (n.instance not in head.holders, n.name < self._view.node.name))
+        sizes = Counter(node.failure_domain for node in nodes)
+        ranks = get_domain_ranks(nodes)
+        own_rank = ranks.get(self._view.node.instance, 0)
+        # The node of equal rank in the next domain comes first, which spreads replicas evenly.
+        nodes.sort(key=lambda node: (node.failure_domain < own_domain, node.failure_domain))
+        nodes.sort(key=lambda node: (own_rank - ranks[node.instance]) % sizes[node.failure_domain])
+        nodes.sort(key=lambda n: (n.instance not in head.holders, ranks[n.instance] != own_rank))
         nodes.sort(key=lambda node: not snapshot.heartbeats[node.name].is_ready)
         targets: dict[str, Node] = {}
         for node in nodes:

@@ -8,7 +8,7 @@ from msgspec import structs
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.rounds import Phase, Round, advance_round, get_next_cohort_size
-from rookfl.storage.records import Job, Node, ShardHead
+from rookfl.storage.records import Job, Node, ShardHead, get_domain_ranks
 
 _SERVED_VERSION_COUNT = 4
 _ENDED_ROUND_COUNT = 16
@@ -122,9 +122,5 @@ def _end_round(job: Job, active: Round, ended: Round) -> Job:
 
 def interleave_domains(aggregators: Mapping[str, Node]) -> list[str]:
     """Order the instances so that every prefix spreads evenly over the failure domains."""
-    domain_counts: Counter[str] = Counter()
-    ranks = {}
-    for instance, node in aggregators.items():
-        ranks[instance] = domain_counts[node.failure_domain]
-        domain_counts[node.failure_domain] += 1
+    ranks = get_domain_ranks(aggregators.values())
     return sorted(ranks, key=ranks.__getitem__)

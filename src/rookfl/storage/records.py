@@ -4,6 +4,8 @@ Every node reads all keys under `STATE_PREFIX` several times a second, so large 
 values live outside it.
 """
 
+from collections import Counter
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -209,3 +211,13 @@ def create_instance(node_name: str, nonce: str) -> str:
 
 def get_node_name(instance: str) -> str:
     return instance.partition(":")[0]
+
+
+def get_domain_ranks(nodes: Iterable[Node]) -> dict[str, int]:
+    """Return each instance's index among the `nodes` of its failure domain."""
+    domain_counts: Counter[str] = Counter()
+    ranks = {}
+    for node in nodes:
+        ranks[node.instance] = domain_counts[node.failure_domain]
+        domain_counts[node.failure_domain] += 1
+    return ranks
