@@ -68,7 +68,9 @@ class JobResources:
         return [derive_key(_derive_job_key(key, job), "ticket") for key in keys]
 
     async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
-        return await self._fetch_blob(BlobId(job_id, record.version, record.model_digest))
+        sources = self._view.snapshot.get_model_sources(self._view.node)
+        request = GetBlob(BlobId(job_id, record.version, record.model_digest))
+        return await fetch_content(self._transport, sources, request, record.model_size)
 
     async def load_quantized_model(
         self, job_id: str, record: VersionRecord

@@ -16,6 +16,7 @@ from rookfl.core.tensors import Buffer
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.storage import peers
+from rookfl.storage.blobs import BlobId
 from rookfl.storage.view import ClusterView
 
 
@@ -33,6 +34,7 @@ class Aggregator:
     ) -> None:
         resources = JobResources(view, transport, cluster_key, ticket_keys)
         self._view = view
+        self._resources = resources
         self._checkpoints = CheckpointStore(view, transport)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self.shards = ShardManager(view, resources, self._checkpoints, task_group)
@@ -53,6 +55,8 @@ class Aggregator:
                 return self._reducer.get_slice(request)
             case peers.SumSlices():
                 return await self._reducer.sum_slices(request)
+            case peers.GetBlob():
+                return await self._relay_model(request.blob_id)
             case peers.GetCandidates():
                 candidates = self.check_ins.get_candidates(request.job_id, request.round_id)
                 return msgspec.msgpack.encode(candidates)
@@ -63,3 +67,13 @@ class Aggregator:
                 return b""
         message = f"an aggregator does not serve {type(request).__name__}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+
+    async def _relay_model(self, blob_id: BlobId) -> Buffer:
+        """Return no bytes unless the blob is a recent version's model."""
+        job = await self._view.get_job(blob_id.job_id)
+        if job.latest.version < blob_id.version:
+            job = await self._view.read_job(job.job_id)
+        for record in job.recent_versions:
+            if blob_id == BlobId(job.job_id, record.version, record.model_digest):
+                return await self._resources.load_model(job.job_id, record)
+        return b""

@@ -28,7 +28,7 @@ _MIN_BYTES_PER_SECOND = 2**20
 
 
 class GetBlob(Struct, frozen=True, tag=True):
-    """To a coordinator. The reply is empty if it has no intact copy."""
+    """To a coordinator, or to an aggregator for a model. Without a copy, the reply is empty."""
 
     blob_id: BlobId
 

@@ -62,6 +62,21 @@ class Snapshot:
         coordinators = [node for node in self.nodes.values() if node.role == "coordinator"]
         return sorted(coordinators, key=lambda node: node.instance not in ready_nodes)
 
+    def get_model_sources(self, aggregator: Node) -> list[Node]:
+        """Return the nodes that `aggregator` asks for a model, in order.
+
+        Only the first aggregator of each failure domain starts with a coordinator, and the domains
+        use different ones. A relay has a lower name than its client, so requests form no cycle.
+        """
+        aggregators = [aggregator, *self.get_ready_nodes("aggregator").values()]
+        domain = aggregator.failure_domain
+        relay = min((n for n in aggregators if n.failure_domain == domain), key=lambda n: n.name)
+        sources = self.get_coordinators()
+        if ready_count := len(self.get_ready_nodes("coordinator")):
+            domain_index = sorted({node.failure_domain for node in aggregators}).index(domain)
+            sources.insert(0, sources.pop(domain_index % ready_count))
+        return sources if relay == aggregator else [relay, *sources]
+
     def get_expected(self, *keys: str) -> dict[str, bytes | None]:
         return {key: self.values.get(key) for key in keys}
 
