@@ -27,7 +27,7 @@ class MemoryDisk:
     def write_blob(self, blob_id, content):
         if self.is_full:
             raise OSError("No space left on device")
-        self.blobs[blob_id] = content
+        self.blobs[blob_id] = bytes(content)
 
     def read_blob(self, blob_id):
         return self.blobs.get(blob_id)

@@ -93,7 +93,7 @@ class AdministrationRoutes:
         if job_id in (await self._read_snapshot()).jobs:
             raise _create_exists_error(job_id)
         # On all coordinators, because a majority could lose a disk before the job is created.
-        put = PutBlob(BlobId(job_id, version, digest), content)
+        put = PutBlob(BlobId(job_id, version, digest), memoryview(content))
         await asyncio.gather(*(self._runtime.transport.call(url, put) for url in self._peer_urls))
         return create_json_response({})
 

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.publication import Publication
+from rookfl.core.tensors import Buffer
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
@@ -29,7 +30,7 @@ class BlobReplicator:
         self._store = store
         self._coordinator_urls = coordinator_urls
 
-    async def write_local_blob(self, blob_id: BlobId, content: bytes) -> None:
+    async def write_local_blob(self, blob_id: BlobId, content: Buffer) -> None:
         try:
             await asyncio.to_thread(self._store.write_blob, blob_id, content)
         except OSError as error:
@@ -55,11 +56,12 @@ class BlobReplicator:
         self, job_id: str, record: VersionRecord, digests: Iterable[str]
     ) -> dict[str, bytes]:
         """Repairs no local copy: a leader with a slow disk would delay every round by doing so."""
-        blob_ids = [BlobId(job_id, record.version, digest) for digest in digests]
-        return {
-            blob_id.digest: await self.read_local_blob(blob_id) or await self.fetch_blob(blob_id)
-            for blob_id in blob_ids
-        }
+
+        async def read_item(digest: str) -> tuple[str, bytes]:
+            blob_id = BlobId(job_id, record.version, digest)
+            return digest, await self.read_local_blob(blob_id) or await self.fetch_blob(blob_id)
+
+        return dict(await call_all(read_item, list(digests)))
 
     async def fetch_blob(self, blob_id: BlobId) -> bytes:
         others = [
@@ -85,9 +87,9 @@ class BlobReplicator:
             node = self._view.snapshot.nodes.get(name)
 
             async def put_blob(item: tuple[str, bytes]) -> None:
-                request = PutBlob(BlobId(job_id, publication.record.version, item[0]), item[1])
-                instance = await self._transport.call(self._coordinator_urls[name], request)
-                if node is None or instance.decode() != node.instance:
+                blob_id = BlobId(job_id, publication.record.version, item[0])
+                instance = await self._put_blob(name, blob_id, item[1])
+                if node is None or instance != node.instance:
                     raise UnavailableError(f"{name} has restarted")
 
             # The transfers, digests and fsyncs of the blobs overlap.
@@ -97,3 +99,11 @@ class BlobReplicator:
         names = list(self._coordinator_urls)
         majority = len(names) // 2 + 1
         return dict(await call_hedged(store_on, names, hedge_seconds=0, success_count=majority))
+
+    async def _put_blob(self, name: str, blob_id: BlobId, content: bytes) -> str:
+        """Return the instance of coordinator `name` that has stored the blob."""
+        if name == self._view.node.name:
+            await self.write_local_blob(blob_id, content)
+            return self._view.node.instance
+        request = PutBlob(blob_id, memoryview(content))
+        return (await self._transport.call(self._coordinator_urls[name], request)).decode()

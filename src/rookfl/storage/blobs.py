@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from rookfl.core.tensors import compute_digest
+from rookfl.core.tensors import Buffer, compute_digest
 from rookfl.storage.directories import sync_directory
 
 logger = logging.getLogger(__name__)
@@ -30,7 +30,7 @@ class BlobStore:
         for path in self._temporary_directory.iterdir():
             path.unlink()
 
-    def write_blob(self, blob_id: BlobId, content: bytes) -> None:
+    def write_blob(self, blob_id: BlobId, content: Buffer) -> None:
         """Return once `content` survives a power loss."""
         if compute_digest(content) != blob_id.digest:
             raise OSError(f"the content does not have digest {blob_id.digest}")

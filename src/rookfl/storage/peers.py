@@ -37,7 +37,8 @@ class PutBlob(Struct, frozen=True, tag=True):
     """To a coordinator. The reply is its instance, sent after the fsync."""
 
     blob_id: BlobId
-    content: bytes
+    # A view is decoded without a copy.
+    content: memoryview
 
 
 class GetCheckpoint(Struct, frozen=True, tag=True):
@@ -78,7 +79,6 @@ class PutCheckpoint(Struct, frozen=True, tag=True):
     epoch: int
     sequence: int
     digest: str
-    # A view is decoded without a copy.
     content: memoryview
 
 
