@@ -1,6 +1,7 @@
 """Deterministic derivation of a version's blobs from its parent and a sealed round."""
 
 from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
@@ -130,13 +131,15 @@ def derive_version(
         sum_tensors[NOISE_KEY_TENSOR_NAME] = np.frombuffer(noise_key, np.uint8)
     if plan.tensor_scales:
         mean_delta /= expand_tensor_scales(plan.tensor_scales, tensors.get_schema(model))
-    model, state = _apply_mean_delta(config, model, state, mean_delta, step_number, effective_count)
-    contents = [
-        tensors.encode_tensors(model),
-        tensors.encode_tensors(sum_tensors),
-        tensors.encode_tensors(state),
-    ]
-    model_digest, sum_digest, optimizer_digest = digests = list(map(compute_digest, contents))
+    # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
+    with ThreadPoolExecutor(1) as executor:
+        sum_blob = executor.submit(_encode_blob, sum_tensors)
+        model, state = _apply_mean_delta(
+            config, model, state, mean_delta, step_number, effective_count
+        )
+        state_blob = executor.submit(_encode_blob, state)
+        encoded = [_encode_blob(model), sum_blob.result(), state_blob.result()]
+    model_digest, sum_digest, optimizer_digest = (digest for digest, _ in encoded)
     manifest = Manifest(
         job_id=parent_manifest.job_id,
         version=parent.version + 1,
@@ -153,7 +156,7 @@ def derive_version(
         evaluation=evaluation or {},
         updates=updates,
     )
-    return _create_publication(manifest, blobs | dict(zip(digests, contents, strict=True)))
+    return _create_publication(manifest, blobs | dict(encoded))
 
 
 def derive_rollback(
@@ -259,6 +262,11 @@ def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
     totals = integers[changed].astype(object) + increments[changed].astype(object)
     integers[changed] = np.clip(totals, minimum, maximum)
     return integers.reshape(tensor.shape)
+
+
+def _encode_blob(blob_tensors: Tensors) -> tuple[str, bytes]:
+    content = tensors.encode_tensors(blob_tensors)
+    return compute_digest(content), content
 
 
 def _create_publication(manifest: Manifest, blobs: dict[str, bytes]) -> Publication:
