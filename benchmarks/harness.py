@@ -186,6 +186,7 @@ async def start_job(
     seed: int = 0,
     matrix_count: int = 1,
     load_cores: Sequence[int] = CORES,
+    has_fixed_order: bool = False,
 ) -> AsyncIterator[BenchmarkJob]:
     settings = LoadSettings(
         cluster.device_urls,
@@ -195,6 +196,7 @@ async def start_job(
         seed,
         matrix_count,
         config.upload_encoding,
+        has_fixed_order,
     )
     initial_model = instant_phones.create_initial_model(parameter_count, seed, matrix_count)
     context = multiprocessing.get_context("spawn")

@@ -7,7 +7,7 @@ import random
 import secrets
 from collections import Counter
 from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import AbstractAsyncContextManager, nullcontext, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -61,6 +61,10 @@ class LoadSettings:
     seed: int
     matrix_count: int = 1
     upload_encoding: Encoding = "float32"
+    # Phones otherwise queue as their assignments arrive, one aggregator's after another's, and load
+    # one link at a time. It is off to keep loopback runs comparable with earlier ones. Set it when
+    # aggregators have separate links (journal/publication.md).
+    has_fixed_order: bool = False
 
 
 def create_schema(parameter_count: int, matrix_count: int = 1) -> Schema:
@@ -195,11 +199,14 @@ class _UploadTransport:
 async def _run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[str]:
     counts: Counter[str] = Counter()
     transfer_slots = asyncio.Semaphore(_TRANSFERS_PER_PROCESS)
+    order_lock = asyncio.Lock() if settings.has_fixed_order else nullcontext()
 
     async def run_phone(phone: Phone, earlier_tasks: list[asyncio.Task[None]]) -> None:
         transport = _UploadTransport(http_transport, phone)
         client = create_client(settings, phone, transport)
-        assignment = await client.wait_for_assignment()
+        check_in = group.create_task(client.wait_for_assignment())
+        async with order_lock:
+            assignment = await check_in
         if phone.behavior is Behavior.ABORT:
             await client.abort_update(assignment)
             return

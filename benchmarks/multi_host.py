@@ -174,7 +174,9 @@ def measure_rounds(
     """Run this host's share of the phones of each round."""
     raise_file_limit()
     device_key = read_secret(device_key_file)
-    settings = LoadSettings(device_urls, device_key, ca_file, harness.FULL_PARAMETER_COUNT, 0)
+    settings = LoadSettings(
+        device_urls, device_key, ca_file, harness.FULL_PARAMETER_COUNT, 0, has_fixed_order=True
+    )
     phones = {version: _create_phones(version) for version in range(1, round_count + 1)}
     splits = [harness.split_phones(item, host_count * process_count) for item in phones.values()]
     for index in range(host_index * process_count, (host_index + 1) * process_count):

@@ -21,6 +21,8 @@ from rookfl.cluster.node_files import PORTS_PER_NODE, NodeAddress, write_cluster
 from tests.robustness.network import Network, enter_private_namespaces
 
 _FIRST_PORT = 7000
+# The rate limit counts whole Ethernet frames.
+_PAYLOAD_FRACTION = 1448 / 1514
 _COORDINATOR_NAMES = [f"coordinator-{index}" for index in range(3)]
 # With TLS, the cores of one machine would limit a round before its links do.
 _PLAIN = {"behind_tls_proxy": True}
@@ -76,10 +78,10 @@ def run_benchmark(
         tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as directory,
         create_cluster(Path(directory), rates, process_count, use_tls) as cluster,
     ):
-        summary = asyncio.run(measure_capacity(cluster, counts, *sizes))
+        summary = asyncio.run(measure_capacity(cluster, counts, *sizes, has_fixed_order=True))
     interfaces = psutil.net_io_counters(pernic=True)
     received_size = sum(interfaces[f"port{index}"].bytes_sent for index in range(machine_count))
-    download_size = cohort_size * 4 * parameter_count
+    download_size = cohort_size * 4 * parameter_count / _PAYLOAD_FRACTION
     roofline_seconds = download_size / (machine_count * aggregator_megabytes_per_second * 1e6)
     summary |= {
         "roofline_share": round(roofline_seconds / summary["round_seconds"], 3),

@@ -40,6 +40,14 @@ def test_capacity_verifies_every_round(run_benchmark, options):
     assert "int4" in options or summary["floor_cpu_seconds"] > 0
 
 
+def test_scaling_round_is_verified_on_limited_links(run_benchmark):
+    arguments = "--machine-count 3 --process-count 2 --load-process-count 1 --cohort-size 50"
+    _, summary = run_benchmark("scaling", f"{arguments} --parameter-count 300000 --rounds 2")
+
+    assert 0 < summary["roofline_share"] < 1
+    assert summary["peer_traffic_share"] > 0
+
+
 def test_paced_round_accepts_every_complete_upload(run_benchmark):
     arguments = "--cohort-size 20 --parameter-count 50000 --deadline-seconds 20"
     _, summary = run_benchmark("paced", f"{arguments} --aggregator-count 3 --load-process-count 1")
