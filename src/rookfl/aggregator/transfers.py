@@ -38,7 +38,7 @@ class Transfer:
         consume: Callable[[memoryview], None],
     ) -> None:
         """Pass the first `capacity` bytes of the whole update to `consume`, unless interrupted."""
-        self._interrupt_request()
+        self.interrupt_request()
         try:
             async with asyncio.timeout(None) as interruption:
                 self._interruption = interruption
@@ -54,7 +54,7 @@ class Transfer:
 
     def close(self) -> None:
         self._is_closed = True
-        self._interrupt_request()
+        self.interrupt_request()
         if not self._lock.locked():
             self._discard_body()
 
@@ -86,7 +86,7 @@ class Transfer:
             raise
         self._discard_body()
 
-    def _interrupt_request(self) -> None:
+    def interrupt_request(self) -> None:
         if self._interruption is not None:
             self._interruption.reschedule(0)
             self._interruption = None

@@ -1,5 +1,6 @@
 """Upload, status and abort. Every final answer comes from committed state."""
 
+import asyncio
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -20,6 +21,9 @@ from rookfl.protocol.tickets import Ticket, verify_ticket
 from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
+
+# Deleting spill files stalls other fsyncs on the disk, so it waits until the next round has opened.
+_DISCARD_DELAY_SECONDS = 3.0
 
 
 @dataclass(frozen=True)
@@ -199,7 +203,8 @@ class UpdateService:
     def _close_late_transfers(self, snapshot: Snapshot) -> None:
         for shard in [shard for shard in self._transfers if not shard.is_accepting]:
             for transfer in self._transfers.pop(shard).values():
-                transfer.close()
+                transfer.interrupt_request()
+                asyncio.get_running_loop().call_later(_DISCARD_DELAY_SECONDS, transfer.close)
 
 
 def _check_base(ticket: Ticket, upload: Upload) -> None:
