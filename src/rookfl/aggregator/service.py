@@ -7,6 +7,7 @@ import msgspec
 from rookfl.aggregator.buffers import UploadBuffers
 from rookfl.aggregator.check_in import CheckInService
 from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.aggregator.prefetch import ModelPrefetcher
 from rookfl.aggregator.reduction import SliceReducer
 from rookfl.aggregator.request_counters import RequestCounters
 from rookfl.aggregator.resources import JobResources
@@ -37,6 +38,7 @@ class Aggregator:
         self._resources = resources
         self._checkpoints = CheckpointStore(view, transport)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
+        self._prefetcher = ModelPrefetcher(view, resources, task_group)
         self.shards = ShardManager(view, resources, self._checkpoints, task_group)
         self.counters = RequestCounters(view)
         self.check_ins = CheckInService(view, resources)
