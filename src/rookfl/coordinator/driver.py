@@ -7,6 +7,7 @@ from the stored state and a write with an unknown outcome needs no special case.
 import asyncio
 import contextlib
 import logging
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 
@@ -35,6 +36,9 @@ from rookfl.storage.view import ClusterView
 logger = logging.getLogger(__name__)
 
 _FAST_POLL_SECONDS = 0.05
+_DRAIN_POLL_SECONDS = 0.015
+# The leader notices that an open round is due within this fraction of the round's age.
+_POLL_FRACTION = 0.1
 _WAIT_REPORT_SECONDS = 3.0
 # In multiples of node_timeout_seconds.
 _CANDIDATE_TIMEOUT_FACTOR = 0.5
@@ -86,10 +90,20 @@ class JobDriver:
                 await self._wait_for_change(snapshot, job)
 
     async def _wait_for_change(self, snapshot: Snapshot, job: Job) -> None:
-        if job.selecting_round and (job.active_round or self._get_candidate_sources(snapshot)):
-            await asyncio.sleep(_FAST_POLL_SECONDS)
+        poll_seconds = self._get_poll_seconds(snapshot, job)
+        if poll_seconds < self._view.poll_seconds:
+            await asyncio.sleep(poll_seconds)
             self._view.request_read()
         await wait_for_event(self._view.changed, self._view.timeout_seconds)
+
+    def _get_poll_seconds(self, snapshot: Snapshot, job: Job) -> float:
+        active = job.active_round
+        if active is None:
+            return _FAST_POLL_SECONDS if self._expects_candidates(snapshot, job) else math.inf
+        if active.phase is Phase.OPEN and not job.selecting_round:
+            age_seconds = self._view.get_time() - active.opened_at
+            return max(_FAST_POLL_SECONDS, _POLL_FRACTION * age_seconds)
+        return _DRAIN_POLL_SECONDS if active.phase is Phase.DRAINING else _FAST_POLL_SECONDS
 
     async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
         active = job.active_round
@@ -163,17 +177,20 @@ class JobDriver:
                 snapshot, msgspec.structs.replace(job, selecting_round=selecting)
             )
 
-    def _get_candidate_sources(self, snapshot: Snapshot) -> list[Node]:
-        return [
-            node
+    def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
+        if job.selecting_round is None:
+            return False
+        # A heartbeat takes up to three polls to report the devices that arrive after a round.
+        idle_since = max(r.phase_started_at for r in [job.selecting_round, *job.ended_rounds])
+        return self._view.get_time() < idle_since + self._view.timeout_seconds or any(
+            self._job_id in snapshot.heartbeats[node.name].jobs_with_candidates
             for node in snapshot.live_nodes.values()
-            if self._job_id in snapshot.heartbeats[node.name].jobs_with_candidates
-        ]
+        )
 
     async def _gather_candidates(self, snapshot: Snapshot, round_id: int) -> dict[bytes, str]:
         """Return the candidates of the aggregators that answer in time."""
         candidates: dict[bytes, str] = {}
-        if self._get_candidate_sources(snapshot):
+        if self._expects_candidates(snapshot, snapshot.jobs[self._job_id]):
             # Asking all of them keeps the delay of a heartbeat from excluding any device.
             request = peers.GetCandidates(self._job_id, round_id)
             for reply in await self._call_aggregators(request):

@@ -31,6 +31,7 @@ class ClusterView:
     def __init__(self, store: MetadataStore, node: Node, timeout_seconds: float) -> None:
         self.node = node
         self.timeout_seconds = timeout_seconds
+        self.poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
         self.snapshot = Snapshot()
         self.changed = Signal()
         # Called synchronously with each new snapshot, before any waiter resumes.
@@ -44,9 +45,8 @@ class ClusterView:
 
         self._store = store
         self._loop = asyncio.get_running_loop()
-        self._poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
         self._clock = ClusterClock(self._loop.time())
-        self._detector = FailureDetector(timeout_seconds, 1.5 * self._poll_seconds)
+        self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
         self._lock = asyncio.Lock()
         self._read_requested = asyncio.Event()
         self._started_count = 0
@@ -73,7 +73,7 @@ class ClusterView:
             except UnavailableError:
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
-            await wait_for_event(self._read_requested, self._poll_seconds)
+            await wait_for_event(self._read_requested, self.poll_seconds)
 
     def request_read(self) -> None:
         self._read_requested.set()
