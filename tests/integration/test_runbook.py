@@ -34,7 +34,7 @@ from tests.integration.harness import (
 )
 from tests.integration.operations import DELTA, DEVICE_COUNT, Deployment, Training, run_rookfl
 
-RELEASED_COMMIT = "e2a6589"
+RELEASED_COMMITS = ["e2a6589", "e039980"]
 RELEASED_JOB = f"""
 cohort_size = {DEVICE_COUNT}
 max_cohort_size = {DEVICE_COUNT}
@@ -293,17 +293,18 @@ async def test_external_etcd_with_its_own_authority(tmp_path):
         await asyncio.wait([etcd])
 
 
-def extract_released_source(directory):
-    command = ["git", "-C", Path(__file__).parents[2], "archive", f"{RELEASED_COMMIT}:src"]
+def extract_released_source(commit, directory):
+    command = ["git", "-C", Path(__file__).parents[2], "archive", f"{commit}:src"]
     archive = subprocess.run(command, capture_output=True)
     if archive.returncode:
-        pytest.skip(f"the checkout does not have commit {RELEASED_COMMIT}")
+        pytest.skip(f"the checkout does not have commit {commit}")
     with tarfile.open(fileobj=BytesIO(archive.stdout)) as files:
         files.extractall(directory, filter="data")
 
 
-async def test_rolling_upgrade_from_the_released_commit(tmp_path):
-    extract_released_source(tmp_path / "released")
+@pytest.mark.parametrize("commit", RELEASED_COMMITS)
+async def test_rolling_upgrade_from_the_released_commit(tmp_path, commit):
+    extract_released_source(commit, tmp_path / "released")
     environment = {**os.environ, "PYTHONPATH": str(tmp_path / "released")}
 
     async def run_released(*arguments):

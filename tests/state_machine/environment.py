@@ -17,6 +17,8 @@ from tests.state_machine.virtual_loop import Process
 NODE_TIMEOUT_SECONDS = 2.0
 ETCD = "etcd"
 DEVICE = "device"
+# By host name. Every other host is a failure domain of its own.
+FAILURE_DOMAINS = {}
 
 
 class MemoryDisk:
@@ -122,7 +124,8 @@ class Environment:
 
     async def _run_host(self, host):
         instance = records.create_instance(host.name, str(next(self._instance_numbers)))
-        node = records.Node(host.name, instance, host.role, host.name, host.name, host.name)
+        domain = FAILURE_DOMAINS.get(host.name, host.name)
+        node = records.Node(host.name, instance, host.role, domain, host.name, host.name)
         connection = Connection(self, host.name)
         host.view = view = ClusterView(connection, node, NODE_TIMEOUT_SECONDS)
         try:

@@ -1,0 +1,58 @@
+"""Aggregators of one failure domain get a new model from the first of them."""
+
+import asyncio
+
+import pytest
+
+from rookfl.core.tensors import compute_digest
+from rookfl.storage import peers
+from rookfl.storage.blobs import BlobId
+from tests.state_machine import environment as environment_module
+from tests.state_machine.devices import JOB_ID
+from tests.state_machine.test_regressions import run_scenario
+
+
+@pytest.fixture(autouse=True)
+def share_failure_domain(monkeypatch):
+    monkeypatch.setattr(environment_module, "FAILURE_DOMAINS", {"aggregator-1": "aggregator-0"})
+
+
+@pytest.mark.parametrize("fault", [None, "kill", "pause"])
+def test_coordinator_is_asked_only_if_the_relay_fails(fault):
+    async def check_cluster(environment):
+        relay, client, _ = environment.get_hosts("aggregator")
+        await asyncio.sleep(3)
+        links = set()
+        environment.message_listeners.append(lambda *link: links.add(link))
+        if fault:
+            getattr(relay.process, fault)()
+        digest = client.view.snapshot.jobs[JOB_ID].latest.model_digest
+        async with asyncio.timeout(1):
+            content = await client.service.check_ins.load_published_model(JOB_ID, digest)
+        assert compute_digest(content) == digest
+        assert ((client.name, "coordinator-0") in links) == bool(fault)
+
+    run_scenario(check_cluster)
+
+
+def test_relay_serves_only_published_models():
+    async def check_cluster(environment):
+        relay = environment.hosts["aggregator-0"]
+        record = relay.view.snapshot.jobs[JOB_ID].latest
+        for version, digest in (0, record.manifest_digest), (1, record.model_digest):
+            request = peers.GetBlob(BlobId(JOB_ID, version, digest))
+            assert await relay.service.handle_peer_request(request) == b""
+
+    run_scenario(check_cluster)
+
+
+def test_new_model_is_fetched_before_a_device_asks_for_it():
+    async def check_cluster(environment):
+        aggregator = environment.hosts["aggregator-1"]
+        await environment.hosts["coordinator-0"].service.commands.roll_back(JOB_ID, "key", 0)
+        await asyncio.sleep(1)
+        assert aggregator.service._resources.load_model.cache_contains(
+            JOB_ID, aggregator.view.snapshot.jobs[JOB_ID].latest
+        )
+
+    run_scenario(check_cluster)
