@@ -1,6 +1,7 @@
 """The coordinator process."""
 
 import asyncio
+import gc
 
 import msgspec
 from aiohttp import web
@@ -50,6 +51,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             *AdministrationRoutes(runtime, coordinator.replicator).create_routes(),
             *monitoring.create_routes(),
         ]
+        # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
+        gc.freeze()
         async with (
             runtime.serve_peers(handle_peer_request, member.routes if member else ()),
             serve_routes(
