@@ -1,8 +1,17 @@
 """Copies of large response bodies in memory files, which the kernel sends without a copy."""
 
+import contextlib
+import ctypes
+import mmap
 import os
 import weakref
 from collections import deque
+
+_HUGE_PAGE_SIZE = 2 * 2**20
+# Collapsing copies the pages, on the event loop.
+_MAX_COLLAPSED_SIZE = 32 * 2**20
+_MAP_FIXED = 0x10
+_MADV_COLLAPSE = 25
 
 
 class MemoryFile:
@@ -11,6 +20,20 @@ class MemoryFile:
         weakref.finalize(self, os.close, self.descriptor)
         with os.fdopen(self.descriptor, "wb", closefd=False) as file:
             file.write(content)
+        # It needs Linux 6.1 and free huge pages.
+        with contextlib.suppress(OSError):
+            self._collapse_pages(min(len(content), _MAX_COLLAPSED_SIZE))
+
+    def _collapse_pages(self, size: int) -> None:
+        """Move the first `size` bytes to huge pages, since `sendfile` looks up each page."""
+        with mmap.mmap(-1, size + _HUGE_PAGE_SIZE, mmap.MAP_PRIVATE) as reservation:
+            # The mapping must be aligned, and the mmap module cannot choose an address.
+            address = ctypes.addressof(ctypes.c_char.from_buffer(reservation))
+            offset = -address % _HUGE_PAGE_SIZE
+            span = ctypes.c_void_p(address + offset), ctypes.c_size_t(size)
+            flags = mmap.PROT_READ, mmap.MAP_SHARED | _MAP_FIXED
+            ctypes.CDLL(None).mmap(*span, *flags, self.descriptor, ctypes.c_long(0))
+            reservation.madvise(_MADV_COLLAPSE, offset, size)
 
 
 # Concurrent downloads of one content share a file, however many contents are requested.
