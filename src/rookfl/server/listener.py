@@ -24,8 +24,12 @@ def open_listener(
         server_socket = socket.create_server((listener.host, listener.port), family=family)
     except OSError as error:
         raise ConfigError(f"cannot listen on {listener.host}:{listener.port}: {error}") from error
-    server_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
+    limit_unsent_bytes(server_socket)
     return server_socket, ssl_context
+
+
+def limit_unsent_bytes(connection: socket.socket, size: int = _MAX_UNSENT_BYTES) -> None:
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size)
 
 
 def parse_bearer_token(authorization: str) -> str:

@@ -7,6 +7,7 @@ import socket
 
 from rookfl.aggregator.http.memory_files import get_memory_file
 from rookfl.aggregator.http.scheduler import ReadyQueue, Scheduler
+from rookfl.server.listener import limit_unsent_bytes
 
 # For the handshake and each request's head. Phones would keep idle connections open for minutes.
 HEAD_TIMEOUT_SECONDS = 10.0
@@ -15,6 +16,8 @@ TRANSFER_TIMEOUT_SECONDS = 60.0
 # A longer body makes its request a transfer.
 _SHORT_BODY_SIZE = 16 * 1024
 _MIN_FILE_SIZE = 2**20
+# A client that takes `_MIN_FILE_SIZE` bytes in this time, such as a proxy, gets a longer queue.
+_FAST_CLIENT_SECONDS = 0.2
 _DISCONNECT_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 # Filled and copied without an await in between, so all streams share it.
 _SCRATCH = memoryview(bytearray(_SHORT_BODY_SIZE))
@@ -144,11 +147,18 @@ class Stream:
         if not isinstance(body, bytes) or len(body) < _MIN_FILE_SIZE:
             await self._write_all(memoryview(body))
             return
-        file, offset = get_memory_file(body), 0
-        while offset < len(body):
+        file, started_at = get_memory_file(body), self._loop.time()
+        await self._send_file(file.descriptor, 0, _MIN_FILE_SIZE)
+        if self._loop.time() - started_at < _FAST_CLIENT_SECONDS:
+            limit_unsent_bytes(self._connection, self._turn_size)
+        await self._send_file(file.descriptor, _MIN_FILE_SIZE, len(body))
+        limit_unsent_bytes(self._connection)
+
+    async def _send_file(self, descriptor: int, offset: int, end: int) -> None:
+        while size := min(end - offset, self._turn_size):
             await self._wait_for_events(select.EPOLLOUT)
             try:
-                offset += os.sendfile(self._descriptor, file.descriptor, offset, self._turn_size)
+                offset += os.sendfile(self._descriptor, descriptor, offset, size)
             except BlockingIOError:
                 continue
             except OSError:
