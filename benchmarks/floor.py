@@ -14,10 +14,16 @@ import time
 from concurrent.futures import Executor, ProcessPoolExecutor
 from pathlib import Path
 
+from OpenSSL import SSL
+
+from rookfl.aggregator.http.memory_files import MemoryFile
+from rookfl.aggregator.http.tls import create_tls_context
 from rookfl.cluster.certificates import CertificateAuthority
+from rookfl.cluster.config import TlsConfig
 
 _HOST = "127.0.0.1"
 _BATCH_SIZE = 512 * 1024
+_RECORD_SIZE = 16 * 1024
 _TRIAL_FRACTION = 0.05
 
 
@@ -41,8 +47,8 @@ class ZeroCopyChannel(SocketChannel):
 
     def __init__(self, connection: socket.socket, size: int, context: ssl.SSLContext) -> None:
         super().__init__(connection, size, context)
-        self._descriptor = os.memfd_create("payload")
-        os.write(self._descriptor, self.buffer)
+        self._file = MemoryFile(bytes(self.buffer))
+        self._descriptor = self._file.descriptor
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(size, _BATCH_SIZE))
 
     def send_payload(self) -> None:
@@ -108,6 +114,26 @@ class BatchedTlsChannel(SocketChannel):
         self._incoming.write(self._ciphertext[:count])
 
 
+class PyOpenSslChannel(SocketChannel):
+    """The aggregator's TLS library. Its client is a `TlsChannel`."""
+
+    def __init__(self, connection: socket.socket, size: int, context: SSL.Context) -> None:
+        super().__init__(connection, size, context)
+        self._tls = SSL.Connection(context, connection)
+        self._tls.set_accept_state()
+        self._tls.do_handshake()
+
+    def send_payload(self) -> None:
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        self._tls.sendall(self.buffer)
+        self.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
+
+    def receive_payload(self) -> None:
+        offset = 0
+        while offset < len(self.buffer):
+            offset += self._tls.recv_into(self.buffer[offset : offset + _RECORD_SIZE])
+
+
 def _run_endpoint(
     connection: socket.socket,
     channel_type: type[SocketChannel],
@@ -120,16 +146,23 @@ def _run_endpoint(
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.load_cert_chain(certificate_file)
     context.load_verify_locations(certificate_file)
-    if is_server:
-        # An unread session ticket would turn the sender's close into a reset.
-        context.num_tickets = 0
+    if channel_type is PyOpenSslChannel and is_server:
+        context = create_tls_context(TlsConfig(certificate_file, certificate_file), context)
+    elif channel_type is PyOpenSslChannel:
+        channel_type = TlsChannel
     channel = channel_type(connection, size, context)
     with channel.connection:
         transfer_payload = channel.send_payload if is_sender else channel.receive_payload
         started_at = time.process_time()
         for _ in range(count):
             transfer_payload()
-        return time.process_time() - started_at
+        cpu_seconds = time.process_time() - started_at
+        if is_sender:
+            # An unread session ticket would turn the close into a reset.
+            socket.socket.shutdown(channel.connection, socket.SHUT_WR)
+            while os.read(channel.connection.fileno(), _RECORD_SIZE):
+                pass
+        return cpu_seconds
 
 
 def _measure_transfer_seconds(
@@ -162,7 +195,8 @@ def _measure_transfer_seconds(
 def measure_floor(
     size: int, download_count: int, upload_count: int, process_count: int, use_tls: bool
 ) -> dict[str, object]:
-    channel_types = (TlsChannel, BatchedTlsChannel) if use_tls else (SocketChannel, ZeroCopyChannel)
+    tls_channel_types = TlsChannel, BatchedTlsChannel, PyOpenSslChannel
+    channel_types = tls_channel_types if use_tls else (SocketChannel, ZeroCopyChannel)
     authority = CertificateAuthority.create()
     result: dict[str, object] = {}
     total_seconds = 0.0
