@@ -46,7 +46,9 @@ async def test_disconnection_frees_the_request_without_a_garbage_collection(use_
 
     async def handle_request(request):
         references.append(weakref.ref(request.connection.stream))
-        await asyncio.Future()
+        # As in an upload, this frame refers to the task.
+        async with asyncio.timeout(None) as _interruption:
+            await asyncio.Future()
 
     async with start_server(handle_request, use_tls) as server:
         _, writer = await server.connect()

@@ -1,6 +1,7 @@
 """The open connections, and the limits on them in total and per device."""
 
 import asyncio
+import contextlib
 from collections import OrderedDict
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -81,9 +82,11 @@ class ConnectionTable:
             self.anonymous.pop(connection, None)
             self.connections.remove(connection)
             stream.close()
-            # A cancelled task's traceback refers to the stream. The cycle would keep the request's
-            # shard or model until a full garbage collection.
-            del stream.task
+            # A task keeps its `CancelledError` until it is retrieved. The traceback refers to the
+            # task, and that cycle would keep a shard or a model until a garbage collection.
+            if task.cancelled():
+                with contextlib.suppress(asyncio.CancelledError):
+                    task.result()
 
         connection = Connection(self, stream)
         self.connections.add(connection)
