@@ -8,6 +8,7 @@ import weakref
 import pytest
 
 from rookfl.aggregator.buffers import UploadBuffers
+from rookfl.server import memory
 from tests.unit.http_server import start_server
 from tests.waiting import wait_until
 
@@ -34,8 +35,10 @@ def test_freed_models_are_returned_to_the_kernel():
 
 @pytest.fixture
 def disable_garbage_collection():
+    thresholds = gc.get_threshold()
     gc.disable()
     yield
+    gc.set_threshold(*thresholds)
     gc.enable()
 
 
@@ -65,4 +68,16 @@ async def test_idle_upload_pool_shrinks_to_one_array(tmp_path):
     assert len(buffers.free_arrays) == 4
     task = asyncio.create_task(buffers.release_free_arrays())
     await wait_until(lambda: len(buffers.free_arrays) == 1, 30)
+    task.cancel()
+
+
+@pytest.mark.usefixtures("disable_garbage_collection")
+async def test_old_cycle_is_collected_without_allocations(monkeypatch):
+    monkeypatch.setattr(memory, "_COLLECTION_INTERVAL_SECONDS", 0.001)
+    cycle = asyncio.Event()
+    cycle.own_reference, reference = cycle, weakref.ref(cycle)
+    gc.collect()
+    del cycle
+    task = asyncio.create_task(memory.collect_garbage())
+    await wait_until(lambda: reference() is None, 30)
     task.cancel()

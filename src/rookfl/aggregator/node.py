@@ -11,6 +11,7 @@ from rookfl.aggregator.routes import DeviceRoutes
 from rookfl.aggregator.service import Aggregator
 from rookfl.cluster.config import AggregatorConfig, ListenerConfig
 from rookfl.cluster.secret_files import Secret
+from rookfl.server.memory import collect_garbage
 from rookfl.server.runtime import create_runtime
 
 
@@ -47,6 +48,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             task_group.create_task(monitoring.metrics.run())
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.release_free_arrays())
+            task_group.create_task(collect_garbage())
             is_terminated = asyncio.Event()
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
             await is_terminated.wait()

@@ -1,6 +1,9 @@
-"""A node's settings for the C allocator (journal/process-memory.md)."""
+"""A node's settings for the C allocator and the garbage collector (journal/process-memory.md)."""
 
+import asyncio
 import ctypes
+import gc
+import itertools
 import platform
 
 # The parameters of mallopt(3).
@@ -8,6 +11,10 @@ _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 # From this size NumPy asks for huge pages, which make a new mapping cheap.
 _MIN_MAPPED_SIZE = 4 * 2**20
+# More objects than the requests of 1,500 devices hold.
+_COLLECTION_THRESHOLD = 100_000
+_COLLECTION_INTERVAL_SECONDS = 5.0
+_COLLECTED_GENERATIONS = (0,) * 11 + (2,)
 
 
 def configure_allocator() -> None:
@@ -20,3 +27,11 @@ def configure_allocator() -> None:
         library = ctypes.CDLL(None)
         library.mallopt(_M_MMAP_THRESHOLD, _MIN_MAPPED_SIZE)
         library.mallopt(_M_TRIM_THRESHOLD, 2 * _MIN_MAPPED_SIZE)
+
+
+async def collect_garbage() -> None:
+    """Collect by time instead of by allocations, which scans each open request several times."""
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    for generation in itertools.cycle(_COLLECTED_GENERATIONS):
+        await asyncio.sleep(_COLLECTION_INTERVAL_SECONDS)
+        gc.collect(generation)
