@@ -9,6 +9,7 @@ from msgspec import structs
 
 from rookfl.cluster.config import CoordinatorConfig
 from rookfl.coordinator import transitions
+from rookfl.coordinator.commands import check_job_capacity
 from rookfl.coordinator.replication import BlobReplicator
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.rounds import Phase, Round
@@ -106,6 +107,7 @@ class AdministrationRoutes:
             message = f"the backup is invalid: {error}"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
         if job_id not in (await self._read_snapshot()).jobs:
+            check_job_capacity(self._view.snapshot)
             for digest in job.latest.digests:
                 await self._replicator.read_blob(BlobId(job_id, job.latest.version, digest))
             await self._commit_job(job, restore.backup.versions)

@@ -61,7 +61,7 @@ class JobCommands:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
         snapshot = await self._view.read()
         if job_id not in snapshot.jobs:
-            _check_job_capacity(snapshot)
+            check_job_capacity(snapshot)
             expected = await self._replicator.store_publication(job_id, publication)
             job = transitions.create_job(
                 job_id, secrets.token_hex(16), config, publication.record, self._view.get_time()
@@ -203,7 +203,7 @@ class JobCommands:
         raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")
 
 
-def _check_job_capacity(snapshot: Snapshot) -> None:
+def check_job_capacity(snapshot: Snapshot) -> None:
     sizes = (len(snapshot.values[records.JOB_PREFIX + job_id]) for job_id in snapshot.jobs)
     total_size = sum(max(size, _RESERVED_RECORD_SIZE) for size in sizes)
     if total_size >= _MAX_TOTAL_RECORD_SIZE:
