@@ -27,6 +27,7 @@ from rookfl.core.verification import VerificationError, verify_version
 from rookfl.core.weighting import create_plan
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.updates import UpdateParser
 
 KEY = bytes(range(32))
 BUDGET = {"epsilon": 5, "delta": 1e-8}
@@ -252,6 +253,29 @@ def test_integer_and_frozen_tensors_get_no_noise():
     ]
     with pytest.raises(tensors.InvalidModelError, match=r"no tensor matches 'base\.\*'"):
         create_initial_version("job", config, MODEL)
+
+
+def test_frozen_and_integer_tensors_take_no_share_of_the_clip_norm():
+    config = create_config({"frozen_tensors": ["*running_var"]})
+    model = {"count": np.arange(1), "running_var": np.ones(1, "f"), "weight": np.ones(2, "f")}
+    state = get_manifest(create_initial_version("job", config, model)).learning_state
+    plan = create_plan(config, state, {"en/0": 4})
+    delta = {"count": [40], "running_var": [8000], "weight": [30, 40]}
+    body = tensors.encode_tensors({name: np.float32(values) for name, values in delta.items()})
+    parser, accumulator = (
+        UpdateParser(tensors.get_schema(model), plan.tensor_scales),
+        Accumulator(4),
+    )
+    fields = {"pseudonym": "a", "update_id": "a", "stratum": "en/0", "example_count": 1}
+    accumulator.queue_update(parser.parse_update(memoryview(body)), config, plan, **fields)
+    accumulator.flush_updates()
+    mean = accumulator.total / (accumulator.entries["a"].weight * plan.unit_scale)
+    assert mean.tolist() == pytest.approx([0, 0, 1.8, 2.4])
+
+
+def test_plans_of_a_job_from_release_0_2_0_stay_verifiable():
+    state = LearningState(3.0, tensor_scales={"running_var": 2.0**-10})
+    assert create_plan(create_config(), state, {"en/0": 4}).tensor_scales == {}
 
 
 @property_settings

@@ -111,6 +111,8 @@ def derive_version(
     if account is None:
         weights = [entry.weight for entry in updates]
         mean_delta = total / (sum(weights) * plan.unit_scale)
+        if plan.tensor_scales:
+            mean_delta /= expand_tensor_scales(plan.tensor_scales, tensors.get_schema(model))
         effective_count = optimizers.compute_effective_update_count(weights)
     else:
         content = parent_blobs[account.state_digest] if account.state_digest else None
@@ -129,8 +131,6 @@ def derive_version(
         mean_delta, effective_count = release.mean_delta, release.effective_update_count
         account, blobs = release.account, release.blobs
         sum_tensors[NOISE_KEY_TENSOR_NAME] = np.frombuffer(noise_key, np.uint8)
-    if plan.tensor_scales:
-        mean_delta /= expand_tensor_scales(plan.tensor_scales, tensors.get_schema(model))
     # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
     with ThreadPoolExecutor(1) as executor:
         sum_blob = executor.submit(_encode_blob, sum_tensors)

@@ -18,7 +18,17 @@ _MIN_STATISTIC_SCALE = 2.0**-24
 
 
 def compute_tensor_scales(config: JobConfig, model: Tensors) -> dict[str, float]:
-    """Return powers of two, so that scaling is exact. Other tensors have the factor 1."""
+    """Return powers of two, so that scaling is exact. Other tensors have the factor 1.
+
+    In a private job, the tensors that keep their values get 0 and take no share of the norm.
+    """
+    if config.privacy:
+        return {
+            name: 0.0
+            for name in sorted(model)
+            if not tensors.is_float_tensor(model[name])
+            or tensors.matches_any_pattern(name, config.privacy.frozen_tensors)
+        }
     # The fixed-point step must stay well below one count, whatever the clip norm.
     step = math.ldexp(config.clip_norm, -config.fixed_point_bits)
     integer_scale = max(_MIN_INTEGER_SCALE, _round_up_to_power_of_two(16 * step))

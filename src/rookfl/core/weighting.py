@@ -55,7 +55,9 @@ def create_plan(
         weights = _compute_correction_weights(state.strata, invited_counts, max_boost)
     strata = {name: StratumPlan(invited_counts[name], weights[name]) for name in sorted(weights)}
     if config.privacy:
-        return bound_plan(RoundPlan(clip_norm, unit_scale, strata))
+        # A private job of release 0.2.0 has stored other factors, which its plans do not use.
+        scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
+        return bound_plan(RoundPlan(clip_norm, unit_scale, strata, tensor_scales=scales))
     is_short = min(state.remaining_short_round_count, config.short_round_count) > 0
     return RoundPlan(clip_norm, unit_scale, strata, is_short, state.tensor_scales)
 

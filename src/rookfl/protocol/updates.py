@@ -87,7 +87,9 @@ class UpdateParser:
             else:
                 shape = get_blocks_shape(count, _ENCODINGS[bit_count])
                 values = get_scales(content[offset : offset + math.prod(shape)].reshape(shape))
-            values *= np.float32(factor)
+            # Infinity times 0 is NaN, which the norm detects.
+            with np.errstate(invalid="ignore"):
+                values *= np.float32(factor)
         return create_encoded_delta(content.data, delta.layout)
 
     def _check_scales(self, delta: EncodedDelta) -> None:

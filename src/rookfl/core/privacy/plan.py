@@ -3,6 +3,8 @@
 import math
 import statistics
 
+from msgspec import structs
+
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import RoundPlan, StratumPlan
 
@@ -31,7 +33,7 @@ def bound_plan(plan: RoundPlan) -> RoundPlan:
         )
         for name, stratum in plan.strata.items()
     }
-    return RoundPlan(plan.clip_norm, _FIXED_POINT_NORM / plan.clip_norm, strata)
+    return structs.replace(plan, unit_scale=_FIXED_POINT_NORM / plan.clip_norm, strata=strata)
 
 
 def get_max_weight(config: JobConfig) -> int:
