@@ -114,7 +114,7 @@ class ReferenceModel:
         if noise:
             total = np.where(self._is_float, total + noise.values, 0)
             total_weight, count = noise.total_weight, noise.effective_update_count
-        factors = self._get_factors(plan)
+        factors = 1 if noise else self._get_factors(plan)
         mean = total / (total_weight * plan.unit_scale) / factors
         step, moments = self._compute_step(mean, count)
 
@@ -144,6 +144,8 @@ class ReferenceModel:
         )
 
     def _get_factors(self, plan: RoundPlan) -> np.ndarray:
+        if self._config.privacy:
+            return self._is_float.astype(np.float32)
         factors = np.ones(self._parent.size, np.float32)
         for name, factor in plan.tensor_scales.items():
             if not (factor <= 1 and math.frexp(factor)[0] == 0.5):
