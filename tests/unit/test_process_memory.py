@@ -66,7 +66,7 @@ async def test_idle_upload_pool_shrinks_to_one_array(tmp_path):
     for body in [await buffers.create_body(1000) for _ in range(4)]:
         body.close()
     assert len(buffers.free_arrays) == 4
-    task = asyncio.create_task(buffers.release_free_arrays())
+    task = asyncio.create_task(buffers.release_memory())
     await wait_until(lambda: len(buffers.free_arrays) == 1, 30)
     task.cancel()
 

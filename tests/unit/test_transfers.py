@@ -235,3 +235,19 @@ async def test_corrupt_spill_file_is_detected(tmp_path):
     with pytest.raises(UnavailableError, match="corrupted"):
         await receive_body(transfer, SourceBody(CONTENT[2_500_000:]), 2_500_000)
     assert await receive_body(transfer, SourceBody(CONTENT)) == CONTENT
+
+
+async def test_slow_upload_moves_to_disk_only_after_another_has_spilled(tmp_path, monkeypatch):
+    monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 600)
+    monkeypatch.setattr("rookfl.aggregator.buffers._STALL_SECONDS", 0)
+    monkeypatch.setattr("rookfl.aggregator.buffers._RELEASE_INTERVAL_SECONDS", 0.001)
+    buffers = UploadBuffers(CAPACITY, tmp_path)
+    release_task = asyncio.create_task(buffers.release_memory())
+    slow = Transfer(buffers)
+    await start_silent_upload(slow)
+    await asyncio.sleep(0.05)
+    assert buffers.reserved_size == CAPACITY
+    assert await receive_body(Transfer(buffers), SourceBody(CONTENT[::-1])) == CONTENT[::-1]
+    await wait_until(lambda: buffers.reserved_size == 0, 60)
+    assert await receive_body(slow, SourceBody(CONTENT[2_500_000:]), 2_500_000) == CONTENT
+    release_task.cancel()

@@ -19,6 +19,9 @@ _SILENCE_SECONDS = 0.5
 # Below the 10 s for which a phone's HTTP library waits on one write.
 _MAX_QUEUE_SECONDS = 5.0
 _RELEASE_INTERVAL_SECONDS = 1.0
+# Shortly after a spill, a pool without turnover holds only a few of many slow uploads.
+_STALL_SECONDS = 3.0
+_RECENT_SPILL_SECONDS = 10.0
 
 
 class UploadBuffers:
@@ -33,6 +36,7 @@ class UploadBuffers:
         self._memory_limit = memory_limit
         self._queue = asyncio.Lock()
         self._turnover_at = 0.0
+        self._spilled_at = -_RECENT_SPILL_SECONDS
         self.free_arrays: deque[NDArray[np.uint8]] = deque()
 
     async def create_body(self, capacity: int) -> "PartialBody":
@@ -40,6 +44,7 @@ class UploadBuffers:
             with contextlib.suppress(TimeoutError):
                 await self._wait_for_memory(capacity)
                 return PartialBody(self, MemoryBody(self, capacity))
+        self._spilled_at = asyncio.get_running_loop().time()
         return PartialBody(self, SpilledBody(self.spill_space, capacity))
 
     async def _wait_for_memory(self, size: int) -> None:
@@ -54,7 +59,7 @@ class UploadBuffers:
         async with asyncio.timeout(_MAX_QUEUE_SECONDS), self._queue:
             while not self._evict_bodies(size):
                 # This is not turnover: slow uploads would keep each other in the queue.
-                self._interrupt_silent_bodies()
+                self._interrupt_silent_bodies(_SILENCE_SECONDS)
                 async with asyncio.timeout_at(self._turnover_at + _TURNOVER_SECONDS):
                     await self.released.wait()
 
@@ -62,9 +67,9 @@ class UploadBuffers:
         self._turnover_at = asyncio.get_running_loop().time()
         self.released.notify()
 
-    def _interrupt_silent_bodies(self) -> None:
+    def _interrupt_silent_bodies(self, silence_seconds: float = 0.0) -> None:
         """A few vanished devices would otherwise hold the whole pool, and all others spill."""
-        silent_since = asyncio.get_running_loop().time() - _SILENCE_SECONDS
+        silent_since = asyncio.get_running_loop().time() - silence_seconds
         while self.receiving_bodies:
             body, read_at = next(iter(self.receiving_bodies.items()))
             if read_at > silent_since:
@@ -89,12 +94,15 @@ class UploadBuffers:
         # NumPy asks for huge pages, which makes both the socket copy and the add faster.
         return np.empty(size, np.uint8)
 
-    async def release_free_arrays(self) -> None:
+    async def release_memory(self) -> None:
         """Shrink the pool after a peak, slowly enough that steady uploads rarely fault a page."""
         while True:
             await asyncio.sleep(_RELEASE_INTERVAL_SECONDS)
             for _ in range(len(self.free_arrays) // 2):
                 self.free_arrays.popleft()
+            now = asyncio.get_running_loop().time()
+            if self._turnover_at + _STALL_SECONDS < now < self._spilled_at + _RECENT_SPILL_SECONDS:
+                self._interrupt_silent_bodies()
 
     def lease_array(self, array: NDArray[np.uint8], size: int) -> memoryview:
         """Free `array` once no view of the result is left, so the result can outlive its body."""

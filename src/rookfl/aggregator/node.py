@@ -47,7 +47,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             monitoring.connections = table.connections
             task_group.create_task(monitoring.metrics.run())
             task_group.create_task(runtime.view.run())
-            task_group.create_task(buffers.release_free_arrays())
+            task_group.create_task(buffers.release_memory())
             task_group.create_task(collect_garbage())
             is_terminated = asyncio.Event()
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
