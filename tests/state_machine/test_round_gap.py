@@ -1,0 +1,66 @@
+"""What happens between two rounds, on the virtual clock. A message takes up to 20 ms."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from rookfl.aggregator.updates import Upload
+from rookfl.core.tensors import encode_tensors
+from rookfl.protocol.device import CheckIn
+from rookfl.protocol.errors import RefusalError
+from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, SlowBody
+from tests.state_machine.schedule import CONFIG
+from tests.state_machine.test_regressions import run_scenario
+
+BODY = encode_tensors({"weights": np.ones(PARAMETER_COUNT, np.float32)})
+
+
+async def open_round(environment):
+    check_ins = environment.get_hosts("aggregator")[0].service.check_ins
+    return await asyncio.gather(
+        *(check_ins.check_in(JOB_ID, str(i), CheckIn()) for i in range(CONFIG.cohort_size))
+    )
+
+
+async def upload_update(environment, index, assignment, delay_seconds=0):
+    updates, base = get_update_service(environment, assignment), assignment.model
+    ticket = await updates.check_ticket(JOB_ID, assignment.round_id, str(index), assignment.ticket)
+    upload = Upload("0" * 32, base.version, base.digest, 1, 0, SlowBody(BODY, delay_seconds))
+    return await updates.upload_update(ticket, upload)
+
+
+def get_update_service(environment, assignment):
+    return environment.hosts[assignment.update_url.split("/")[0]].service.updates
+
+
+def test_devices_that_arrive_after_a_publication_wait_for_no_heartbeat():
+    async def check_cluster(environment):
+        aggregator = environment.get_hosts("aggregator")[0]
+        assignments = await open_round(environment)
+        await asyncio.gather(*(upload_update(environment, *i) for i in enumerate(assignments)))
+        while aggregator.view.snapshot.jobs[JOB_ID].latest.version == 0:
+            await aggregator.view.changed.wait()
+        aggregator.view.listeners.append(lambda _: aggregator.view.jobs_with_candidates.clear())
+        await asyncio.sleep(0.5)
+
+        assert {assignment.round_id for assignment in await open_round(environment)} == {2}
+
+    run_scenario(check_cluster)
+
+
+def test_upload_that_ends_after_the_deadline_is_not_counted_and_its_buffer_is_freed():
+    async def check_cluster(environment):
+        assignment, *_ = await open_round(environment)
+        buffers = get_update_service(environment, assignment)._buffers
+
+        with pytest.raises(RefusalError, match="abandoned"):
+            await upload_update(environment, 0, assignment, CONFIG.deadline_seconds / 2 + 1)
+
+        view = environment.get_hosts("aggregator")[0].view
+        assert (await view.read_job(JOB_ID)).ended_rounds[0].update_count == 0
+        assert buffers.reserved_size > 0
+        await asyncio.sleep(4)
+        assert buffers.reserved_size == 0
+
+    run_scenario(check_cluster)
