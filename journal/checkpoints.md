@@ -94,3 +94,31 @@ SIGTERM serves until it has no upload in progress, and only then reports that it
 leader already moves the shards of such a node, so no record changed. Owners also replace a replica
 that takes no work, while it still exists. The price: under constant load a drain lasts until the
 round closes, and the node still gets the shards of other jobs' new rounds meanwhile.
+
+## A budget in upload bytes
+
+The rate was per shard and second, so with 32 shards on limited links checkpoints were about 30% of the
+upload bytes. A strict budget cannot hold: a shard with one update still owes a receipt. So while its
+checkpoints exceed 10% of its upload bytes, a shard's interval grows to the limit of 4 s, and the pause
+for an early commit to 0.5 s. Dropping the early commit would add up to 4 s to a round that closes on
+its last update. The interval now starts at the oldest uncommitted report, so a round's first update no
+longer gets a checkpoint of its own, and a shard whose devices have all reported commits at once.
+
+Checkpoints fell from 518–585 to 247–265 per round (publication.md). The price is later receipts on
+saturated links. There a checkpoint shares the link with the downloads, and took 1.3–1.5 s on average
+and 9–14 s at worst, against 1.0–1.2 s and 7–10 s before; the interval comes on top. With slow phones
+the shards stay within the budget, and the receipts' p99 was 2.2–3.2 s, against 2.4–2.8 s. The goal of
+25% cannot be met with 4-bit uploads and rounds of minutes: 8 shards send 34 MB/s at the longest
+interval, and the phones about as much.
+
+## Replicas by rank
+
+The replica was the next node by name in another domain. With names grouped by machine, one process
+received all four checkpoints of the machine before it. It is now the node of equal rank.
+
+## The copy runs in a thread
+
+Encoding a checkpoint blocked the event loop for 19 ms in the median of paced rounds, and 149 ms at
+worst. msgspec and `bytes.join` hold the GIL, so NumPy joins the parts, and updates only queue
+meanwhile. The sum became the last field of the map, which earlier releases decode just the same. The
+effect on check-ins was not timed alone.
