@@ -116,9 +116,52 @@ alternated on a quiet machine:
 The last row is not used: 6,000 slow downloads would be charged 24 GB of socket memory. Raising the
 limit only for a client that has proved fast would gain its 5%, for proxies but not for phones.
 
-## What is left now
+## Vanished phones held the pool
 
-Python's share has no hot spot: no line of ours has 1% of the samples. etcd takes about 0.3 cores,
-and 44 of its 50 transactions a second are heartbeats. Halving them would save 1.5 CPU seconds in a
-10 s round and leave a stalled node 1.5 s instead of 1.75 s before it is declared dead, so they stay.
-The norm is a separate pass of up to 1 ms; computing it during the receive was not built.
+With TLS, 1,092 of 1,400 instant uploads spilled. I guessed that the pool looked slow because
+uploads that start together end together, or that queued uploads got too few turns:
+
+| Attempt | Spilled |
+|---|---|
+| Count received bytes as turnover | 1,092 |
+| Also wait 1 s for turnover, not 0.25 s | 1,058 |
+| Turns of 4 MiB for uploads; with both | 1,067; 1,094 |
+
+A log of the reads then showed that complete uploads took 0.01 to 0.7 s, so others held the buffers.
+They are most likely the cut ones: a TLS client sends `close_notify` and waits, and those few bytes
+stay below the socket's low watermark. A phone that vanishes sends nothing at all, with the same
+effect: seven of them hold the whole pool for two minutes. A silent body now moves to disk when
+another upload needs its memory, which cut a TLS round from 224–252 to 165–196 CPU seconds (tls.md).
+
+A timeout around each read would have been simpler, but repeating the read restarts the connection's
+idle timeout. A move does not count as turnover, or slow phones would keep each other in the queue.
+
+## Cheaper downloads
+
+`perf` put 8% of a round in the page lookups and references of `sendfile`. Kernel CPU seconds of 4
+aggregators for 2,000 phones, alternated on a busy machine:
+
+| Variant | Runs | Verdict |
+|---|---|---|
+| Before | 12.6, 13.0, 13.0 | |
+| The model in an ext4 file, which has large folios | 9.4, 11.4, 11.7 | A full or slow disk would then stall downloads. `MADV_COLLAPSE` gives a memory file huge pages instead. |
+| 4 MiB unsent | 8.8, 9.6, 10.5 | Kept for clients that take the first MiB within 0.2 s |
+| Upload batches of 1 MiB | 11.0, 12.3, 12.7 | Too little, and a cut upload would lose more |
+
+`capacity --rounds 1`, alternated on an idle machine, server CPU seconds:
+
+| Commit | Change | Runs |
+|---|---|---|
+| 9f559bb | Before | 54.4, 58.6, 64.9 |
+| c160a25 | Huge pages | 51.7, 54.5, 56.6 |
+| 7b24062 | A longer queue for fast clients | 49.6, 50.5, 51.4 |
+
+The first step's ranges overlap. Part of the second is probably work that moves to the loopback
+client, whose acknowledgments send the queued data; the floor has always had that advantage. Neither
+helps TLS. The floor got huge pages and pyOpenSSL too, so it fell along with the server.
+
+## The norm during the receive
+
+Wrong guess: the bytes would still be in a cache. In a running round, summing squares after each
+read took 1.02–1.12 ms per update, and the separate pass 1.02–1.10. Four interleaved streams, which
+would change the order of additions, gained only 0.04–0.3 ms. Neither was kept.

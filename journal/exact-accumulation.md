@@ -72,3 +72,23 @@ Each table is one run in its own virtual machine: the unchanged float32 norm dif
   machine.
 - Rejected without building: adding with the unclipped scale while computing the norm, and
   subtracting again if the update was clipped. It triples the cost when most updates are clipped.
+
+## Four updates per loop
+
+In the cache, the float32 add takes 0.5 ms per update, and from memory four times that. It reads 4 KiB
+from one update and then jumps to the next, so few cache misses are in flight at once. CPU ms per
+update for a batch of four, in three concurrent processes on a busy EPYC of family 26:
+
+| Loop | ms |
+|---|---|
+| One update at a time, tiles of 1,024 | 1.9–2.3 |
+| Tiles of 128, 256 and 4,096 | 3.2–4.3, 2.1–2.6, 2.0–2.2 |
+| Software prefetch, tiles of 1,024 and 256 | 1.8–2.0, 1.0–1.4 |
+| **Four updates in one loop** | 1.0–1.5 |
+
+The last needs no compiler intrinsic, and halves the time with AVX2 code too. **On family 25 a whole
+round showed no gain:** 58, 61 and 73 CPU seconds before, and 60, 63 and 63 after.
+
+Using that loop for everything, with weights of 0 as padding, was less code but doubled the compile
+time and the cost of a single quantized update. Quantized batches gained nothing, so they and the
+remainder keep the simple loop.
