@@ -62,6 +62,29 @@ mostly the use of idle cores: the CPU time per answer did not fall.
   Only a second socket has its own queue. It is off by default because it needs a second public port.
   With it all 400 uploads arrived, in a median of 0.7–0.8 s (three later runs, not alternated).
 
+## The slowest check-ins
+
+`checkin --phone-count 600000 --cohort-size 1500` missed its p99 of 50 ms, with 81–253 ms on a busy
+machine. Wrong guesses: garbage collection (60 ms per aggregator in a whole run), sorting candidates,
+and the burst of assignments, which ends before the stream starts. A timer signal found no stall over
+36 ms. Most slow requests came in the 1.5 s in which the first uploads end: every aggregator then
+touches new memory for read buffers and checkpoints, and all 8 cores are busy. Check-ins need more
+than their third of the loop, so a queue built up.
+
+| Change | p99, ms |
+|---|---|
+| Requests save up 0.5 s of credit while transfers are idle, by itself | 81, 253: no gain |
+| Checkpoints are copied on a thread and start later (checkpoints.md), without the credit | 8, 11, 13, 34 |
+| **Both**, alternated with the row above | 6, 8, 15 |
+| Both, with niceness 10 for disk and checkpoint threads | 20 against 22 in one pair of runs: dropped |
+
+The ranges with and without the credit overlap, so the checkpoints are most of the gain.
+In a lasting overload transfers are never idle, so they keep their two thirds.
+
+The signal also showed an `accept` of about 25 ms in each aggregator, probably the kernel doubling
+the descriptor table of a process with threads. The table is now allocated at start-up. The p99 of
+the stream's first 1.5 s was 22, 46 and 47 ms before, and 3–27 ms after, not alternated.
+
 ## The full-size storm
 
 4 aggregators on 4-core machines with tunnelled networking, P-384, the default job, and 800,000 SDK
