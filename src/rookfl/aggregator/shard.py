@@ -38,6 +38,7 @@ _REPLACEMENT_INTERVAL_SECONDS = 1.0
 _BATCH_SIZE_PER_REPLICA = 128
 # The length of such a pause, as a fraction of the interval.
 _PAUSE_FRACTION = 1 / 16
+_MAX_PAUSE_SECONDS = 0.5
 # While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
 _MAX_TRAFFIC_SHARE = 0.1
 _BACKOFF_FACTOR = 4
@@ -222,7 +223,8 @@ class Shard:
         due_at = self._batch_started_at + min(interval, _MAX_COMMIT_INTERVAL_SECONDS)
         # An abort alone does not justify an early checkpoint.
         if self._transfer_count == 0 and self._accumulator.update_count > self.head.update_count:
-            due_at = min(due_at, self._last_transfer_at + _PAUSE_FRACTION * interval)
+            pause_seconds = min(_PAUSE_FRACTION * interval, _MAX_PAUSE_SECONDS)
+            due_at = min(due_at, self._last_transfer_at + pause_seconds)
         spacing = min(_SPACING_SECONDS_PER_UPDATE * self.head.update_count, _MAX_SPACING_SECONDS)
         return max(due_at, self._last_commit_at + spacing) - self._loop.time()
 
