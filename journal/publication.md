@@ -83,6 +83,14 @@ after. The largest step was idle: in one timeline each, 0.65 s from publication 
 0.14 s after. The leader asked for candidates only once a heartbeat had reported some. It now asks
 unprompted for `node_timeout_seconds` after a round, and polls a young round more often.
 
+## A 32 MiB model
+
+With 1,500 instant phones, seal to publication took 5.7, 4.3 and 4.3 s before, and 1.1, 1.2 and 0.9 s
+after. The whole round gained less: 20.7, 17.0 and 19.7 s before and 20.6, 16.3 and 12.8 s after, with
+100, 80 and 102 CPU-seconds before and 110, 86 and 65 after. In the first two pairs the transfers took
+3–5 s longer. A pause of 1 s before the last commit explains a part, and was limited to 0.5 s for the
+third pair. The rest is unexplained, so no CPU gain is claimed.
+
 ## Not done
 
 - **etcd** used 30 CPU-seconds over a whole paced run, and 53–61 with 32 aggregators. One member took
