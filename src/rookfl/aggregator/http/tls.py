@@ -12,7 +12,9 @@ import select
 import socket
 import ssl
 import threading
+from typing import NoReturn
 
+from cryptography.hazmat.bindings.openssl.binding import Binding
 from OpenSSL import SSL
 
 from rookfl.aggregator.http.handshakes import HandshakeQueue
@@ -88,7 +90,7 @@ class TlsStream(Stream):
             try:
                 events = await self._handshakes.run_step(self._advance_handshake, is_first)
             except SSL.Error:
-                raise asyncio.CancelledError from None
+                _abort_connection()
             # The key exchange, which is the costly step, follows the complete ClientHello.
             is_first = not any(self._session.server_random() or b"")
         _limit_state_changes(self._session, self._connection)
@@ -120,7 +122,7 @@ class TlsStream(Stream):
         except SSL.WantReadError:
             pass
         except SSL.Error:
-            raise asyncio.CancelledError from None
+            _abort_connection()
         return size
 
     def _write_available(self, content: memoryview) -> int:
@@ -131,7 +133,7 @@ class TlsStream(Stream):
         except SSL.WantWriteError:
             return 0
         except SSL.Error:
-            raise asyncio.CancelledError from None
+            _abort_connection()
         self._moved_size += size
         return size
 
@@ -140,6 +142,13 @@ class TlsStream(Stream):
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
         await self._write_all(memoryview(body))
         self._connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
+
+
+def _abort_connection() -> NoReturn:
+    # pyOpenSSL leaves a failed write in the thread's error queue. OpenSSL 3 would then report that
+    # error for every other connection that has to wait.
+    Binding.lib.ERR_clear_error()
+    raise asyncio.CancelledError from None
 
 
 def _limit_state_changes(session: SSL.Connection, connection: socket.socket) -> None:

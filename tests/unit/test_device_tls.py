@@ -1,0 +1,66 @@
+"""The device listener's use of OpenSSL."""
+
+import datetime
+import ipaddress
+import socket
+import ssl
+
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from rookfl.aggregator.http.messages import create_json_response
+from tests.unit import http_server
+from tests.unit.http_server import HOST, read_response, start_server
+
+
+async def handle_request(request):
+    if request.path == "/fail":
+        request.connection.stream._connection.shutdown(socket.SHUT_WR)
+    return create_json_response("")
+
+
+async def test_failed_write_does_not_end_another_connection():
+    async with start_server(handle_request, use_tls=True) as server:
+        reader, writer = await server.connect()
+        failing_reader, failing_writer = await server.connect()
+        failing_writer.write(b"GET /fail HTTP/1.1\r\n\r\n")
+        assert await failing_reader.read() == b""
+        writer.write(b"GET / HTTP/1.1\r\n\r\n")
+        assert (await read_response(reader))[0] == 200
+
+
+def issue_certificate(name, key, issuer_name, issuer_key):
+    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+    names = (x509.Name.from_rfc4514_string(f"CN={text}") for text in (issuer_name, name))
+    address = x509.IPAddress(ipaddress.ip_address(HOST))
+    return (
+        x509.CertificateBuilder(*names, key.public_key(), 1, now - day, now + day)
+        .add_extension(x509.BasicConstraints(ca=name != "leaf", path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName([address]), critical=False)
+        .sign(issuer_key, hashes.SHA256())
+        .public_bytes(Encoding.PEM)
+    )
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+async def test_rsa_key_and_chain_may_share_a_crlf_file(version, tmp_path, monkeypatch):
+    root_key, issuer_key = (ec.generate_private_key(ec.SECP256R1()) for _ in range(2))
+    key = rsa.generate_private_key(65537, 2048)
+    content = key.private_bytes(Encoding.PEM, PrivateFormat.TraditionalOpenSSL, NoEncryption())
+    content += issue_certificate("leaf", key, "issuer", issuer_key)
+    content += issue_certificate("issuer", issuer_key, "root", root_key)
+    with (tmp_path / "combined.pem").open("wb") as file:
+        file.write(content.replace(b"\n", b"\r\n"))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    root_certificate = issue_certificate("root", root_key, "root", root_key)
+    context.load_verify_locations(cadata=root_certificate.decode())
+    context.maximum_version = version
+    monkeypatch.setattr(http_server, "create_certificate", lambda: (file, context))
+
+    async with start_server(handle_request, use_tls=True) as server:
+        reader, writer = await server.connect()
+        writer.write(b"GET / HTTP/1.1\r\n\r\n")
+        assert (await read_response(reader))[0] == 200
