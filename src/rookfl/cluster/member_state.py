@@ -1,7 +1,6 @@
 """What a coordinator stores beside the data of its etcd member (journal/etcd-membership.md)."""
 
 import logging
-import os
 import shutil
 from typing import Literal
 
@@ -10,7 +9,7 @@ from msgspec import Struct
 
 from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.errors import ClusterError
-from rookfl.storage.directories import sync_directory
+from rookfl.storage.durable_files import replace_file, sync_directory
 
 _logger = logging.getLogger(__name__)
 
@@ -60,13 +59,8 @@ class MemberDirectory:
             self._directory.mkdir(parents=True)
             for parent in self._directory.parents[:2]:
                 sync_directory(parent)
-        temporary_file = self._state_file.with_suffix(".tmp")
-        with temporary_file.open("wb") as file:
-            file.write(msgspec.json.encode(state))
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_file.replace(self._state_file)
-        sync_directory(self._directory)
+        content = msgspec.json.encode(state)
+        replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
 
 
 def request_bootstrap(config: CoordinatorConfig) -> None:

@@ -39,7 +39,7 @@ from rookfl.cluster.private_files import write_private_file
 from rookfl.cluster.secret_files import CLUSTER_KEY_FILE, Secret
 from rookfl.core.config import merge_tables
 from rookfl.protocol.config_files import convert_config, read_config, read_table
-from rookfl.storage.directories import sync_directory
+from rookfl.storage.durable_files import sync_directory
 
 # Offsets from `NodeAddress.first_port`. An aggregator uses the first two.
 PORTS_PER_NODE = 4

@@ -1,15 +1,14 @@
 """A coordinator's durable blobs, at `<directory>/<job>/<version>/<digest>`. All methods block."""
 
 import logging
-import os
-import tempfile
+import secrets
 from collections.abc import Collection
 from pathlib import Path
 
 from msgspec import Struct
 
 from rookfl.core.tensors import Buffer, compute_digest
-from rookfl.storage.directories import sync_directory
+from rookfl.storage.durable_files import replace_file, sync_directory
 
 logger = logging.getLogger(__name__)
 
@@ -36,17 +35,9 @@ class BlobStore:
             raise OSError(f"the content does not have digest {blob_id.digest}")
         path = self._get_path(blob_id)
         path.parent.mkdir(parents=True, exist_ok=True)
-        descriptor, temporary_name = tempfile.mkstemp(dir=self._temporary_directory)
-        try:
-            with os.fdopen(descriptor, "wb") as file:
-                file.write(content)
-                file.flush()
-                os.fsync(descriptor)
-            Path(temporary_name).replace(path)
-        finally:
-            Path(temporary_name).unlink(missing_ok=True)
-        # Each directory from the version's up to the store's parent may have a new entry.
-        for directory in path.parents[:4]:
+        replace_file(path, content, self._temporary_directory / secrets.token_hex(16))
+        # Each directory from the job's up to the store's parent may have a new entry.
+        for directory in path.parents[1:4]:
             sync_directory(directory)
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
