@@ -74,12 +74,10 @@ class Device:
 
     async def _participate(self, assignment):
         await asyncio.sleep(self._rng.uniform(0, 2))
-        latest = await self._read_version(lambda s: s.check_ins.read_latest_version(JOB_ID, 0))
+        latest = await self._read_version(lambda s: s.models.read_latest_version(JOB_ID, 0))
         with contextlib.suppress(RetryableError, RefusalError):
             digest = (latest or assignment.model).digest
-            model = await self._call(
-                None, lambda s: s.check_ins.load_published_model(JOB_ID, digest)
-            )
+            model = await self._call(None, lambda s: s.models.load_published_model(JOB_ID, digest))
             assert compute_digest(model) == digest
         behavior = self._rng.choices(
             ["upload", "duplicate", "second_payload", "abort_race", "vanish"], [20, 3, 3, 3, 1]

@@ -24,7 +24,7 @@ def test_old_versions_are_evicted_and_still_served():
         model = await environment.send(
             host.name,
             host.name,
-            lambda: host.service.check_ins.load_published_model(JOB_ID, digest),
+            lambda: host.service.models.load_published_model(JOB_ID, digest),
             9,
         )
         assert compute_digest(model) == digest

@@ -28,7 +28,7 @@ def test_coordinator_is_asked_only_if_the_relay_fails(fault):
             getattr(relay.process, fault)()
         digest = client.view.snapshot.jobs[JOB_ID].latest.model_digest
         async with asyncio.timeout(1):
-            content = await client.service.check_ins.load_published_model(JOB_ID, digest)
+            content = await client.service.models.load_published_model(JOB_ID, digest)
         assert compute_digest(content) == digest
         assert ((client.name, "coordinator-0") in links) == bool(fault)
 
@@ -51,7 +51,7 @@ def test_new_model_is_fetched_before_a_device_asks_for_it():
         aggregator = environment.hosts["aggregator-1"]
         await environment.hosts["coordinator-0"].service.commands.roll_back(JOB_ID, "key", 0)
         await asyncio.sleep(1)
-        assert aggregator.service._resources.load_model.cache_contains(
+        assert aggregator.service.models._resources.load_model.cache_contains(
             JOB_ID, aggregator.view.snapshot.jobs[JOB_ID].latest
         )
 

@@ -28,7 +28,7 @@ async def create_paced_job(environment):
 
 def get_longest_delay(host, device_count):
     replies = [
-        host.service.check_ins.find_rejection(JOB_ID, str(index), CheckIn())
+        host.service.check_ins._find_rejection(JOB_ID, str(index), CheckIn())
         for index in range(device_count)
     ]
     return max(reply.retry.min_seconds for reply in replies if reply)
@@ -62,7 +62,7 @@ def test_pending_candidate_keeps_its_slot_when_thinning_starts():
         device_ids = [
             device_id
             for device_id in map(str, range(40))
-            if check_ins.find_rejection(JOB_ID, device_id, CheckIn()) is None
+            if check_ins._find_rejection(JOB_ID, device_id, CheckIn()) is None
         ]
         assert set(await asyncio.gather(*map(check_in, device_ids))) == {Pending()}
         # The rate that counts is the one since the previous report.
@@ -71,7 +71,7 @@ def test_pending_candidate_keeps_its_slot_when_thinning_starts():
         check_ins.record_overload()
         assert JOB_ID in host.view.thinned_until
         for device_id in device_ids:
-            assert check_ins.find_rejection(JOB_ID, device_id, CheckIn()) is None
+            assert check_ins._find_rejection(JOB_ID, device_id, CheckIn()) is None
         assert set(await asyncio.gather(*map(check_in, device_ids))) == {Pending()}
 
     run_scenario(check_cluster)

@@ -1,12 +1,14 @@
-"""Check-in, assignment, and the versions that devices may read."""
+"""Check-in and assignment."""
 
 import math
 from collections import Counter
 
 from rookfl.aggregator.candidates import CandidatePool
+from rookfl.aggregator.models import ModelService
 from rookfl.aggregator.resources import JobResources, RoundContext
+from rookfl.aggregator.timeouts import create_hold_limit
+from rookfl.aggregator.urls import format_update_url
 from rookfl.core import selection
-from rookfl.core.manifest import VersionRecord
 from rookfl.core.rounds import Round, is_accepting_updates
 from rookfl.core.thinning import SLOT_STRIDE, get_retained_slots
 from rookfl.protocol import device
@@ -14,14 +16,13 @@ from rookfl.protocol.device import (
     Assignment,
     CheckIn,
     CheckInReply,
-    ModelVersion,
     Pending,
     Rejection,
     RetryWindow,
 )
-from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.tickets import Ticket, sign_ticket
-from rookfl.storage.records import Job, get_node_name
+from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
@@ -39,9 +40,11 @@ _MIN_THINNED_RATE = 50
 
 
 class CheckInService:
-    def __init__(self, view: ClusterView, resources: JobResources) -> None:
+    def __init__(self, view: ClusterView, resources: JobResources, models: ModelService) -> None:
         self._view = view
         self._resources = resources
+        self._models = models
+        self._hold_limit = create_hold_limit()
         self._pools: dict[str, CandidatePool] = {}
         # By job: the last round that a check-in loaded.
         self._rounds: dict[str, tuple[int, RoundContext]] = {}
@@ -65,9 +68,16 @@ class CheckInService:
                 self._extend_thinning(job_id, now + SLOT_STRIDE * period_seconds)
         self._check_in_counts, self._counted_since = Counter(), now
 
-    def find_rejection(self, job_id: str, device_id: str, request: CheckIn) -> Rejection | None:
-        """Return the reply of `check_in` if it is a rejection that needs no wait, as most are."""
+    async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
+        # A disconnected node would miss selections, so its devices must go elsewhere.
         self._view.check_connection()
+        if rejection := self._find_rejection(job_id, device_id, request):
+            return rejection
+        with self._hold_limit:
+            return await self._wait_for_reply(job_id, device_id, request)
+
+    def _find_rejection(self, job_id: str, device_id: str, request: CheckIn) -> Rejection | None:
+        """Return the reply if it is a rejection that needs no wait, as most are."""
         job = self._view.snapshot.jobs.get(job_id)
         if job is None or job.is_finished or request.highest_version > job.latest.version:
             return None
@@ -85,13 +95,11 @@ class CheckInService:
             return None
         return Rejection(self._get_retry_window(job, next_slot))
 
-    async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
-        # A disconnected node would miss selections, so its devices must go elsewhere.
-        self._view.check_connection()
+    async def _wait_for_reply(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         job = await self._view.get_job(job_id)
         # A finished job can be continued, and its refusal is final for the device.
         if request.highest_version > job.latest.version or job.state == "finished":
-            job = await self._read_job(job_id, request.highest_version)
+            job = await self._models.read_job(job_id, request.highest_version)
         if job.is_finished:
             raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} starts no more rounds")
         if assignment := await self._find_assignment(job, device_id, request):
@@ -115,50 +123,6 @@ class CheckInService:
                 return assignment
         return Rejection(self._get_retry_window(job, self._get_slots(job, job_key, device_id)[1]))
 
-    async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
-        job = await self._read_job(job_id, highest_version)
-        return self._describe_model(job_id, job.latest)
-
-    def get_outages(self) -> device.Outages:
-        # A node that has just started or is disconnected would report live nodes as dead.
-        if not self._view.is_ready:
-            raise UnavailableError(f"{self._view.node.name} is not ready")
-        snapshot = self._view.snapshot
-        dead_urls, live_urls = set[str](), set[str]()
-        for node in snapshot.nodes.values():
-            if node.role == "aggregator":
-                urls = live_urls if node.instance in snapshot.live_nodes else dead_urls
-                urls |= {node.url, _get_upload_url(snapshot, node.name)}
-        return device.Outages(sorted(dead_urls - live_urls))
-
-    async def load_published_model(self, job_id: str, digest: str) -> bytes:
-        """Return a recent version's model, or its quantized copy."""
-        content = await self._find_model(await self._view.get_job(job_id), digest)
-        content = content or await self._find_model(await self._view.read_job(job_id), digest)
-        if content is None:
-            message = f"no recent version of job {job_id!r} has this digest"
-            raise RefusalError(ErrorCode.NOT_FOUND, message)
-        return content
-
-    async def _find_model(self, job: Job, digest: str) -> bytes | None:
-        for record in reversed(job.recent_versions):
-            if record.model_digest == digest:
-                return await self._resources.load_model(job.job_id, record)
-        for record in reversed(job.recent_versions):
-            quantized = await self._resources.load_quantized_model(job.job_id, record)
-            if quantized and quantized.digest == digest:
-                return quantized.content
-        return None
-
-    async def _read_job(self, job_id: str, highest_version: int) -> Job:
-        job = await self._view.read_job(job_id)
-        if highest_version > job.latest.version:
-            raise RetryableError(
-                ErrorCode.VERSION_BEHIND,
-                f"highest_version is {highest_version}; the latest is {job.latest.version}",
-            )
-        return job
-
     async def _find_assignment(
         self, job: Job, device_id: str, request: CheckIn
     ) -> Assignment | None:
@@ -174,7 +138,7 @@ class CheckInService:
             return None
         quantized_model = None
         if context.config.download_encoding in request.encodings:
-            quantized_model = await self._describe_quantized_model(job.job_id, context.base)
+            quantized_model = await self._models.describe_quantized_model(job.job_id, context.base)
         upload_encoding = context.config.assigned_upload_encoding
 
         # An assignment names the latest version, so the round must be open in a fresh read.
@@ -195,7 +159,7 @@ class CheckInService:
             job_id=job.job_id,
             round_id=round_.round_id,
             ticket=sign_ticket(self._resources.get_ticket_keys(job), ticket),
-            model=self._describe_model(job.job_id, context.base),
+            model=self._models.describe_model(job.job_id, context.base),
             update_url=format_update_url(snapshot, ticket),
             remaining_seconds=max(0.0, round_.deadline - self._view.get_time()),
             training=context.config.assigned_training,
@@ -247,22 +211,6 @@ class CheckInService:
         thinned_until = self._view.thinned_until.get(job.job_id, -math.inf)
         return get_retained_slots(job_key, device_id, period_seconds, now, thinned_until)
 
-    def _describe_model(self, job_id: str, record: VersionRecord) -> ModelVersion:
-        url = self._format_model_url(job_id, record.model_digest)
-        return ModelVersion(record.version, record.model_digest, record.model_size, url)
-
-    async def _describe_quantized_model(
-        self, job_id: str, record: VersionRecord
-    ) -> ModelVersion | None:
-        quantized = await self._resources.load_quantized_model(job_id, record)
-        if quantized is None:
-            return None
-        url = self._format_model_url(job_id, quantized.digest)
-        return ModelVersion(record.version, quantized.digest, len(quantized.content), url)
-
-    def _format_model_url(self, job_id: str, digest: str) -> str:
-        return self._view.node.url + device.MODEL_PATH.format(job_id=job_id, digest=digest)
-
     def _adopt_thinning(self, snapshot: Snapshot) -> None:
         # Otherwise an eager device could use a cancelled slot at another aggregator.
         for heartbeat in snapshot.heartbeats.values():
@@ -290,15 +238,3 @@ class CheckInService:
         self._view.jobs_with_candidates = [
             job_id for job_id, pool in self._pools.items() if pool.has_candidates()
         ]
-
-
-def format_update_url(snapshot: Snapshot, ticket: Ticket) -> str:
-    """Return the URL at the owner of the ticket's shard. The ticket's round must be active."""
-    owner = snapshot.shard_heads[ticket.job_id][ticket.shard_index].owner
-    path = device.UPDATE_PATH.format(job_id=ticket.job_id, round_id=ticket.round_id)
-    return _get_upload_url(snapshot, get_node_name(owner)) + path
-
-
-def _get_upload_url(snapshot: Snapshot, node_name: str) -> str:
-    heartbeat = snapshot.heartbeats.get(node_name)
-    return (heartbeat and heartbeat.upload_url) or snapshot.nodes[node_name].url

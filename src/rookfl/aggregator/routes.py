@@ -13,6 +13,7 @@ from rookfl.aggregator.http.messages import ReceivedBody, Request, Response, cre
 from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.updates import Upload
+from rookfl.aggregator.urls import get_outages
 from rookfl.protocol import device
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
 from rookfl.protocol.key_rings import KeyRing
@@ -36,8 +37,10 @@ class DeviceRoutes:
         device_key: KeyRing,
         node_routes: Mapping[str, Callable[[Request], Response]],
     ) -> None:
+        self._view = aggregator.view
         self._counters = aggregator.counters
         self._check_ins = aggregator.check_ins
+        self._models = aggregator.models
         self._updates = aggregator.updates
         self._device_key = device_key
         self._node_routes = node_routes
@@ -79,30 +82,25 @@ class DeviceRoutes:
         else:
             with self._hold_limit:
                 check_in = _parse_check_in(await read_body(request.body, _MAX_CHECK_IN_SIZE))
-        reply: device.CheckInReply | None
-        if not (reply := self._check_ins.find_rejection(job_id, device_id, check_in)):
-            with self._hold_limit:
-                reply = await self._check_ins.check_in(job_id, device_id, check_in)
+        reply = await self._check_ins.check_in(job_id, device_id, check_in)
         self._counters.check_in_counts[type(reply)] += 1
         return create_json_response(reply)
 
     async def _get_outages(self, request: Request) -> Response:
         self._authenticate_device(request)
-        return create_json_response(self._check_ins.get_outages())
+        return create_json_response(get_outages(self._view))
 
     async def _get_latest_version(self, request: Request, job_id: str) -> Response:
         self._authenticate_device(request)
         name = device.HIGHEST_VERSION_PARAMETER
         parameters = dict(parse_qsl(request.query, keep_blank_values=True))
         highest_version = parse_integer(parameters.get(name, "0"), name)
-        return create_json_response(
-            await self._check_ins.read_latest_version(job_id, highest_version)
-        )
+        return create_json_response(await self._models.read_latest_version(job_id, highest_version))
 
     async def _get_model(self, request: Request, job_id: str, digest: str) -> Response:
         self._authenticate_device(request)
         with self._hold_limit:
-            model = await self._check_ins.load_published_model(job_id, digest)
+            model = await self._models.load_published_model(job_id, digest)
         headers = {
             "Accept-Ranges": "bytes",
             "Cache-Control": "public, max-age=31536000, immutable, no-transform",

@@ -5,13 +5,13 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from rookfl.aggregator.buffers import UploadBuffers
-from rookfl.aggregator.check_in import format_update_url
 from rookfl.aggregator.http.bodies import Body
 from rookfl.aggregator.resources import JobResources
 from rookfl.aggregator.shard import Shard
 from rookfl.aggregator.shard_manager import ShardManager
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.transfers import Transfer
+from rookfl.aggregator.urls import format_update_url
 from rookfl.core.accumulator import NonFiniteUpdateError
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import is_accepting_updates
