@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from rookfl.client import RefusalError
+from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.core.tensors import decode_tensors, encode_tensors
 from tests.integration.harness import INITIAL_MODEL, Job, create_config, encode_values
 
@@ -88,7 +89,9 @@ async def test_creation_is_idempotent_and_never_replaces_a_job(create_job):
     assert await job.wait_for_values(1) == {"a": [2, 3], "b": [11]}
 
 
-async def test_job_that_would_overflow_an_etcd_reply_is_refused(create_cluster, transport):
+async def test_job_that_would_overflow_an_etcd_reply_is_refused(
+    create_cluster, create_job, transport, tmp_path
+):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2, domain_count=2)
     config = create_config(1, 1, training={"notes": "x" * 15_000})
     first_job = Job(cluster, transport)
@@ -96,4 +99,8 @@ async def test_job_that_would_overflow_an_etcd_reply_is_refused(create_cluster, 
     with pytest.raises(RefusalError, match="another cluster"):
         for _ in range(300):
             await Job(cluster, transport).create(config)
+    other_job, directory = await create_job(cohort_size=1, quorum=1), tmp_path / "backup"
+    await back_up_job(other_job.operator, other_job.job_id, directory)
+    with pytest.raises(RefusalError, match="another cluster"):
+        await restore_job(first_job.operator, other_job.job_id, directory, 0, last_round_id=10)
     assert (await first_job.operator.stop_job(first_job.job_id)).state == "stopped"

@@ -24,7 +24,7 @@ VALID_CLAIMS = {"sub": "phone", "aud": AUDIENCE, "exp": NOW + 86_400}
 times = st.sampled_from([NOW - 86_400, NOW + 86_400]).flatmap(
     lambda value: st.sampled_from([value, value + 0.5, str(value)])
 )
-junk = st.sampled_from([None, "", "text", [], ["text"], {}, "nan"])
+invalid_values = st.sampled_from([None, "", "text", [], ["text"], {}, "nan"])
 
 
 def verify_with_pyjwt(token):
@@ -63,13 +63,14 @@ def test_issued_token_is_a_standard_jwt(device_id):
     st.fixed_dictionaries(
         {},
         optional={
-            "sub": st.text() | junk | st.integers(),
-            "aud": st.sampled_from([AUDIENCE, f"x{AUDIENCE}x", ["other", AUDIENCE]]) | junk,
-            "exp": times | junk,
-            "nbf": times | junk,
-            "iat": times | junk,
+            "sub": st.text() | invalid_values | st.integers(),
+            "aud": st.sampled_from([AUDIENCE, f"x{AUDIENCE}x", ["other", AUDIENCE]])
+            | invalid_values,
+            "exp": times | invalid_values,
+            "nbf": times | invalid_values,
+            "iat": times | invalid_values,
             "iss": st.text(),
-            "scope": junk,
+            "scope": invalid_values,
         },
     ),
     st.sets(st.sampled_from(list(VALID_CLAIMS)), max_size=1),
