@@ -22,14 +22,25 @@ async def handle_request(request):
     return create_json_response("")
 
 
+async def assert_is_served(reader, writer):
+    writer.write(b"GET / HTTP/1.1\r\n\r\n")
+    assert (await read_response(reader))[0] == 200
+
+
 async def test_failed_write_does_not_end_another_connection():
     async with start_server(handle_request, use_tls=True) as server:
         reader, writer = await server.connect()
         failing_reader, failing_writer = await server.connect()
         failing_writer.write(b"GET /fail HTTP/1.1\r\n\r\n")
         assert await failing_reader.read() == b""
-        writer.write(b"GET / HTTP/1.1\r\n\r\n")
-        assert (await read_response(reader))[0] == 200
+        await assert_is_served(reader, writer)
+
+
+async def test_policy_may_have_no_minimum_version(monkeypatch):
+    """Debian's Python sets none, and reports that as -2."""
+    monkeypatch.setattr(ssl.SSLContext, "minimum_version", ssl.TLSVersion.MINIMUM_SUPPORTED)
+    async with start_server(handle_request, use_tls=True) as server:
+        await assert_is_served(*await server.connect())
 
 
 def issue_certificate(name, key, issuer_name, issuer_key):
@@ -61,6 +72,4 @@ async def test_rsa_key_and_chain_may_share_a_crlf_file(version, tmp_path, monkey
     monkeypatch.setattr(http_server, "create_certificate", lambda: (file, context))
 
     async with start_server(handle_request, use_tls=True) as server:
-        reader, writer = await server.connect()
-        writer.write(b"GET / HTTP/1.1\r\n\r\n")
-        assert (await read_response(reader))[0] == 200
+        await assert_is_served(*await server.connect())

@@ -33,7 +33,8 @@ _MODE_PARTIAL_WRITE = 1
 def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
     """Return a server context with the protocol versions and ciphers of `policy`."""
     context = SSL.Context(SSL.TLS_SERVER_METHOD)
-    context.set_min_proto_version(policy.minimum_version)
+    # Debian's Python has `MINIMUM_SUPPORTED`, a negative value that OpenSSL refuses.
+    context.set_min_proto_version(max(policy.minimum_version, ssl.TLSVersion.TLSv1_2))
     ciphers = policy.get_ciphers()
     for is_tls_13, set_ciphers in (
         (True, context.set_tls13_ciphersuites),
