@@ -124,7 +124,9 @@ class ReferenceModel:
         error_ratio = float(
             np.max(np.abs(served - expected) / tolerance, where=self._is_float, initial=0)
         )
-        if not self._has_expected_integers(model, mean):
+        is_frozen = self._is_float & ~self._get_trainable_mask()
+        has_frozen_changes = np.any(served != self._parent, where=is_frozen)
+        if has_frozen_changes or not self._has_expected_integers(model, mean):
             error_ratio = math.inf
 
         smallest = min(entries, key=lambda entry: entry.weight * entry.norm * entry.scale)
@@ -143,9 +145,19 @@ class ReferenceModel:
             rule_errors=[error for _, errors in results for error in errors],
         )
 
+    def _get_trainable_mask(self) -> np.ndarray:
+        """Return True for the float parameters outside of `privacy.frozen_tensors`."""
+        is_trainable = self._is_float.copy()
+        for pattern in self._config.privacy.frozen_tensors if self._config.privacy else ():
+            for name in self._spans:
+                if fnmatch.fnmatchcase(name, pattern):
+                    is_trainable[self._spans[name]] = False
+        return is_trainable
+
     def _get_factors(self, plan: RoundPlan) -> np.ndarray:
+        """A private job's factors follow from its configuration, whatever `plan` declares."""
         if self._config.privacy:
-            return self._is_float.astype(np.float32)
+            return self._get_trainable_mask().astype(np.float32)
         factors = np.ones(self._parent.size, np.float32)
         for name, factor in plan.tensor_scales.items():
             if not (factor <= 1 and math.frexp(factor)[0] == 0.5):
@@ -192,7 +204,7 @@ class ReferenceModel:
         for entry in entries:
             sent = sent_updates[entry.update_id]
             delta = sent.create_delta()
-            if plan.tensor_scales:
+            if plan.tensor_scales or self._config.privacy:
                 delta = delta * factors
             norm = math.sqrt(np.einsum("i,i->", delta, delta, dtype=np.float64))
             scale = plan.unit_scale * min(1.0, plan.clip_norm / norm)
@@ -227,4 +239,4 @@ class ReferenceModel:
             self._step_count + 1,
             count,
         )
-        return step, moments
+        return np.where(self._get_trainable_mask(), step, 0), moments

@@ -12,7 +12,15 @@ import typer
 
 from tests.robustness import command_checks, privacy_checks, read_checks, update_checks
 from tests.robustness.failover_cost import measure_faults, summarize_costs
-from tests.robustness.history import Fault, Finding, History, RotationStep, RoundKind, read_history
+from tests.robustness.history import (
+    CallCounts,
+    Fault,
+    Finding,
+    History,
+    RotationStep,
+    RoundKind,
+    read_history,
+)
 from tests.robustness.index import HistoryIndex
 
 _CHECKS = [
@@ -99,6 +107,11 @@ def _count_features(index: HistoryIndex) -> dict[str, int]:
         "evaluated_count": sum(bool(manifest.evaluation) for manifest in index.manifests),
         "private_count": len(index.noise_keys),
         "rotation_step_count": len(index.history.select_events(RotationStep)),
+        **{
+            f"{label}_count": count
+            for event in index.history.select_events(CallCounts)
+            for label, count in sorted(event.counts.items())
+        },
         **Counter(f"{command.name}_command_count" for command in index.commands),
         **Counter(
             f"{encoding}_upload_count"

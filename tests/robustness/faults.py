@@ -23,7 +23,7 @@ import typer
 from rookfl.cluster.node_files import SECRETS_DIRECTORY
 from rookfl.cluster.secret_files import Secret
 from rookfl.protocol.config_files import read_config
-from tests.robustness.history import Fault, Finding, HistoryWriter, get_time
+from tests.robustness.history import CallCounts, Fault, Finding, HistoryWriter, get_time
 from tests.robustness.network import enter_private_namespaces
 from tests.robustness.nodes import IsolatedCluster
 from tests.robustness.observer import HistoryFollower, sample_memory
@@ -33,6 +33,9 @@ from tests.robustness.schedule import FaultKind, ScheduledFault, Script, generat
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _TRIGGER_TIMEOUT_SECONDS = 180.0
 _OTHER_COHORT_SIZE = 40
+# The sum has three slices, and a stalled upload holds much of a small pool, so it moves to disk.
+_LARGE_MODEL_OPTIONS = ("--parameter-count=270001", "--stall-probability=0.1")
+_SMALL_POOL_BYTES = 3 * 2**19
 _STOPPING_KINDS = (FaultKind.KILL, FaultKind.WIPE_DISK, FaultKind.OLD_DISK)
 # Losing a majority to one of these kinds leaves no etcd majority at all.
 _ISOLATING_KINDS = (*_STOPPING_KINDS, FaultKind.STOP, FaultKind.PAUSE, FaultKind.PARTITION)
@@ -325,6 +328,10 @@ def inject_faults(
     job_count: Annotated[
         int | None, typer.Option(min=1, help="Default: 2 for every third seed, and otherwise 1.")
     ] = None,
+    has_large_model: Annotated[
+        bool | None,
+        typer.Option("--large-model/--small-model", help="Default: large for 4 of 7 seeds."),
+    ] = None,
     script_file: Annotated[
         Path | None, typer.Option("--script", help="All of these faults instead of random ones.")
     ] = None,
@@ -344,6 +351,10 @@ def inject_faults(
     other_directories = [output_directory / f"history-{index}" for index in range(1, job_count)]
     options = [*context.args, f"--cohort-size={_OTHER_COHORT_SIZE}"]
     first_options = [f"--seed={seed}", *context.args]
+    if seed % 7 >= 3 if has_large_model is None else has_large_model:
+        first_options = [*_LARGE_MODEL_OPTIONS, *first_options]
+        for name in cluster.aggregator_names[:2]:
+            cluster.set_upload_memory(name, _SMALL_POOL_BYTES)
     if seed % 4 >= 2:
         # The first job must outlast the faults. The budget of the others ends during them.
         options.append(f"--private-round-count={max(3, int(duration_seconds / 10))}")
@@ -373,6 +384,8 @@ def inject_faults(
             process.terminate()
         exit_code = max(abs(process.wait()) for process in loads)
         stop_event.set()
+    call_counts = CallCounts(counts=cluster.count_logged_calls())
+    HistoryWriter(history_directory, "calls").write_event(call_counts)
     for directory in other_directories:
         shutil.copy(history_directory / "faults.jsonl", directory)
     cluster.delete_saved_disks()

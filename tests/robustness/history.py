@@ -160,6 +160,12 @@ class MemorySample(Event, frozen=True):
     resident_bytes: int
 
 
+class CallCounts(Event, frozen=True):
+    """How often all nodes together took each code path that `instrumented_node.py` logs."""
+
+    counts: dict[str, int]
+
+
 EVENT_DECODER = msgspec.json.Decoder(
     Run
     | Exchange
@@ -172,6 +178,7 @@ EVENT_DECODER = msgspec.json.Decoder(
     | Fault
     | Finding
     | MemorySample
+    | CallCounts
 )
 
 

@@ -60,6 +60,7 @@ class LoadSettings:
     # Over all hosts.
     process_count: int
     max_transfer_count: int
+    stall_probability: float
 
 
 def create_scaled_config(
@@ -78,7 +79,7 @@ def create_scaled_config(
     if private_round_count:
         budget = {"epsilon": 50, "delta": 1e-6, "round_count": private_round_count}
         table |= {
-            "privacy": budget | {"min_separation": 2},
+            "privacy": budget | {"min_separation": 2, "frozen_tensors": ["*.running_mean"]},
             "clip_norm": 1.5,
             "averaged_tensors": [],
             # Each noise key is stored with its sum, and the checker needs all of them.
@@ -92,7 +93,14 @@ async def _open_recorder(settings: LoadSettings, run: Run, name: str) -> AsyncIt
     writer = HistoryWriter(settings.history_directory, name)
     generator = random.Random(f"{run.seed}/{name}")
     async with HttpTransport(settings.target.ca_file) as transport:
-        yield Recorder(transport, writer, get_run_schema(run), generator, run.uses_simulator)
+        yield Recorder(
+            transport,
+            writer,
+            get_run_schema(run),
+            generator,
+            run.uses_simulator,
+            settings.stall_probability,
+        )
 
 
 async def _create_job(settings: LoadSettings, run: Run) -> None:
@@ -185,6 +193,9 @@ def record_history(
     ] = None,
     # A smaller model commits so quickly that a crash almost never meets an uncommitted update.
     parameter_count: Annotated[int, typer.Option(min=8192)] = 65_536,
+    stall_probability: Annotated[
+        float, typer.Option(min=0, max=1, help="The share of uploads that stall for up to 1 s.")
+    ] = 0.0,
     sends_commands: Annotated[bool, typer.Option("--commands/--no-commands")] = True,
     process_count: Annotated[int, typer.Option(min=1, help="Per host.")] = 1,
     max_transfer_count: Annotated[
@@ -227,6 +238,7 @@ def record_history(
         scenario and structs.replace(scenario, seed=run.seed, deltas="synthetic"),
         host_count * process_count,
         max_transfer_count,
+        stall_probability,
     )
     if not host_index:
         HistoryWriter(history_directory, "run").write_event(run)

@@ -10,6 +10,7 @@ import signal
 import struct
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import aiohttp
@@ -25,6 +26,7 @@ _FIRST_PORT = 7000
 _DOMAIN_COUNT = 3
 _DISK_BYTES = 16 * 2**30
 _FILLER_FILE = "filler"
+_CALL_LOG_FILE = "calls.log"
 
 
 class IsolatedCluster(LocalCluster):
@@ -46,8 +48,7 @@ class IsolatedCluster(LocalCluster):
         )
         super().__init__(directory)
         # Small uploads would otherwise never spill to disk.
-        node_file = directory / self.aggregator_names[-1] / NODE_FILE
-        node_file.write_text(f"upload_memory_bytes = 0\n{node_file.read_text()}")
+        self.set_upload_memory(self.aggregator_names[-1], 0)
         for index, name in enumerate(self.node_names):
             self._mount_disk(name)
             (self.directory / name / "clock-offset").write_bytes(bytes(8))
@@ -55,9 +56,18 @@ class IsolatedCluster(LocalCluster):
                 *self.network.get_command_prefix(name),
                 # Monotonic clocks of different machines are unrelated.
                 *("unshare", "--time", f"--monotonic={index * 1000}"),
-                *(sys.executable, "-P", str(Path(__file__).with_name("skewed_clock.py"))),
+                *(sys.executable, "-P", str(Path(__file__).with_name("instrumented_node.py"))),
                 str(self.directory / name / "clock-offset"),
+                str(self.directory / name / _CALL_LOG_FILE),
             ]
+
+    def set_upload_memory(self, name: str, byte_count: int) -> None:
+        node_file = self.directory / name / NODE_FILE
+        node_file.write_text(f"upload_memory_bytes = {byte_count}\n{node_file.read_text()}")
+
+    def count_logged_calls(self) -> Counter[str]:
+        paths = self.directory.glob(f"*/{_CALL_LOG_FILE}")
+        return Counter(label for path in paths for label in path.read_text().split())
 
     def signal_nodes(self, names: list[str], signal_number: int) -> None:
         process_ids = self.get_process_ids()

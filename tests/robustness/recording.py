@@ -21,6 +21,8 @@ from tests.robustness.history import Exchange, HistoryWriter, Payload, get_time
 # Time for the server to store the first part of a cut upload, so that it can be resumed.
 _CUT_DELAY_SECONDS = 0.05
 _SHORT_TIMEOUT_RANGE = (1.2, 4.0)
+# Longer than the silence after which an aggregator moves an upload from memory to disk.
+_STALL_RANGE = (0.6, 1.0)
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,8 @@ class Recorder:
     generator: random.Random
     # True for a large fleet, whose millions of check-ins without an assignment name no version.
     omits_idle_check_ins: bool = False
+    # The share of uploads that stop sending for a moment, at a random position.
+    stall_probability: float = 0.0
 
 
 class RecordingTransport:
@@ -150,7 +154,14 @@ class RecordingTransport:
                 yield memoryview(chunk).cast("B")
             return
         position = self._draw_cut_position(len(body))
-        yield memoryview(body)[:position]
+        content, generator = memoryview(body)[:position], self._recorder.generator
+        stall_probability = self._recorder.stall_probability
+        if content and stall_probability and generator.random() < stall_probability:
+            stall_position = generator.randrange(len(content))
+            yield content[:stall_position]
+            await asyncio.sleep(generator.uniform(*_STALL_RANGE))
+            content = content[stall_position:]
+        yield content
         if position is not None:
             await asyncio.sleep(_CUT_DELAY_SECONDS)
             raise TransportError("the upload was cut")

@@ -1,0 +1,64 @@
+"""Runs a node with a wall clock offset, and logs the code paths that no client can observe.
+
+Usage: python instrumented_node.py OFFSET_FILE CALL_LOG_FILE python -m rookfl ARGUMENT...
+OFFSET_FILE holds one int64, in nanoseconds, which another process can change at any time. The
+offset does not apply to etcd. CALL_LOG_FILE gets one line for each call of `_LOGGED_METHODS`.
+"""
+
+import mmap
+import pkgutil
+import runpy
+import sys
+import time
+from pathlib import Path
+from typing import TextIO
+
+# By role, since the other role's modules would slow the start.
+_LOGGED_METHODS = {
+    "aggregator": {
+        "moved_upload": "rookfl.aggregator.buffers:PartialBody._move_to_disk",
+        "spilled_upload": "rookfl.aggregator.spill:SpilledBody.read_content",
+        "relayed_model": "rookfl.aggregator.service:Aggregator._relay_model",
+        "prefetched_model": "rookfl.aggregator.prefetch:ModelPrefetcher._load_model",
+    },
+    "coordinator": {
+        "sliced_sum": "rookfl.coordinator.reduction:ShardReducer._fetch_slices",
+        "unsliced_sum": "rookfl.coordinator.reduction:ShardReducer._fetch_checkpoints",
+    },
+}
+
+
+def install_clock_offset(offset_path: Path) -> None:
+    with offset_path.open("rb") as file:
+        offset = memoryview(mmap.mmap(file.fileno(), 8, prot=mmap.PROT_READ)).cast("q")
+    get_real_time_ns = time.time_ns
+    time.time_ns = lambda: get_real_time_ns() + offset[0]
+    time.time = lambda: (get_real_time_ns() + offset[0]) / 1e9
+
+
+def install_call_log(label: str, qualified_name: str, log: TextIO) -> None:
+    """Log `label` when the async method returns, and `failed_<label>` when it raises."""
+    class_name, _, method_name = qualified_name.rpartition(".")
+    owner = pkgutil.resolve_name(class_name)
+    method = getattr(owner, method_name)
+
+    async def call_method(*arguments):
+        try:
+            result = await method(*arguments)
+        except BaseException:
+            log.write(f"failed_{label}\n")
+            raise
+        log.write(f"{label}\n")
+        return result
+
+    setattr(owner, method_name, call_method)
+
+
+if __name__ == "__main__":
+    install_clock_offset(Path(sys.argv[1]))
+    call_log = Path(sys.argv[2]).open("a", buffering=1)  # noqa: SIM115 (open until the exit)
+    del sys.argv[: sys.argv.index("rookfl")]
+    [role] = _LOGGED_METHODS.keys() & sys.argv
+    for label, qualified_name in _LOGGED_METHODS[role].items():
+        install_call_log(label, qualified_name, call_log)
+    runpy.run_module("rookfl", run_name="__main__")
