@@ -32,6 +32,7 @@ from tests.robustness.schedule import FaultKind, ScheduledFault, Script, generat
 
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _TRIGGER_TIMEOUT_SECONDS = 180.0
+_SEAL_TIMEOUT_SECONDS = 8.0
 _OTHER_COHORT_SIZE = 40
 # The sum has three slices, and a stalled upload holds much of a small pool, so it moves to disk.
 _LARGE_MODEL_OPTIONS = ("--parameter-count=270001", "--stall-probability=0.1")
@@ -112,6 +113,8 @@ class FaultInjector:
         if fault.after_publication and not self._wait_for_publication():
             return False
         self._check_latest_copies()
+        if fault.after_seal and not fault.after_publication:
+            cluster.wait_for_seal(follower.job_id, _SEAL_TIMEOUT_SECONDS)
 
         affected: list[str] = []
         descriptions = []
@@ -351,7 +354,9 @@ def inject_faults(
     other_directories = [output_directory / f"history-{index}" for index in range(1, job_count)]
     options = [*context.args, f"--cohort-size={_OTHER_COHORT_SIZE}"]
     first_options = [f"--seed={seed}", *context.args]
-    if seed % 7 >= 3 if has_large_model is None else has_large_model:
+    if has_large_model is None:
+        has_large_model = seed % 7 >= 3
+    if has_large_model:
         first_options = [*_LARGE_MODEL_OPTIONS, *first_options]
         for name in cluster.aggregator_names[:2]:
             cluster.set_upload_memory(name, _SMALL_POOL_BYTES)
@@ -379,7 +384,8 @@ def inject_faults(
             rotation_writer = HistoryWriter(history_directory, "rotation")
             arguments = cluster.directory, seed, rotation_writer, stop_event
             threading.Thread(target=rotate_secrets, args=arguments, daemon=True).start()
-            injector.run_schedule(generate_faults(seed, coordinator_count), duration_seconds)
+            faults = generate_faults(seed, coordinator_count, 0.5 if has_large_model else 0.0)
+            injector.run_schedule(faults, duration_seconds)
         for process in loads:
             process.terminate()
         exit_code = max(abs(process.wait()) for process in loads)

@@ -13,12 +13,14 @@ import time
 from pathlib import Path
 from typing import TextIO
 
+from rookfl.core import kernels
+
 # By role, since the other role's modules would slow the start.
 _LOGGED_METHODS = {
     "aggregator": {
         "moved_upload": "rookfl.aggregator.buffers:PartialBody._move_to_disk",
         "spilled_upload": "rookfl.aggregator.spill:SpilledBody.read_content",
-        "relayed_model": "rookfl.aggregator.service:Aggregator._relay_model",
+        "relayed_model": "rookfl.aggregator.models:ModelService.relay_model",
         "prefetched_model": "rookfl.aggregator.prefetch:ModelPrefetcher._load_model",
     },
     "coordinator": {
@@ -54,6 +56,18 @@ def install_call_log(label: str, qualified_name: str, log: TextIO) -> None:
     setattr(owner, method_name, call_method)
 
 
+def install_grouped_add_log(log: TextIO) -> None:
+    """Every body of the load has a float32 tensor, which a large enough batch adds in groups."""
+    add_fixed_point = kernels.add_fixed_point
+
+    def add_batch(total, deltas, *arguments):
+        if len(deltas) >= kernels._GROUP_SIZE:
+            log.write("grouped_add\n")
+        return add_fixed_point(total, deltas, *arguments)
+
+    kernels.add_fixed_point = add_batch
+
+
 if __name__ == "__main__":
     install_clock_offset(Path(sys.argv[1]))
     call_log = Path(sys.argv[2]).open("a", buffering=1)  # noqa: SIM115 (open until the exit)
@@ -61,4 +75,5 @@ if __name__ == "__main__":
     [role] = _LOGGED_METHODS.keys() & sys.argv
     for label, qualified_name in _LOGGED_METHODS[role].items():
         install_call_log(label, qualified_name, call_log)
+    install_grouped_add_log(call_log)
     runpy.run_module("rookfl", run_name="__main__")

@@ -5,11 +5,13 @@ import contextlib
 import errno
 import hashlib
 import os
+import re
 import shutil
 import signal
 import struct
 import subprocess
 import sys
+import time
 from collections import Counter
 from pathlib import Path
 
@@ -17,8 +19,9 @@ import aiohttp
 
 from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
-from rookfl.cluster.local import LocalCluster
+from rookfl.cluster.local import LOG_FILE, LocalCluster
 from rookfl.cluster.node_files import NODE_FILE, NodeAddress, write_cluster_files
+from rookfl.core.rounds import Phase
 from rookfl.protocol.errors import ProtocolError
 from tests.robustness.network import Network
 
@@ -68,6 +71,20 @@ class IsolatedCluster(LocalCluster):
     def count_logged_calls(self) -> Counter[str]:
         paths = self.directory.glob(f"*/{_CALL_LOG_FILE}")
         return Counter(label for path in paths for label in path.read_text().split())
+
+    def wait_for_seal(self, job_id: str, timeout_seconds: float) -> None:
+        """Return when a leader logs the next seal, which clients see too late, or on timeout."""
+        pattern = re.compile(rf"job {job_id}: round \d+ is {Phase.SEALED}".encode())
+        deadline = time.monotonic() + timeout_seconds
+        with contextlib.ExitStack() as stack:
+            paths = [self.directory / name / LOG_FILE for name in self.coordinator_names]
+            logs = [stack.enter_context(path.open("rb")) for path in paths]
+            for log in logs:
+                log.seek(0, os.SEEK_END)
+            while time.monotonic() < deadline:
+                if any(pattern.search(log.read()) for log in logs):
+                    return
+                time.sleep(0.001)
 
     def signal_nodes(self, names: list[str], signal_number: int) -> None:
         process_ids = self.get_process_ids()

@@ -54,6 +54,8 @@ class ScheduledFault(Settings, frozen=True):
     # Counted from the recovery.
     delay_seconds: float = 0.0
     after_publication: bool = False
+    # While the leader adds the shards, which takes too little time for a random fault to meet it.
+    after_seal: bool = False
 
 
 class Script(Settings, frozen=True):
@@ -75,8 +77,11 @@ _AGGREGATOR_KIND_WEIGHTS = _COORDINATOR_KIND_WEIGHTS | {
 _SCOPE_WEIGHTS = {"coordinators": 45, "domain": 28, "both": 19, "majority": 4, "all": 4}
 
 
-def generate_faults(seed: int, coordinator_count: int) -> Iterator[ScheduledFault]:
+def generate_faults(
+    seed: int, coordinator_count: int, seal_probability: float
+) -> Iterator[ScheduledFault]:
     generator = random.Random(f"faults/{seed}")
+    seal_generator = random.Random(f"seals/{seed}")
     minority_count = (coordinator_count - 1) // 2
 
     def choose(weights: dict):
@@ -109,4 +114,5 @@ def generate_faults(seed: int, coordinator_count: int) -> Iterator[ScheduledFaul
             duration_seconds=generator.uniform(*choose({(3, 9): 80, (0, 3): 15, (16, 25): 5})),
             delay_seconds=generator.uniform(0.5, 3),
             after_publication=generator.random() < 0.2,
+            after_seal=seal_generator.random() < seal_probability,
         )

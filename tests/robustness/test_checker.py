@@ -141,6 +141,7 @@ def test_run_exercises_every_feature(history):
     counts = check_history(history).counts
 
     features = ["early_close", "resumed_upload", "resumed_download", "evaluated"]
+    features += ["spilled_upload", "prefetched_model", "relayed_model"]
     features += [f"{name}_command" for name in ("pause", "update", "rollback", "prune", "stop")]
     features += [f"{encoding}_upload" for encoding in get_args(Encoding)]
     assert [name for name in features if not counts.get(f"{name}_count")] == []
@@ -394,6 +395,30 @@ def test_repeated_noise_is_caught(private_history):
     broken = add_event(private_history, replace(key, version=2))
 
     assert get_broken_promises(broken) == {"D2", "P1"}
+
+
+def test_private_plan_cannot_change_which_tensors_count_in_the_norm(private_history):
+    [run] = private_history.select_events(Run)
+    plan = replace(decode_manifest(private_history.manifests[1]).plan, tensor_scales={})
+
+    def clip_all_tensors(entry):
+        norm = float(np.linalg.norm(decode_delta(create_body(run, entry.update_id)).astype(float)))
+        return replace(entry, norm=norm, scale=plan.unit_scale * min(1.0, plan.clip_norm / norm))
+
+    entries = [clip_all_tensors(entry) for entry in get_entries(private_history)]
+
+    broken = change_manifest(private_history, 1, plan=plan, updates=entries)
+
+    assert "P2" in get_broken_promises(broken)
+
+
+def test_last_bit_change_of_a_frozen_tensor_is_caught(private_history):
+    tensor = decode_tensors(private_history.models[-1])["norm.running_mean"]
+    version = HistoryIndex(private_history).round_manifests[-1].version
+
+    broken = change_model(private_history, version, {"norm.running_mean": np.nextafter(tensor, 0)})
+
+    assert "P1" in get_broken_promises(broken)
 
 
 def test_round_that_was_not_charged_is_caught(private_history):
