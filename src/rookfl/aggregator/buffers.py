@@ -14,6 +14,9 @@ from rookfl.aggregator.spill import SpilledBody, SpillSpace
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.signals import Signal
 
+# Without a configured limit, the pool grows to hold this many large uploads.
+_MIN_BODY_COUNT = 4
+_MIN_DEFAULT_LIMIT, _MAX_DEFAULT_LIMIT = 64 * 2**20, 384 * 2**20
 _TURNOVER_SECONDS = 0.25
 _SILENCE_SECONDS = 0.5
 # Below the 10 s for which a phone's HTTP library waits on one write.
@@ -25,7 +28,7 @@ _RECENT_SPILL_SECONDS = 10.0
 
 
 class UploadBuffers:
-    def __init__(self, memory_limit: int, spill_directory: Path) -> None:
+    def __init__(self, memory_limit: int | None, spill_directory: Path) -> None:
         self.spill_space = SpillSpace(spill_directory, self._lease_buffer)
         # The bodies in memory that no request is writing, oldest first.
         self.suspended_bodies: dict[MemoryBody, None] = {}
@@ -40,7 +43,7 @@ class UploadBuffers:
         self.free_arrays: deque[NDArray[np.uint8]] = deque()
 
     async def create_body(self, capacity: int) -> "PartialBody":
-        if capacity <= self._memory_limit:
+        if capacity <= self._get_limit(capacity):
             with contextlib.suppress(TimeoutError):
                 await self._wait_for_memory(capacity)
                 return PartialBody(self, MemoryBody(self, capacity))
@@ -80,9 +83,15 @@ class UploadBuffers:
 
     def _evict_bodies(self, size: int) -> bool:
         """Evict suspended bodies, which are rarely resumed. Return whether `size` bytes fit."""
-        while self.reserved_size + size > self._memory_limit and self.suspended_bodies:
+        limit = self._get_limit(size)
+        while self.reserved_size + size > limit and self.suspended_bodies:
             next(iter(self.suspended_bodies)).close()
-        return self.reserved_size + size <= self._memory_limit
+        return self.reserved_size + size <= limit
+
+    def _get_limit(self, body_size: int) -> int:
+        if self._memory_limit is not None:
+            return self._memory_limit
+        return min(max(_MIN_BODY_COUNT * body_size, _MIN_DEFAULT_LIMIT), _MAX_DEFAULT_LIMIT)
 
     def allocate_array(self, size: int) -> NDArray[np.uint8]:
         """Return at least `size` bytes."""

@@ -100,7 +100,7 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
 class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
     # Aggregators that can fail together, such as those on one host, share a failure domain.
     failure_domain: NodeName
-    upload_memory_bytes: Annotated[int, Meta(ge=0)] = 64 * 2**20
+    upload_memory_bytes: Annotated[int, Meta(ge=0)] | None = None
     # Keeps uploads from waiting for a TLS handshake among a storm of check-ins. It is off because
     # devices must reach a second public address or port. Set it if the fleet can exceed the
     # aggregators' handshake rate, as after an outage (journal/admission.md).
