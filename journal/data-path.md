@@ -165,3 +165,18 @@ helps TLS. The floor got huge pages and pyOpenSSL too, so it fell along with the
 Wrong guess: the bytes would still be in a cache. In a running round, summing squares after each
 read took 1.02–1.12 ms per update, and the separate pass 1.02–1.10. Four interleaved streams, which
 would change the order of additions, gained only 0.04–0.3 ms. Neither was kept.
+
+## Large models
+
+A 32 MiB model cost 1.5 times as much per byte, and an 80 MiB one 3.3 times. I had blamed checkpoints.
+Two limits were sized for 8 MiB: the pool held one such upload or none, and the add's queue one.
+`capacity --rounds 1` with the default's bytes, alternated on an idle EPYC of family 25:
+
+| Change | 32 MiB: server CPU s | GB | 80 MiB: server CPU s | GB |
+|---|---|---|---|---|
+| Before | 71, 75, 106 | 5.7–6.2 | 156, 170, 200 | 10.5–10.9 |
+| The default pool holds four uploads | 61, 63, 65 | 6.1–6.6 | 84, 90, 96 | 11.8–11.9 |
+| The queue holds 128 MiB too | 51, 52, 53 | 6.8–6.9 | | |
+
+A pool for checkpoint buffers was not built. Their page faults are 3–7% of a round's samples, but a
+shard has few checkpoints to share them, and slow rounds have no memory to spare.

@@ -172,6 +172,16 @@ async def test_upload_spills_while_silent_uploads_hold_the_memory(tmp_path):
     await silent_task
 
 
+@pytest.mark.parametrize(("mebibytes", "expected_count"), [(8, 8), (80, 4), (256, 1)])
+async def test_default_pool_grows_for_large_uploads(tmp_path, mebibytes, expected_count):
+    buffers = UploadBuffers(None, tmp_path)
+    bodies = [await buffers.create_body(mebibytes * 2**20) for _ in range(10)]
+    assert buffers.reserved_size == expected_count * mebibytes * 2**20
+    for body in bodies:
+        body.close()
+    await wait_for_disk(buffers)
+
+
 async def test_silent_upload_moves_to_disk_and_resumes_intact(tmp_path, monkeypatch):
     monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 0)
     monkeypatch.setattr("rookfl.aggregator.buffers._TURNOVER_SECONDS", 600)

@@ -19,7 +19,8 @@ from rookfl.core.messagepack import encode_parts
 from rookfl.core.tensors import Buffer, FloatVector, IntVector
 from rookfl.core.weighting import compute_scale, compute_weight
 
-_MAX_QUEUED_BYTES = 32 * 2**20
+# Between these bounds, the queue holds the bytes of four float32 updates.
+_MIN_QUEUE_BYTES, _MAX_QUEUE_BYTES = 32 * 2**20, 128 * 2**20
 
 
 class NonFiniteUpdateError(ValueError):
@@ -45,6 +46,7 @@ class Accumulator:
         self.entries: dict[str, UpdateEntry] = {}
         self.aborted: set[str] = set()
         self.metric_sums: MetricSums = {}
+        self._queue_size = min(max(4 * 4 * parameter_count, _MIN_QUEUE_BYTES), _MAX_QUEUE_BYTES)
         self._queued: dict[str, tuple[UpdateEntry, EncodedDelta]] = {}
         self._is_frozen = False
 
@@ -99,7 +101,7 @@ class Accumulator:
         self._queued[pseudonym] = entry, delta
         add_metric_sums(self.metric_sums, metric_sums)
         queued_size = sum(delta.content.size for _, delta in self._queued.values())
-        is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= _MAX_QUEUED_BYTES
+        is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= self._queue_size
         if is_full and not self._is_frozen:
             self.flush_updates()
 
