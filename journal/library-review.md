@@ -24,7 +24,8 @@ its own reader. A regression test counts only once it has failed.
 
 ## Left open
 
-- **A 256 MiB model stalls the event loops.** Encoding a checkpoint took 0.7 CPU-seconds, and adding
+- **A 256 MiB model stalled the event loops** ([checkpoints.md](checkpoints.md) and
+  [publication.md](publication.md) have the later changes). Encoding a checkpoint took 0.7 CPU-seconds, and adding
   one 1.4. With six nodes on four contended cores that exceeded the 2 s node timeout: one run had 15
   false aggregator failures in 80 s, and another 4 leader changes in one round. Both runs published two versions
   and rolled back. The leader also fetches all checkpoints at once, 512 MiB each.
@@ -64,3 +65,34 @@ The RFCs and the privacy papers were not at hand, so the checks against them res
 the computations above. Also not checked: etcd 3.5 and 3.6, a full etcd quota and defragmentation,
 learner promotion and TLS beyond reading, equal bits on another processor architecture, the dashboard,
 the simulator, and the PyTorch and Flower adapters.
+
+## Second review: the changes after commit 1f876d7
+
+It covered pyOpenSSL, the upload pool and its spill, shared timeouts, the sliced reduction, the frozen
+accumulator and the model relay. Neither fault appears with the locked dependencies on a Python that
+is built from source, which is where the tests had run.
+
+| Assumption | What happens | Found by | Fix |
+|---|---|---|---|
+| `SSLContext.minimum_version` is a protocol version | Debian 12's Python 3.11.2 returns `MINIMUM_SUPPORTED`, which is -2. pyOpenSSL refuses it, so no aggregator with TLS could start after the manual's installation on that system. | The TLS tests on that interpreter | At least TLS 1.2 |
+| A TLS error concerns one connection | pyOpenSSL raises `SysCallError` without clearing the thread's error queue. With cryptography 45.0.7 (OpenSSL 3.5.2), one failed write ended another, healthy connection. With 51.0.1 (OpenSSL 4.1.1) it did not. | pyOpenSSL's `_raise_ssl_error`, then a test on the lowest allowed versions | Clear the queue after each error |
+
+The second fix calls `ERR_clear_error` through the binding that pyOpenSSL itself uses, because
+`OpenSSL.SSL` does not export it. A higher minimum version was the alternative, but a build of
+`cryptography` can link any OpenSSL.
+
+Debian's Python also has a longer cipher list, with CBC-SHA suites and RSA key exchange, and the
+listener follows it. One test had assumed the shorter list.
+
+| No mismatch | Check |
+|---|---|
+| Pool, spill and resumption | 1,000 uploads of up to 1.5 MB into a 6 MiB pool with shortened timeouts, half with TLS, and a fifth of the requests with gzip: about 700 cuts, 650 resumptions and 900 moves to disk. Every body was intact, also after 8 later ones had been received, and the pool ended empty. Run on the lowest and the locked pyOpenSSL. |
+| Write retries | In the same runs, every completed slow download of 5 MiB was intact |
+| Key files | An RSA key in PKCS #1 form and a chain, in one file with CRLF, on TLS 1.2 and 1.3. Now a test. |
+| Other interpreters | The tests of HTTP, TLS, transfers, timeouts and rounds on Python 3.13.0 and on Debian's 3.11.2 |
+| The systemd units | `systemd-analyze syscall-filter` lists `memfd_create`, `madvise`, `sendfile` and `setpriority` under `@system-service` |
+| Reduction, frozen sum, relay | By reading. The accumulator encodes its entries before it yields, and no flush can run while it is frozen. async-lru's `cache_invalidate` does not cancel a running load. |
+| Configuration files | 151 variants of a job file, two scenarios, both node files and an inventory. None caused a crash or was misread. An empty job or scenario file means the defaults. |
+| The manual | On a clean clone: `make demo`, and the command blocks of the README, tutorial, SDK, simulator and jobs pages. The `rookfl` commands of the deployment and the runbook ran on loopback addresses, with TLS and Debian's Python. |
+
+Not checked: aarch64, Python 3.12, and the commands that need `ssh`, `rsync` or a running systemd.
