@@ -2,20 +2,17 @@
 
 import itertools
 import json
-import multiprocessing
-import os
 import statistics
-from concurrent.futures import ProcessPoolExecutor
 from typing import Annotated
 
 import typer
 from msgspec import structs
-from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy import centralized
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
+from benchmarks.accuracy.workers import create_worker_pool
 from rookfl.core.privacy.mechanism import decode_state
 from rookfl.core.selection import compute_pseudonym
 from rookfl.protocol.job_config import convert_job_config
@@ -74,9 +71,7 @@ def run_benchmark(
 ) -> None:
     """Train with only a budget set, and print one line of JSON per epsilon."""
     case = CASES[scenario]
-    with ProcessPoolExecutor(
-        len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn"), threadpool_limits, (1,)
-    ) as executor:
+    with create_worker_pool() as executor:
         futures = {}
         for epsilon in epsilons:
             table = create_job_table(

@@ -2,22 +2,19 @@
 
 import json
 import math
-import multiprocessing
-import os
 import statistics
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Annotated
 
 import numpy as np
 import typer
-from threadpoolctl import threadpool_limits
 
 from benchmarks.accuracy import centralized
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import run_recipe
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
 from benchmarks.accuracy.recipes import create_recipes
+from benchmarks.accuracy.workers import create_worker_pool
 from rookfl.simulator.language import Language
 
 _FEDADAM_RECIPES = ("rookfl", "fedadam-first", "fedadam-deadline")
@@ -89,9 +86,7 @@ def run_benchmark(
     rates = centralized.LEARNING_RATES
     if is_quick:
         recipes, rates = {name: recipes[name] for name in _FEDADAM_RECIPES}, (0.01,)
-    with ProcessPoolExecutor(
-        len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn"), threadpool_limits, (1,)
-    ) as executor:
+    with create_worker_pool() as executor:
         candidates = centralized.submit_baselines(executor, case.scenario, rates)
         futures = {
             name: [
