@@ -1,6 +1,7 @@
 """Drives jobs on a running cluster, through the SDK and through raw HTTP requests."""
 
 import asyncio
+import contextlib
 import json
 import secrets
 from dataclasses import dataclass
@@ -8,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from rookfl.client import AsyncDeviceClient, OperatorClient, Request, issue_device_token
+from rookfl.client.responses import ThrottledError
 from rookfl.core.config import AverageConfig, JobConfig
 from rookfl.core.tensors import decode_tensors, encode_tensors
 from rookfl.protocol.device import Assignment
@@ -78,6 +80,16 @@ async def send_request(transport, method, url, token, headers=None, body=None, i
             await asyncio.sleep(0.05)
 
 
+async def gather_gradually(coroutines):
+    """Thousands of connections in one loop iteration could idle past the server's head timeout."""
+    tasks = []
+    for coroutine in coroutines:
+        tasks.append(asyncio.create_task(coroutine))
+        if len(tasks) % 100 == 0:
+            await asyncio.sleep(0)
+    return await asyncio.gather(*tasks)
+
+
 class Device:
     def __init__(self, job, device_id):
         self.transport = job.transport
@@ -92,7 +104,11 @@ class Device:
     async def join_round(self):
         if self.assignment:
             self.client.completed_round_id = self.assignment.round_id
-        self.assignment = await self.client.wait_for_assignment()
+        while True:
+            # The next call waits for the backoff, as on a real device.
+            with contextlib.suppress(ThrottledError):
+                self.assignment = await self.client.wait_for_assignment()
+                return
 
     async def upload_values(self, values, example_count=1, update_id=None):
         content = encode_values(values)
@@ -139,7 +155,7 @@ class Job:
     async def open_round(self):
         """Check in every device, and return them once all are assigned."""
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            await asyncio.gather(*(device.join_round() for device in self.devices))
+            await gather_gradually([device.join_round() for device in self.devices])
         assert len({device.assignment.round_id for device in self.devices}) == 1
         return self.devices
 
@@ -150,7 +166,7 @@ class Job:
             for device, update in zip(self.devices, updates, strict=False)
         ]
         aborts = [device.abort_update() for device in self.devices[len(updates) :]]
-        return (await asyncio.gather(*uploads, *aborts))[: len(updates)]
+        return (await gather_gradually(uploads + aborts))[: len(updates)]
 
     async def wait_for_values(self, version):
         """Return the published model, after `rookfl verify`'s check has re-derived it."""
