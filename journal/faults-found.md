@@ -113,3 +113,12 @@ publications with 16 shards, and in 2 of 3 with 32. It fetched every 16 MB check
 each because it was slow, and starved its own heartbeat; the successor started again, and the seal
 was 11 to 16 s before the publication. With the limit in `checkpoints.md`, five publications took 4.9
 to 6.2 s, and the leader did not change. Five are too few to show that it never does.
+
+## The private reference accepted two rules
+
+A fault in the check, found by reading it. When frozen and integer tensors were taken out of a private
+update's norm, the reference did the same only if the manifest's plan declared tensor scales. A server
+that omitted them and clipped by the old rule would have passed. The reference also had no frozen
+tensors, and no run had one. It now derives the factors from the configuration and requires a frozen
+tensor to keep its exact values, and every private job of the load freezes one
+(`tests/robustness/test_checker.py`). The servers pass.

@@ -51,6 +51,20 @@ The summary line counts each of these features, and the run in CI asserts that n
 The load now ends by stopping the job. Before, its processes agreed on a last round through shared
 memory, which did not extend to several hosts.
 
+## Code paths that no client sees
+
+Sums are sliced only above 131,072 parameters, and an upload moves to disk only after 0.5 s of silence
+in a full pool. The load had 65,536 parameters and no stalls, so it would have passed with either one
+broken. Four seeds in seven now have 270,001 parameters, two 1.5 MiB pools and stalled uploads. The
+other seeds, the one in CI included, keep their schedule.
+
+A reply does not show which path made it, and a sliced sum that always failed would be hidden by its
+fallback. `instrumented_node.py` therefore wraps these methods and the summary counts their calls. It
+names private methods, so a rename stops the run at its start.
+
+The counts showed that size alone was not enough: 152 random faults with the large model made 3 sliced
+sums fail. With about 40% of the faults started when the leader logs the seal, 12 seeds made 45 fail.
+
 ## Several hosts and the simulator
 
 Host 0 serves its clock and receives the other hosts' events. A host takes the offset of the fastest

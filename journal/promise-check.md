@@ -2,8 +2,8 @@
 
 The check was made separately from the writing of the servers and of the history checker: list what
 the project promises, see what the checker covers, and run it on the final code. It has been made
-twice: for the first release (`bac2296`), and after job control, privacy and key rotation were added
-(`1f876d7`, the last section). What each found is in `faults-found.md`.
+three times: for the first release (`bac2296`), after job control, privacy and key rotation were added
+(`1f876d7`), and after the speed work (`1e5bdb6`). What each found is in `faults-found.md`.
 
 ## The promises, and what checks them
 
@@ -109,7 +109,10 @@ of the noise. The checker samples the noise with the product's own function, and
 growth from it too, capped independently. An attempt that falls short because phones never got their
 assignments breaks no listed promise; it shows only in `abandoned_within_fault_model_count`.
 
-`docs/guarantees.md` has the final figures. These runs are not in it:
+Run A was seeds 1000 to 1035 at `99b73f9`, and run B seeds 2000 to 2026 at `1f876d7`
+(`docs/guarantees.md`). Some phone waited over 5 s in 12 of A's 1,304 faults within the failure model,
+at most 8.6 s, and in 73 of B's 981. Four clusters on separate machines met 52 faults at `1f876d7` with
+no violation. The other runs were:
 
 | Commit | Run | Result |
 |---|---|---|
@@ -148,3 +151,46 @@ What misses its target:
 - A TLS client that ends a partial upload with `close_notify` but no FIN seems to go unnoticed while
   the socket's low watermark is high. An earlier request for the same ticket then waits 8 s. Only a
   phone that races against itself sees this.
+
+## The third check
+
+No promise was added, but the code under them changed: device TLS, spilling, checkpoint copies and
+their schedule, sliced sums, model relays and the grouped add. The load could not reach sliced sums
+and had no silent uploads, so it was extended first (`history-checker.md`).
+
+| Commit | Run | Faults | Versions | Violations |
+|---|---|---|---|---|
+| `998cbe8` | 6 seeds of 300 s, without faults at the seal | 185 | 483 | 0 |
+| `998cbe8` | 1 cluster on separate machines | 7 | 56 | 0 |
+| `1e5bdb6` | Seeds 4000 to 4011, 400 s | 426 | 1,087 | 0 |
+| `1e5bdb6` | 2 clusters on separate machines | 28 | 138 | 0 |
+
+No attempt was lost within the failure model. The 12 seeds had about 23,000 uploads of listed updates
+in each encoding, 219 private versions, 853 rotation steps, and these calls:
+
+| Code path | Completed | Failed or cancelled |
+|---|---|---|
+| Sliced sum | 497 | 45 |
+| Upload moved from memory to disk | 1,348 | 15 |
+| Upload read back from disk | 20,110 | 119 |
+| Model relayed | 1,200 | 21 |
+| Model prefetched | 4,212 | 1 |
+| Batch with a grouped add | 1,096 | Not counted |
+
+Not repeated: full-size rounds under faults, slow disks, and P19 and P20. The upload pool and the
+add queue grow only for models larger than any of these runs had.
+
+What is open:
+
+- **5 s for one node's death** was missed in 14 of 389 faults, by up to 2.9 s. The long waits that
+  were traced had a cut transfer as well as the fault, or met two silent aggregators in turn.
+- In seed 4001, 22 waits of 5 to 9 s began within 4 s of each other, with no fault. One upload took
+  5.4 s to reach its own cut. That machine was the busiest, at 88%, which is the likely cause.
+- **The unnoticed `close_notify` is real.** In `benchmarks.multi_host`, hundreds of aggregator sockets
+  sat idle, the longest for 30 s with unread bytes below the low watermark, which matches the client's
+  TLS shutdown timeout. Such an upload still counts as a transfer. That probably explains why 5 of 9
+  rounds closed 3.4 to 4.3 s after their last upload, and the others within 1 s.
+- **The last uploads of `multi_host` still stall**, once for 63 s. Socket samples showed one download
+  in TCP retransmission backoff, with 34 s since its last ACK, but nothing during the longest stall.
+- Coordinators logged 24 errors "Fatal error on SSL protocol", from a write in uvloop to a closed
+  connection. No history shows an effect.
