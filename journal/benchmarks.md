@@ -54,3 +54,11 @@ bytes there: their rate is per shard and second, and slow links stretch a round.
 without transfers: 3–16 s from seal to publication, growing with the 16 MiB that the leader fetches
 per shard, and with 8 machines a tail of 10–25 s for the last uploads, whose cause was not found.
 Fewer shards per machine, or adding the sums in a tree, are the next things to try.
+
+## The accuracy benchmark's threads
+
+On 32 cores it reached a load of 440 and printed nothing. `threadpool_limits` was the workers'
+initializer, but a spawned worker does not import a package's `__main__`, so NumPy was not loaded yet
+and there was nothing to limit. With an environment variable it took under 10 minutes on 28 cores.
+
+The TLS regression above is explained in tls.md, and publication.md continues the work on scaling.

@@ -102,3 +102,9 @@ third pair. The rest is unexplained, so no CPU gain is claimed.
 - **Sending the sum to the followers while the optimizer runs** can gain at most the optimizer's 0.1 s.
 - **80 MiB models.** In one run with these changes, publishing took 4 s of a round's 26 s. The rest is
   transfers, and such an upload never fits the default `upload_memory_bytes`.
+
+## The convoy was not the whole tail
+
+With the fixed order, the last 1% of the uploads on separate machines still took up to 11 s with 8
+machines and 66 s with 2 (promise-check.md). Their network loses packets and the namespaces do not, so
+the next step is `benchmarks.scaling` with packet loss and TLS.

@@ -40,3 +40,19 @@ is later than that loses anything.
 - **With pace steering off, check-ins are held during the previous round too.** They were first
   rejected with a short retry window; the demo's 6,600 idle phones then polled at 0.7 ms of CPU each
   and saturated 2 cores.
+
+## Open: a bias on a saturated machine
+
+`benchmarks.fairness --load-process-count 4` failed once at f049c30, while other benchmarks filled
+every core. I then ran old and new code side by side, with a third of the machine idle:
+
+| Commit | Machine | Fast | Eager | Slow | p |
+|---|---|---|---|---|---|
+| f049c30 | Saturated | 3,692 | 3,869 | 3,539 | 0.0006 |
+| f049c30 | Partly idle | 4,451 and 4,456 | 4,564 and 4,492 | 4,485 and 4,552 | 0.47 and 0.59 |
+| e039980 | Partly idle | 4,093 and 4,133 | 4,115 and 4,278 | 4,092 and 4,189 | 0.96 and 0.28 |
+
+Two causes are likely, and neither was isolated. The test's window is 1 s, so a phone that is 0.2 s
+late loses slots at its end. And an aggregator learns of a selection one etcd read after it starts:
+a phone with a slot in that interval is rejected, and only an eager one returns. Counting slots only
+from a little after the start would remove the second. The default window of 5 s dilutes both.
