@@ -122,3 +122,13 @@ that omitted them and clipped by the old rule would have passed. The reference a
 tensors, and no run had one. It now derives the factors from the configuration and requires a frozen
 tensor to keep its exact values, and every private job of the load freezes one
 (`tests/robustness/test_checker.py`). The servers pass.
+
+## Open: a full restart on 2 cores is marginal
+
+At d4f142c both short fault runs failed on 2 pinned cores while the other 30 ran the test suite: reads
+stopped for 15.2 and 15.0 s, against a limit of 15 s (P13, P18). On the same 2 cores of the otherwise
+idle machine, the first of them passed (one run). The limit is unchanged.
+
+A node's imports take about as long as at e039980. Turning garbage collection off during them gave no
+measurable gain (2.1–2.8 against 2.4–3.0 CPU seconds), so it was not kept. Forking the nodes of one
+machine from one process that has done the imports is the next thing to try.
