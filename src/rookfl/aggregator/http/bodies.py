@@ -5,7 +5,7 @@ from typing import Protocol
 
 import httptools
 
-from rookfl.aggregator.http.stream import Stream
+from rookfl.aggregator.http.stream import Stream, move_prefix
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 _MAX_FRAMING_SIZE = 64 * 1024
@@ -93,10 +93,7 @@ class ChunkedBody(FramedBody):
                 self._parse_pending()
             else:
                 await self._stream.receive_pending()
-        size = min(len(self._decoded), len(target))
-        target[:size] = self._decoded[:size]
-        del self._decoded[:size]
-        return size
+        return move_prefix(self._decoded, target)
 
     def _parse_pending(self) -> None:
         content, self._stream.pending = self._stream.pending, bytearray()

@@ -11,7 +11,7 @@ import msgspec
 
 from rookfl.aggregator.http.bodies import Body, ChunkedBody, FramedBody, GzipBody, SizedBody
 from rookfl.aggregator.http.connections import Connection
-from rookfl.aggregator.http.stream import Stream
+from rookfl.aggregator.http.stream import Stream, move_prefix
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 MAX_HEAD_SIZE = 16 * 1024
@@ -31,9 +31,7 @@ class ReceivedBody:
         self.size = len(content)
 
     async def read_into(self, target: memoryview) -> int:
-        size = min(len(self.content), len(target))
-        target[:size] = _pop_prefix(self.content, size)
-        return size
+        return move_prefix(self.content, target)
 
 
 class Request(msgspec.Struct, frozen=True):

@@ -23,6 +23,14 @@ _DISCONNECT_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 _SCRATCH = memoryview(bytearray(_SHORT_BODY_SIZE))
 
 
+def move_prefix(source: bytearray, target: memoryview) -> int:
+    """Move as many bytes as fit from the start of `source` to `target`, and return their number."""
+    size = min(len(source), len(target))
+    target[:size] = source[:size]
+    del source[:size]
+    return size
+
+
 class Stream:
     """A disconnection or a timeout cancels the task that uses the stream."""
 
@@ -102,9 +110,7 @@ class Stream:
         The client must still owe `batch_size` bytes. The kernel reports data only once that many
         have arrived; a slow link would otherwise cost one wake-up per packet.
         """
-        if size := min(len(self.pending), len(target)):
-            target[:size] = self.pending[:size]
-            del self.pending[:size]
+        if self.pending and (size := move_prefix(self.pending, target)):
             return size
         self.record_activity()
         if batch_size > _SHORT_BODY_SIZE:
