@@ -22,6 +22,7 @@ from rookfl.cluster.etcd_binary import resolve_etcd_binary
 from rookfl.cluster.etcd_process import run_etcd
 from rookfl.cluster.local import LocalCluster, choose_loopback_address
 from rookfl.cluster.secret_files import Secret
+from rookfl.protocol import key_rings
 from rookfl.protocol.errors import RefusalError
 from tests.integration.harness import (
     INITIAL_MODEL,
@@ -58,6 +59,8 @@ async def test_secrets_rotate_without_losing_a_round(tmp_path):
         for name in deployment.files.node_names:
             deployment.copy_files([name])
             await training.wait_for_rounds(1)
+        # A round can end before the last node reloads its keys.
+        await asyncio.sleep(key_rings._RELOAD_SECONDS)
 
     async with Deployment(tmp_path) as deployment:
         job, idle_job = await deployment.create_job(), await deployment.connect_job()
