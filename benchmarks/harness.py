@@ -27,7 +27,7 @@ from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import Encoding, JobConfig
-from rookfl.simulator.worker import raise_file_limit
+from rookfl.protocol.file_limit import raise_file_limit
 
 CORES = sorted(os.sched_getaffinity(0))
 DEFAULT_AGGREGATOR_COUNT = max(3, min(8, len(CORES) // 4))

@@ -31,7 +31,7 @@ from rookfl.client.transport import HttpTransport
 from rookfl.core.config import MAX_SHARD_COUNT
 from rookfl.protocol.config_files import read_secret
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.simulator.worker import raise_file_limit
+from rookfl.protocol.file_limit import raise_file_limit
 
 _MODEL_SIZE = 4 * harness.FULL_PARAMETER_COUNT
 _COHORT_SIZE = 6000

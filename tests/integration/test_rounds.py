@@ -9,7 +9,7 @@ from rookfl.client import HttpTransport, Outcome, RefusalError, TrainingResult
 from rookfl.core.config import DEFAULT_TRAINING, AdamConfig, JobConfig
 from rookfl.core.rounds import Phase
 from rookfl.protocol.device import Aborted, Assignment, Missing
-from rookfl.simulator.worker import raise_file_limit
+from rookfl.protocol.file_limit import raise_file_limit
 from tests.integration.harness import Device, Job, create_config, encode_values, list_update_ids
 
 MODEL = {"w": [100]}

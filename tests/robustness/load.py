@@ -29,10 +29,10 @@ from rookfl.client.transport import HttpTransport
 from rookfl.core.config import JobConfig
 from rookfl.protocol.config_files import read_config, read_secret, read_table
 from rookfl.protocol.errors import ProtocolError
+from rookfl.protocol.file_limit import raise_file_limit
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator.participation import Target
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.worker import raise_file_limit
 from tests.robustness import hosts
 from tests.robustness.commands import CommandSender
 from tests.robustness.deltas import encode_initial_model, get_run_schema

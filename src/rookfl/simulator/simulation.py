@@ -9,6 +9,7 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
 from rookfl.client.transport import HttpTransport
+from rookfl.protocol.file_limit import raise_file_limit
 from rookfl.simulator import worker
 from rookfl.simulator.counters import Counters, sum_counters
 from rookfl.simulator.participation import Target
@@ -57,7 +58,7 @@ class Simulation:
     async def run(self) -> None:
         """Run until the job finishes or the call is cancelled. No worker outlives the call."""
         await self._check_target()
-        worker.raise_file_limit()
+        raise_file_limit()
         # OpenBLAS and PyTorch would start a thread per core in every process.
         os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
         # Processes that are forked after the imports share the imported modules' memory.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import resource
 import signal
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -11,6 +10,7 @@ import uvloop
 
 from rookfl.client.transport import HttpTransport
 from rookfl.protocol.errors import RefusalError
+from rookfl.protocol.file_limit import raise_file_limit
 from rookfl.simulator.counters import Counters
 from rookfl.simulator.delta_sources import TrainingFunctionError
 from rookfl.simulator.model import IncompatibleJobError
@@ -29,13 +29,6 @@ class Report:
     counters: Counters
     is_final: bool = False
     error_message: str | None = None
-
-
-def raise_file_limit() -> int:
-    """Raise the soft limit on open files to the hard limit, and return it."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    return hard_limit
 
 
 def run_worker(scenario: Scenario, target: Target, slot_indices: range, parent: Connection) -> None:
