@@ -1,5 +1,7 @@
 """The device listener's use of OpenSSL."""
 
+import asyncio
+import contextlib
 import datetime
 import ipaddress
 import socket
@@ -11,9 +13,12 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from rookfl.aggregator.http import stream as stream_module
+from rookfl.aggregator.http.bodies import read_body
 from rookfl.aggregator.http.messages import create_json_response
 from tests.unit import http_server
 from tests.unit.http_server import HOST, read_response, start_server
+from tests.waiting import wait_until
 
 
 async def handle_request(request):
@@ -34,6 +39,26 @@ async def test_failed_write_does_not_end_another_connection():
         failing_writer.write(b"GET /fail HTTP/1.1\r\n\r\n")
         assert await failing_reader.read() == b""
         await assert_is_served(reader, writer)
+
+
+async def test_close_notify_without_fin_ends_an_upload(monkeypatch):
+    monkeypatch.setattr(stream_module, "TRANSFER_TIMEOUT_SECONDS", 3600)
+    is_reading = asyncio.Event()
+
+    async def read_upload(request):
+        is_reading.set()
+        await read_body(request.body, 2**23)
+
+    async with start_server(read_upload, use_tls=True) as server:
+        with server.client_context.wrap_socket(socket.socket(), server_hostname=HOST) as client:
+            await asyncio.to_thread(client.connect, (HOST, server.port))
+            client.sendall(b"PUT / HTTP/1.1\r\nContent-Length: %d\r\n\r\n" % 2**23)
+            await is_reading.wait()
+            client.sendall(bytes(1000))
+            client.setblocking(False)
+            with contextlib.suppress(ssl.SSLWantReadError):
+                client.unwrap()
+            await wait_until(lambda: not server.table.connections, 60)
 
 
 async def test_policy_may_have_no_minimum_version(monkeypatch):

@@ -4,6 +4,7 @@ import asyncio
 import os
 import select
 import socket
+import struct
 
 from rookfl.aggregator.http.memory_files import get_memory_file
 from rookfl.aggregator.http.scheduler import ReadyQueue, Scheduler
@@ -18,6 +19,10 @@ _SHORT_BODY_SIZE = 16 * 1024
 _MIN_FILE_SIZE = 2**20
 # A client that takes `_MIN_FILE_SIZE` bytes in this time, such as a proxy, gets a longer queue.
 _FAST_CLIENT_SECONDS = 0.2
+# After this long without a packet, a read stops waiting for its whole batch.
+_SILENCE_SECONDS = 0.5
+# `tcpi_last_data_recv` of `struct tcp_info`, in milliseconds.
+_TCP_INFO = struct.Struct("52xI")
 _DISCONNECT_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 # Filled and copied without an await in between, so all streams share it.
 _SCRATCH = memoryview(bytearray(_SHORT_BODY_SIZE))
@@ -69,6 +74,9 @@ class Stream:
             if self._low_watermark == 1:
                 self.task.cancel()
             # A very slow client has sent less than a batch. Those bytes now end the wait.
+            self._set_low_watermark(1)
+        elif self._low_watermark > 1 and self._is_client_silent(now):
+            # A TLS client may cut its upload with `close_notify` alone, and wait for the reply.
             self._set_low_watermark(1)
 
     def record_activity(self) -> None:
@@ -132,6 +140,14 @@ class Stream:
             await self._write_all(memoryview(head))
             self._start_transfer()
             await self._send_long_body(body)
+
+    def _is_client_silent(self, now: float) -> bool:
+        """Ask the kernel, because a slow client also takes seconds to complete a batch."""
+        if now - self._active_at < _SILENCE_SECONDS:
+            return False
+        info = self._connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        silence_milliseconds: int = _TCP_INFO.unpack(info)[0]
+        return silence_milliseconds >= 1000 * _SILENCE_SECONDS
 
     def _has_buffered_input(self) -> bool:
         """Return whether a read could succeed although the kernel reports no data."""
