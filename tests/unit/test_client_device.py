@@ -199,6 +199,27 @@ async def test_redirect_to_the_failed_node_backs_off(delays):
     assert delays == sorted(delays)
 
 
+async def test_redirect_loop_backs_off(delays):
+    redirects = [create_redirect("b"), create_redirect("a")]
+    _, transport = await complete_assignment(*redirects * 3, MISSING, RECEIPT)
+    assert transport.list_calls()[1:] == ["PUT a", *["GET b", "GET a"] * 3, "PUT a"]
+    assert len(delays) == 3
+
+
+async def test_shard_that_moves_to_a_redirecting_node_is_followed_after_the_retry_timeout():
+    replies = create_redirect("c"), TIMEOUT, create_redirect("a"), Aborted()
+    client, transport = create_client(*replies, urls=["http://b"], retry_timeout_seconds=1)
+    assert await client.abort_update(ASSIGNMENT) == Aborted()
+    assert transport.list_calls() == ["DELETE a", "DELETE c", "DELETE b", "DELETE a"]
+
+
+async def test_retry_timeout_raises_the_failure_of_the_owner_and_not_the_redirect_to_it():
+    client, _ = create_client(TIMEOUT, create_redirect("a"), retry_timeout_seconds=1)
+    with pytest.raises(RetryableError) as raised:
+        await client.abort_update(ASSIGNMENT)
+    assert str(raised.value) == str(TIMEOUT)
+
+
 async def test_outcome_is_unknown_when_no_node_answers_until_the_round_is_over(delays):
     result, _ = await complete_assignment(*[LOST] * 200)
     assert result.outcome is Outcome.UNKNOWN

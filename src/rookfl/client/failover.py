@@ -69,45 +69,57 @@ class FailoverClient:
     ) -> T:
         """Call `attempt(url)` until it raises no `RetryableError`. `target` is a path or a URL.
 
-        No backoff starts after `timeout_seconds`; the last error is raised instead. An attempt
-        in progress is not limited by it, so a slow transfer can complete. `is_urgent` retries
-        sooner, and is too costly for a request that a whole population sends.
+        No backoff starts after `timeout_seconds`; the last failure is raised instead, and not a
+        redirect that followed it. An attempt in progress is not limited by it, so a slow transfer
+        can complete. `is_urgent` retries sooner, and is too costly for a request that a whole
+        population sends.
         """
         started_at = time.monotonic()
         deadline = started_at + timeout_seconds
         backoff_seconds = _MIN_BACKOFF_SECONDS
-        tried_origins: set[str] = set()
+        failed_origins: set[str] = set()
+        redirecting_origins: set[str] = set()
+        last_failure: RetryableError | None = None
         url = self._resolve_url(target)
         while True:
             try:
                 return await attempt(url)
             except RetryableError as error:
                 origin, path = _split_url(url)
-                tried_origins.add(origin)
                 if error.url is None:
+                    # The traceback of `error` would keep this frame and the body in a cycle.
+                    last_failure = RetryableError(error.code, error.message)
                     self._failure_times[origin] = time.monotonic()
+                    failed_origins.add(origin)
+                    # The shard can move from the failed node to one that redirected to it.
+                    redirecting_origins.clear()
+                else:
+                    redirecting_origins.add(origin)
                 if isinstance(error, DeadNodeError):
                     # A host's aggregators die together, and each would cost another stall.
                     self._failure_times |= dict.fromkeys(error.dead_origins, time.monotonic())
-                    tried_origins.update(error.dead_origins)
+                    failed_origins.update(error.dead_origins)
                 url = self._resolve_url(error.url or path)
                 is_failover = error.url is not None or isinstance(error, TransportError)
                 # A node that is cut off from etcd says nothing about the others.
                 is_failover |= is_urgent and error.code == ErrorCode.UNAVAILABLE
                 now = time.monotonic()
                 min_delay_seconds = max(0, get_retry_time(error) - now)
-                is_new_origin = _split_url(url)[0] not in tried_origins
+                is_new_origin = _split_url(url)[0] not in failed_origins | redirecting_origins
                 if is_failover and is_new_origin and not min_delay_seconds:
                     continue
                 remaining_seconds = deadline - now
                 if remaining_seconds <= min_delay_seconds:
                     await asyncio.sleep(remaining_seconds)
+                    if error.url is not None and last_failure is not None:
+                        raise last_failure from error
                     raise
             delay_seconds = max(min_delay_seconds, random.uniform(0.5, 1) * backoff_seconds)
             await asyncio.sleep(min(delay_seconds, remaining_seconds))
             max_seconds = _get_max_backoff(is_urgent, time.monotonic() - started_at)
             backoff_seconds = min(2 * backoff_seconds, max_seconds)
-            tried_origins.clear()
+            failed_origins.clear()
+            redirecting_origins.clear()
 
     async def fetch_message(
         self,
