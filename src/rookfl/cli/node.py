@@ -127,13 +127,15 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
 
     from rookfl.server.descriptors import prepare_descriptors
     from rookfl.server.log_file import redirect_stderr
-    from rookfl.server.logs import configure_logging
+    from rookfl.server.logs import configure_logging, log_loop_error
     from rookfl.server.memory import configure_allocator
 
     async def run_until_signal() -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(log_loop_error)
         task = asyncio.create_task(node)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+            loop.add_signal_handler(signal_number, task.cancel)
         await task
 
     if log_file:

@@ -1,11 +1,13 @@
 """A node's log: one JSON object per line, bounded in rate (docs/monitoring.md)."""
 
+import asyncio
 import logging
 import time
 import traceback
 from collections import Counter
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from typing import Any
 
 import msgspec
 
@@ -18,6 +20,14 @@ MAX_MESSAGE_LENGTH = 2000
 
 # The keys of a logging call's `extra` that become fields.
 _EXTRA_FIELDS = ("event", "suppressed_count")
+
+# When a connection attempt is cancelled, as by a hedged request, uvloop still processes a handshake
+# reply that arrives in the same loop iteration. These are the messages and the innermost functions
+# of the resulting errors, which affect no request (journal/faults-found.md).
+_CANCELLED_HANDSHAKE_ERRORS = {
+    ("Fatal error on SSL protocol", "uvloop.loop.UVHandle._ensure_alive"),
+    ("Future exception was never retrieved", "uvloop.loop.SSLProtocol._on_handshake_complete"),
+}
 
 # The records of this process by level, suppressed ones included.
 record_counts: Counter[str] = Counter()
@@ -84,6 +94,14 @@ def configure_logging(node_name: str) -> None:
     handler.addFilter(RateLimitFilter())
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.captureWarnings(True)
+
+
+def log_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """An event loop's exception handler that omits `_CANCELLED_HANDSHAKE_ERRORS`."""
+    error = context.get("exception")
+    frames = traceback.extract_tb(error.__traceback__ if error else None)
+    if not frames or (context["message"], frames[-1].name) not in _CANCELLED_HANDSHAKE_ERRORS:
+        loop.default_exception_handler(context)
 
 
 def _describe_exception(error: BaseException) -> dict[str, object]:
