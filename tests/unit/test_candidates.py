@@ -41,3 +41,13 @@ async def test_candidate_counts_only_after_its_delay():
     await pool.wait_for_release(b"recent", "en/0", delay_seconds=600)
     await pool.wait_for_release(b"late", "en/0", delay_seconds=-1)
     assert list(pool.get_candidates()) == [b"late"]
+
+
+async def test_candidate_that_does_not_count_yet_displaces_none():
+    pool = CandidatePool(round_id=1, cohort_size=2, hold_seconds=0, return_seconds=600)
+    for pseudonym in (b"7", b"8"):
+        await pool.wait_for_release(pseudonym, "en/0")
+    for pseudonym in (b"9", b"1", b"2"):
+        await pool.wait_for_release(pseudonym, "en/0", delay_seconds=600)
+    assert list(pool.get_candidates()) == [b"7", b"8"]
+    assert [pseudonym in pool for pseudonym in (b"1", b"2", b"9")] == [True, True, False]

@@ -17,9 +17,10 @@ class _Candidate:
 
 
 class CandidatePool:
-    """Holds at most twice `cohort_size` devices, and always the lowest pseudonyms.
+    """Holds the lowest `cohort_size` pseudonyms that count, and lower ones that will count later.
 
-    A device that was told to check in again stays a candidate for `return_seconds`.
+    Other devices are released whenever the pool has doubled. A device that was told to check in
+    again stays a candidate for `return_seconds`.
     """
 
     def __init__(
@@ -32,6 +33,7 @@ class CandidatePool:
         self._return_seconds = return_seconds
         self.cohort_size = cohort_size
         self._candidates: dict[bytes, _Candidate] = {}
+        self._retained_count = 0
         self._loop = asyncio.get_running_loop()
 
     def __contains__(self, pseudonym: bytes) -> bool:
@@ -41,13 +43,13 @@ class CandidatePool:
         now = self._loop.time()
         return any(_is_present(candidate, now) for candidate in self._candidates.values())
 
-    def get_candidates(self, includes_recent: bool = False) -> dict[bytes, str]:
+    def get_candidates(self) -> dict[bytes, str]:
         """Return the strata of the lowest `cohort_size` pseudonyms whose devices still wait."""
         now = self._loop.time()
         present = sorted(
             key
             for key, candidate in self._candidates.items()
-            if _is_present(candidate, now) and (includes_recent or candidate.eligible_at <= now)
+            if _is_present(candidate, now) and candidate.eligible_at <= now
         )
         return {key: self._candidates[key].stratum for key in present[: self.cohort_size]}
 
@@ -63,8 +65,8 @@ class CandidatePool:
         candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum, eligible_at))
         candidate.waiter_count, candidate.expires_at = candidate.waiter_count + 1, 0.0
         try:
-            if len(self._candidates) > 2 * self.cohort_size:
-                self._release_except(self.get_candidates(includes_recent=True))
+            if len(self._candidates) > 2 * max(self.cohort_size, self._retained_count):
+                self._release_displaced()
             with contextlib.suppress(TimeoutError), self._hold_limit:
                 await candidate.released.wait()
             candidate.expires_at = self._loop.time() + self._return_seconds
@@ -73,9 +75,23 @@ class CandidatePool:
             candidate.waiter_count -= 1
 
     def release_all(self) -> None:
-        self._release_except({})
+        self._release_except(set())
 
-    def _release_except(self, retained: dict[bytes, str]) -> None:
+    def _release_displaced(self) -> None:
+        # A candidate that does not count yet displaces none. If the selection ended first, the
+        # displaced ranks would be invited, and only eager devices would have returned.
+        counted, now = self.get_candidates(), self._loop.time()
+        cutoff = max(counted) if len(counted) == self.cohort_size else None
+        self._release_except(
+            {
+                key
+                for key, candidate in self._candidates.items()
+                if _is_present(candidate, now) and (cutoff is None or key <= cutoff)
+            }
+        )
+
+    def _release_except(self, retained: set[bytes]) -> None:
+        self._retained_count = len(retained)
         for pseudonym in [key for key in self._candidates if key not in retained]:
             self._candidates.pop(pseudonym).released.set()
 
