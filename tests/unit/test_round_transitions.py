@@ -49,9 +49,27 @@ def test_updates_are_refused_from_the_deadline_without_a_transition():
     assert not rounds.is_accepting_updates(OPEN_ROUND, 150.0)
 
 
-def test_selection_overlaps_the_end_of_the_round():
-    assert not rounds.is_selection_due(OPEN_ROUND, CONFIG, Progress(3000), 144.9)
-    assert rounds.is_selection_due(OPEN_ROUND, CONFIG, Progress(3000), 145.0)
+@pytest.mark.parametrize(
+    ("settings", "overlap_seconds"),
+    [
+        ({"check_in_period_seconds": 0}, 5),
+        # The announcement, four fifths of the window and the arrival allowance.
+        ({}, 0.3 + 4 + 2),
+        ({"selection_window_seconds": 1}, 0.3 + 0.8 + 2),
+        ({"deadline_seconds": 60}, 60 / 10),
+        ({"deadline_seconds": 20}, 5),
+    ],
+)
+def test_selection_overlaps_the_end_of_the_round(settings, overlap_seconds):
+    config, due_at = JobConfig(**settings), OPEN_ROUND.deadline - overlap_seconds
+    assert not rounds.is_selection_due(OPEN_ROUND, config, Progress(3000), due_at - 0.01)
+    assert rounds.is_selection_due(OPEN_ROUND, config, Progress(3000), due_at + 0.01)
+
+
+@pytest.mark.parametrize(("window_seconds", "expected"), [(0.1, 2), (5, 2), (20, 20 / 5)])
+def test_arrival_allowance_has_a_minimum(window_seconds, expected):
+    config = JobConfig(selection_window_seconds=window_seconds)
+    assert rounds.get_allowance_seconds(config) == expected
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ from rookfl.aggregator.models import ModelService
 from rookfl.aggregator.resources import JobResources, RoundContext
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.urls import format_update_url
-from rookfl.core import selection
+from rookfl.core import rounds, selection
 from rookfl.core.rounds import Round, is_accepting_updates
 from rookfl.core.thinning import SLOT_STRIDE, get_retained_slots
 from rookfl.protocol import device
@@ -31,9 +31,6 @@ from rookfl.storage.view import ClusterView
 _RETURN_FACTOR = 10
 # The width of a retry window, as a fraction of the selection window.
 _RETRY_WINDOW_FRACTION = 0.05
-# A candidate counts only this fraction of the window after its slot. Otherwise a slot just before
-# the end of the selection would be won only by devices that are eager or on a fast link.
-_ARRIVAL_ALLOWANCE_FRACTION = 0.2
 # Per second and aggregator. A job with fewer check-ins does not cause an overload, and may need
 # every slot to fill its cohort.
 _MIN_THINNED_RATE = 50
@@ -189,13 +186,15 @@ class CheckInService:
             return 0.0
         if job.selecting_round is None:
             return None
-        if last_slot < job.selecting_round.phase_started_at:
+        first_slot_time = rounds.get_first_slot_time(job.selecting_round)
+        if last_slot <= first_slot_time:
             # Thinning may cancel a candidate's slot. Rejected, it would leave but still be invited.
             round_id = job.selecting_round.round_id
             pseudonym = job.compute_pseudonym(job_key, round_id, device_id)
             return 0.0 if pseudonym in self._pools.get(job.job_id, ()) else None
-        allowance_seconds = _ARRIVAL_ALLOWANCE_FRACTION * job.config.selection_window_seconds
-        return last_slot + allowance_seconds - self._view.get_time()
+        # A late device may have had a second slot, while an eager one counts from its first.
+        _, first_slot = self._get_slots(job, job_key, device_id, first_slot_time)
+        return first_slot + rounds.get_allowance_seconds(job.config) - self._view.get_time()
 
     def _get_retry_window(self, job: Job, next_slot: float) -> RetryWindow:
         window_seconds = job.config.selection_window_seconds
@@ -204,12 +203,17 @@ class CheckInService:
         delay_seconds = max(0.0, next_slot - self._view.get_time())
         return RetryWindow(delay_seconds, delay_seconds + _RETRY_WINDOW_FRACTION * window_seconds)
 
-    def _get_slots(self, job: Job, job_key: bytes, device_id: str) -> tuple[float, float]:
-        period_seconds, now = job.config.check_in_period_seconds, self._view.get_time()
+    def _get_slots(
+        self, job: Job, job_key: bytes, device_id: str, cluster_time: float | None = None
+    ) -> tuple[float, float]:
+        """Return the device's slots before and after `cluster_time`, which defaults to now."""
+        if cluster_time is None:
+            cluster_time = self._view.get_time()
+        period_seconds = job.config.check_in_period_seconds
         if period_seconds == 0:
-            return now, now
+            return cluster_time, cluster_time
         thinned_until = self._view.thinned_until.get(job.job_id, -math.inf)
-        return get_retained_slots(job_key, device_id, period_seconds, now, thinned_until)
+        return get_retained_slots(job_key, device_id, period_seconds, cluster_time, thinned_until)
 
     def _adopt_thinning(self, snapshot: Snapshot) -> None:
         # Otherwise an eager device could use a cancelled slot at another aggregator.

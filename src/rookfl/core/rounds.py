@@ -16,6 +16,15 @@ _SELECTION_START_TAIL_FACTOR = 1.5
 _QUORUM_MARGIN = 6.0
 _COHORT_SHRINK_FACTOR = 0.95
 _GROWTH_WINDOW_COUNT = 4
+# Aggregators learn of a selection within this time: one poll of etcd and two transactions. Until
+# then they reject every device, and only one that ignores its retry window would return.
+_ANNOUNCEMENT_SECONDS = 0.3
+# A device's latency does not depend on the window, so the arrival allowance has a minimum.
+_MIN_ALLOWANCE_SECONDS = 2.0
+_ALLOWANCE_WINDOW_FRACTION = 0.2
+# Candidates hold connections, so a selection overlaps at most this fraction of `deadline_seconds`
+# before the deadline, or `selection_window_seconds` if that is longer.
+_MAX_OVERLAP_FRACTION = 0.1
 
 
 class Phase(enum.StrEnum):
@@ -97,10 +106,23 @@ def is_selection_due(
     """Return whether `round_` is near enough to its end to gather the next round's candidates."""
     return (
         round_.phase is not Phase.OPEN
-        or now >= round_.deadline - config.selection_window_seconds
+        or now >= round_.deadline - _get_overlap_seconds(config)
         or _get_closing_fraction(round_, config, progress) >= _SELECTION_START_FRACTION
         or _has_coverage(config, progress, tail_fraction / _SELECTION_START_TAIL_FACTOR)
     )
+
+
+def get_first_slot_time(selecting: Round) -> float:
+    """Return the cluster time from which a device's slot counts for `selecting`."""
+    return selecting.phase_started_at + _ANNOUNCEMENT_SECONDS
+
+
+def get_allowance_seconds(config: JobConfig) -> float:
+    """Return the time from a candidate's slot until it counts, however early it arrived.
+
+    Without it, a slot near the end of the selection would count only for eager or fast devices.
+    """
+    return max(_MIN_ALLOWANCE_SECONDS, _ALLOWANCE_WINDOW_FRACTION * config.selection_window_seconds)
 
 
 def is_selection_complete(
@@ -131,6 +153,16 @@ def get_next_cohort_size(config: JobConfig, invited_count: int, update_count: in
     else:
         size = config.invitation_limit
     return min(max(size, config.cohort_size), config.invitation_limit)
+
+
+def _get_overlap_seconds(config: JobConfig) -> float:
+    """Return how long before a round's deadline the next selection starts."""
+    window_seconds = config.selection_window_seconds
+    if config.check_in_period_seconds == 0:
+        return window_seconds
+    slot_seconds = (1 - _ALLOWANCE_WINDOW_FRACTION) * window_seconds
+    total_seconds = _ANNOUNCEMENT_SECONDS + slot_seconds + get_allowance_seconds(config)
+    return max(window_seconds, min(total_seconds, _MAX_OVERLAP_FRACTION * config.deadline_seconds))
 
 
 def _has_coverage(config: JobConfig, progress: Progress, tail_fraction: float) -> bool:
