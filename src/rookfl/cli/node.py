@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from rookfl.cli.imports import freeze_imports
 from rookfl.cli.operator_session import operator_command
 from rookfl.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
@@ -49,27 +50,29 @@ def start_coordinator(
     log_file: LogFileOption = None,
 ) -> None:
     """Run a coordinator and its etcd member until SIGTERM or SIGINT."""
-    from rookfl.cluster.config import CoordinatorConfig
-    from rookfl.cluster.member_state import request_bootstrap
+    with freeze_imports():
+        from rookfl.cluster.config import CoordinatorConfig
+        from rookfl.cluster.member_state import request_bootstrap
 
-    config = read_config(config_file, CoordinatorConfig)
-    config.check_tls_files()
-    if bootstrap:
-        request_bootstrap(config)
+        config = read_config(config_file, CoordinatorConfig)
+        config.check_tls_files()
+        if bootstrap:
+            request_bootstrap(config)
 
-    from rookfl.coordinator.node import run_coordinator
+        from rookfl.coordinator.node import run_coordinator
 
     _run_node(config.name, run_coordinator(config), log_file)
 
 
 def start_aggregator(config_file: ConfigArgument, log_file: LogFileOption = None) -> None:
     """Run an aggregator until SIGTERM or SIGINT."""
-    from rookfl.cluster.config import AggregatorConfig
+    with freeze_imports():
+        from rookfl.cluster.config import AggregatorConfig
 
-    config = read_config(config_file, AggregatorConfig)
-    config.check_tls_files()
+        config = read_config(config_file, AggregatorConfig)
+        config.check_tls_files()
 
-    from rookfl.aggregator.node import run_aggregator
+        from rookfl.aggregator.node import run_aggregator
 
     _run_node(config.name, run_aggregator(config), log_file)
 

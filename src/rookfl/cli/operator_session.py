@@ -1,12 +1,12 @@
 """What the commands that call the operator API share."""
 
-import gc
 import inspect
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
+from rookfl.cli.imports import freeze_imports
 from rookfl.cli.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     CaFileOption,
@@ -57,14 +57,10 @@ def operator_command(command: Callable[..., Awaitable[None]]) -> Callable[..., N
 def run_operation(
     connection: Connection, operation: Callable[["OperatorClient"], Awaitable[T]]
 ) -> T:
-    # Scanning the imported objects, while they load and again at exit, takes a fifth of a command.
-    gc.disable()
-    import asyncio
+    with freeze_imports():
+        import asyncio
 
-    from rookfl.client import HttpTransport, OperatorClient, TransportError
-
-    gc.freeze()
-    gc.enable()
+        from rookfl.client import HttpTransport, OperatorClient, TransportError
 
     async def run_with_client() -> T:
         async with HttpTransport(connection.ca_file) as transport:
