@@ -50,6 +50,8 @@ def identify_process(process_id: int) -> ProcessIdentity | None:
 def start_process(command: list[str], log_file: Path, *, exit_with_parent: bool) -> int:
     """Start `command` as the leader of a new process group, and return its process ID."""
     process_id: Future[int] = Future()
+    # At NumPy's import, a thread on every other core would spin for 2^28 cycles, and not 2^20.
+    environment = {"OPENBLAS_THREAD_TIMEOUT": "20", **os.environ}
 
     def run_process() -> None:
         try:
@@ -59,6 +61,7 @@ def start_process(command: list[str], log_file: Path, *, exit_with_parent: bool)
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,
+                    env=environment,
                     start_new_session=True,
                 )
         except Exception as error:
