@@ -11,6 +11,7 @@ from rookfl.aggregator.routes import DeviceRoutes
 from rookfl.aggregator.service import Aggregator
 from rookfl.cluster.config import AggregatorConfig, ListenerConfig
 from rookfl.cluster.secret_files import Secret
+from rookfl.core.kernels import compile_kernels
 from rookfl.server.memory import collect_garbage
 from rookfl.server.runtime import create_runtime
 
@@ -37,6 +38,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             monitoring.overload_seconds += 1
             aggregator.check_ins.record_overload()
 
+        compile_kernels()
         # A full collection would scan the compiler's objects too, and stall every request.
         gc.freeze()
         async with (

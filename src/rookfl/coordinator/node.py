@@ -13,6 +13,7 @@ from rookfl.coordinator.administration import AdministrationRoutes
 from rookfl.coordinator.monitoring import Monitoring
 from rookfl.coordinator.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.service import Coordinator
+from rookfl.core.kernels import compile_kernels
 from rookfl.core.optimizers import compile_optimizers
 from rookfl.core.privacy.noise import compile_sampler
 from rookfl.protocol.errors import UnavailableError
@@ -21,18 +22,18 @@ from rookfl.server.listener import READY_PATH
 from rookfl.server.runtime import create_runtime
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.peers import GetActivity, PeerRequest
+from rookfl.storage.view import ClusterView
 
 
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until cancelled. An unexpected error in a background task ends the process."""
-    compile_optimizers()
-    compile_sampler()
     async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
         operator_token = runtime.key_rings[Secret.OPERATOR_TOKEN]
         store = BlobStore(config.data_directory / "blobs")
         coordinator = Coordinator(runtime.view, runtime.transport, store, config.coordinators)
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
         monitoring = Monitoring(runtime, store)
+        is_compiled = asyncio.Event()
 
         async def handle_peer_request(request: PeerRequest) -> bytes:
             if isinstance(request, GetActivity):
@@ -43,6 +44,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         async def get_readiness(request: web.Request) -> web.Response:
             if member and not member.is_voting:
                 raise UnavailableError(f"the etcd member of {config.name} is not a voter")
+            if not is_compiled.is_set():
+                raise UnavailableError(f"{config.name} has not compiled its loops yet")
             return create_json_response(runtime.check_readiness())
 
         routes = [
@@ -51,8 +54,6 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             *AdministrationRoutes(runtime, coordinator.replicator).create_routes(),
             *monitoring.create_routes(),
         ]
-        # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
-        gc.freeze()
         async with (
             runtime.serve_peers(handle_peer_request, member.routes if member else ()),
             serve_routes(
@@ -69,4 +70,17 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             if member:
                 task_group.create_task(member.run())
             task_group.create_task(monitoring.run())
+            task_group.create_task(_compile_loops(runtime.view, is_compiled))
             await coordinator.run()
+
+
+async def _compile_loops(view: ClusterView, is_compiled: asyncio.Event) -> None:
+    """Only a publication needs the loops, so the node serves meanwhile (journal/start-up.md)."""
+    # After a restart of all nodes, the compiler would compete for cores with the start of etcd.
+    while not view.is_ready:
+        await view.changed.wait()
+    for compile_function in (compile_kernels, compile_optimizers, compile_sampler):
+        await asyncio.to_thread(compile_function)
+    # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
+    gc.freeze()
+    is_compiled.set()

@@ -5,13 +5,13 @@ a time, so its float32 form is never written to memory (journal/exact-accumulati
 """
 
 import math
-from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple, TypeVar, cast
+from collections.abc import Sequence
+from typing import NamedTuple
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
 
+from rookfl.core import lazy_numba as numba
 from rookfl.core.quantization import BLOCK_SIZE, SCALE_BYTES
 from rookfl.core.tensors import FloatVector, IntVector
 
@@ -35,9 +35,6 @@ _ROUNDING_OFFSET = 1.5 * 2**52
 _FLOAT16_VALUES = np.arange(2**16, dtype=np.uint16).view(np.float16).astype(np.float32)
 
 
-Function = TypeVar("Function", bound=Callable[..., object])
-
-
 class EncodedDelta(NamedTuple):
     """A delta as it was uploaded. The loops do not check that `layout` stays within `content`."""
 
@@ -59,10 +56,8 @@ def wrap_vector(delta: FloatVector) -> EncodedDelta:
     return create_encoded_delta(content, np.array([[delta.size, 0, FLOAT32_BITS]]))
 
 
-def _compile_loop(function: Function) -> Function:
-    # Without its runtime Numba cannot allocate, but a slice costs no atomic reference count.
-    options: dict[str, Any] = {"error_model": "numpy", "_nrt": False}
-    return cast(Function, numba.njit(function, nogil=True, cache=True, **options))
+# Without its runtime Numba cannot allocate, but a slice costs no atomic reference count.
+_compile_loop = numba.njit(nogil=True, cache=True, error_model="numpy", _nrt=False)
 
 
 @numba.njit(inline="always")

@@ -4,9 +4,10 @@ BLAS and LAPACK choose their summation order by processor and thread count, so `
 could not reproduce their results. These loops use no fast-math.
 """
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
+
+from rookfl.core import lazy_numba as numba
 
 Matrix = NDArray[np.float64]
 

@@ -13,7 +13,6 @@ from rookfl.cluster.certificates import read_certificate_status
 from rookfl.cluster.config import NodeConfig
 from rookfl.cluster.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
 from rookfl.cluster.sessions import create_session
-from rookfl.core.kernels import compile_kernels
 from rookfl.core.tensors import MAX_MODEL_BYTES, Buffer
 from rookfl.protocol.administration import CertificateStatus, NodeCredentials
 from rookfl.protocol.config_files import ConfigError, read_secret
@@ -122,7 +121,6 @@ async def create_runtime(
         raise ConfigError(f"cannot create data_directory: {error}") from error
     tls = config.peer_tls
     certificate = read_certificate_status(tls.certificate_file, tls.ca_file) if tls else None
-    compile_kernels()
     instance = create_instance(config.name, secrets.token_hex(8))
     node = Node(
         config.name, instance, role, failure_domain, config.listener.url, config.peer_listener.url

@@ -5,11 +5,11 @@ take, and its last bit depends on the machine, which would break `rookfl verify`
 Karney's rejection sampler, with the Bernoulli trials of Canonne, Kamath and Steinke.
 """
 
-import numba
 import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from numpy.typing import NDArray
 
+from rookfl.core import lazy_numba as numba
 from rookfl.core.tensors import IntVector
 
 # A trial multiplies the standard deviation by 256 in int64.
