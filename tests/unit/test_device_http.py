@@ -6,8 +6,10 @@ import gzip
 import hashlib
 import json
 import random
+import socket
 import ssl
 from http import HTTPStatus
+from pathlib import Path
 
 import pytest
 import uvloop
@@ -18,9 +20,13 @@ from rookfl.aggregator.http import server as server_module
 from rookfl.aggregator.http import stream as stream_module
 from rookfl.aggregator.http.bodies import read_body
 from rookfl.aggregator.http.messages import Response, create_json_response
+from rookfl.client import HttpTransport, Request
+from rookfl.client import transport as transport_module
 from tests.unit.http_server import HOST, read_response, start_server
+from tests.waiting import wait_until
 
 MAX_SIZE = 2**20
+TCP_RTO_MAX_MS = 44
 LARGE_CONTENT = random.Random(0).randbytes(MAX_SIZE)
 
 
@@ -227,3 +233,38 @@ async def test_unread_short_body_is_not_parsed_as_the_next_request():
         writer.write(unread_request + build_request(b"second"))
         assert json.loads((await read_response(reader))[2]) == "unread"
         assert json.loads((await read_response(reader))[2]) == get_digest(b"second")
+
+
+@pytest.mark.skipif(
+    not Path("/proc/sys/net/ipv4/tcp_rto_max_ms").exists(), reason="needs Linux 6.15"
+)
+async def test_both_ends_limit_the_retransmission_timeout_until_the_close(monkeypatch):
+    sockets, create_socket = [], transport_module._create_socket
+
+    def record_socket(address_info):
+        sockets.append(create_socket(address_info))
+        return sockets[-1]
+
+    monkeypatch.setattr(transport_module, "_create_socket", record_socket)
+    async with start_server(handle_request) as server, HttpTransport() as transport:
+        request = Request("GET", f"http://{HOST}:{server.port}/")
+        async with transport.send_request(request) as response:
+            await response.read_body()
+        [connection] = server.table.connections
+        with connection.stream._connection.dup() as server_socket:
+            for item in (sockets[0], server_socket):
+                assert item.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS) == 2000
+                assert item.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 120_000
+            connection.stream.task.cancel()
+            await wait_until(lambda: not server.table.connections, 60)
+            assert server_socket.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS) == 120_000
+
+
+async def test_kernel_may_lack_the_retransmission_limit(monkeypatch):
+    monkeypatch.setattr(transport_module, "_TCP_RTO_MAX_MS", 9999)
+    async with (
+        start_server(handle_request) as server,
+        HttpTransport() as transport,
+        transport.send_request(Request("GET", f"http://{HOST}:{server.port}/")) as response,
+    ):
+        assert response.status == 200

@@ -4,8 +4,9 @@ import asyncio
 import functools
 import socket
 import ssl
+import sys
 from collections.abc import AsyncIterable, AsyncIterator, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Protocol, Self
@@ -22,6 +23,10 @@ _CHUNK_BYTES = 128 * 2**10
 # An aggregator closes a connection that has been idle for 10 s.
 _KEEPALIVE_SECONDS = 8.0
 _TIMEOUT_STEP_COUNT = 25
+# The `socket` module does not export this option of Linux 6.15.
+_TCP_RTO_MAX_MS = 44
+_MAX_RETRANSMISSION_SECONDS = 2
+_TCP_USER_TIMEOUT_MILLISECONDS = 120_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -215,11 +220,29 @@ async def _prevent_implicit_retry(
         raise _convert_error(str(request.url), error) from error
 
 
+def limit_retransmission_timeout(
+    connection: socket.socket, max_seconds: int = _MAX_RETRANSMISSION_SECONDS
+) -> None:
+    """Cap TCP's exponential backoff, if the kernel supports it (journal/upload-stalls.md).
+
+    After a few consecutive losses, a transfer would otherwise pause for up to a minute on a link
+    that has long recovered.
+    """
+    if sys.platform == "linux":
+        with suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000 * max_seconds)
+            # By default the kernel gives up after a number of attempts, which now take only 30 s.
+            connection.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _TCP_USER_TIMEOUT_MILLISECONDS
+            )
+
+
 def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     connection = socket.socket(*address_info[:3])
     # Otherwise the kernel queues megabytes of an upload, and the read timeout expires while a
     # slow link is still sending them.
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+    limit_retransmission_timeout(connection)
     return connection
 
 

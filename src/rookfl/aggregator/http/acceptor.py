@@ -11,6 +11,7 @@ from rookfl.aggregator.http.handshakes import HandshakeQueue
 from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.stream import Stream
 from rookfl.aggregator.http.tls import TlsStream, create_tls_context
+from rookfl.client.transport import limit_retransmission_timeout
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.server.listener import BACKLOG, open_listener
 
@@ -38,6 +39,7 @@ class Acceptor:
         self._handshakes = HandshakeQueue()
         self._loop = asyncio.get_running_loop()
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        limit_retransmission_timeout(listener)
         listener.setblocking(False)
         listener.listen(_TLS_BACKLOG if tls else BACKLOG)
         self._start_handle = self._loop.call_soon(self._start_accepting)

@@ -8,6 +8,7 @@ import struct
 
 from rookfl.aggregator.http.memory_files import get_memory_file
 from rookfl.aggregator.http.scheduler import ReadyQueue, Scheduler
+from rookfl.client.transport import limit_retransmission_timeout
 from rookfl.server.listener import limit_unsent_bytes
 
 # For the handshake and each request's head. Phones would keep idle connections open for minutes.
@@ -23,6 +24,7 @@ _FAST_CLIENT_SECONDS = 0.2
 _SILENCE_SECONDS = 0.5
 # `tcpi_last_data_recv` of `struct tcp_info`, in milliseconds.
 _TCP_INFO = struct.Struct("52xI")
+_DEFAULT_MAX_RETRANSMISSION_SECONDS = 120
 _DISCONNECT_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 # Filled and copied without an await in between, so all streams share it.
 _SCRATCH = memoryview(bytearray(_SHORT_BODY_SIZE))
@@ -65,6 +67,8 @@ class Stream:
 
     def close(self) -> None:
         self._queue.remove_socket(self._descriptor)
+        # Linux resets a closed socket with unsent bytes once its window probes reach the limit.
+        limit_retransmission_timeout(self._connection, _DEFAULT_MAX_RETRANSMISSION_SECONDS)
         self._connection.close()
 
     def check_timeout(self, now: float) -> None:
