@@ -2,6 +2,9 @@
 
 Run `serve-sockets` on every aggregator machine. Then run `measure-sockets`, and afterwards
 `measure-rounds`, on every load host at the same time. The last line of the output is JSON.
+
+On a lossy network with a very large MTU, set `net.ipv4.tcp_congestion_control` to `cubic` on every
+host. BBR can hold a connection at 25 KB/s for two minutes there (journal/upload-stalls.md).
 """
 
 import asyncio
@@ -44,6 +47,7 @@ _TRANSFER_COUNT = (
 _MARGIN_SECONDS = 3.0
 _MEASURED_SECONDS = 8.0
 _MIN_CONNECTION_COUNT = 8
+_CONGESTION_CONTROL_FILE = Path("/proc/sys/net/ipv4/tcp_congestion_control")
 _PLAIN, _TLS, _DOWNLOAD, _UPLOAD = b"p", b"t", b"d", b"u"
 
 app = typer.Typer(add_completion=False, help=__doc__)
@@ -186,7 +190,9 @@ def measure_rounds(
         ).start()
     if host_index == 0:
         token = read_secret(operator_token_file)
-        harness.report_summary(asyncio.run(_time_rounds(settings, operator_urls, token, phones)))
+        summary = asyncio.run(_time_rounds(settings, operator_urls, token, phones))
+        summary["congestion_control"] = _CONGESTION_CONTROL_FILE.read_text().strip()
+        harness.report_summary(summary)
 
 
 if __name__ == "__main__":

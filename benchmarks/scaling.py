@@ -28,18 +28,59 @@ _COORDINATOR_NAMES = [f"coordinator-{index}" for index in range(3)]
 _PLAIN = {"behind_tls_proxy": True}
 _SETTINGS = {"listener": _PLAIN, "peer_listener": _PLAIN}
 _ETCD_SETTINGS = {"etcd_member": {"client_listener": _PLAIN, "peer_listener": _PLAIN}}
+_TUNNEL_NAME = "tunnel"
+_TUNNEL_MTU = 60_000
+_TUNNEL_QUEUE_SECONDS = 0.08
+
+
+def _run_commands(*commands: str) -> None:
+    for command in commands:
+        subprocess.run(command.split(), check=True)
+
+
+def add_tunnel(network: Network, megabytes_per_second: int) -> None:
+    """Route machine 0's packets to the phones through a drop-tail queue, with a large MTU.
+
+    A queue on the sender's own interface would throttle its sockets and lose no packets
+    (journal/upload-stalls.md).
+    """
+    for index, name in enumerate(network.addresses):
+        _run_commands(
+            f"ip link set port{index} mtu {_TUNNEL_MTU}",
+            f"ip -netns {name} link set eth0 mtu {_TUNNEL_MTU}",
+        )
+    packet_count = round(_TUNNEL_QUEUE_SECONDS * megabytes_per_second * 1e6 / _TUNNEL_MTU)
+    prefix = " ".join(network.get_command_prefix(_TUNNEL_NAME))
+    phone_address = psutil.net_if_addrs()["bridge0"][0].address
+    _run_commands(
+        f"ip link set bridge0 mtu {_TUNNEL_MTU}",
+        f"{prefix} sysctl -q net.ipv4.ip_forward=1",
+        *(f"{prefix} sysctl -q net.ipv4.conf.{name}.send_redirects=0" for name in ("all", "eth0")),
+        f"{prefix} tc qdisc add dev eth0 root handle 1: {_format_limit(megabytes_per_second)}",
+        f"{prefix} tc qdisc add dev eth0 parent 1:1 pfifo limit {packet_count}",
+        f"ip -netns machine-0 route add {phone_address} via {network.addresses[_TUNNEL_NAME]}",
+    )
+
+
+def _format_limit(megabytes_per_second: int) -> str:
+    return f"tbf rate {megabytes_per_second}mbps burst 1mb latency 20ms"
 
 
 def create_cluster(
-    directory: Path, megabytes_per_second: dict[str, int], process_count: int, use_tls: bool
+    directory: Path,
+    network: Network,
+    megabytes_per_second: dict[str, int],
+    process_count: int,
+    use_tls: bool,
 ) -> LocalCluster:
-    """`megabytes_per_second` has the link rate of each machine, by name."""
-    network = Network(list(megabytes_per_second))
+    """`megabytes_per_second` has the link rate of each machine, in the order of `network`."""
     coordinators, aggregators = [], []
-    for index, (machine, address) in enumerate(network.addresses.items()):
-        limit = f"root tbf rate {megabytes_per_second[machine]}mbps burst 1mb latency 20ms"
-        for command in (f"qdisc add dev port{index}", f"-netns {machine} qdisc add dev eth0"):
-            subprocess.run(["tc", *command.split(), *limit.split()], check=True)
+    for index, (machine, rate) in enumerate(megabytes_per_second.items()):
+        address = network.addresses[machine]
+        _run_commands(
+            f"tc qdisc add dev port{index} root {_format_limit(rate)}",
+            f"tc -netns {machine} qdisc add dev eth0 root {_format_limit(rate)}",
+        )
         if machine in _COORDINATOR_NAMES:
             settings = _SETTINGS | _ETCD_SETTINGS
             coordinators.append(NodeAddress(machine, address, _FIRST_PORT, None, settings))
@@ -67,22 +108,30 @@ def run_benchmark(
     parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
     load_process_count: Annotated[int, typer.Option(min=1, help="Per machine.")] = 3,
     use_tls: Annotated[bool, typer.Option("--tls")] = False,
+    tunnel_megabytes_per_second: Annotated[
+        int | None, typer.Option(min=1, help="Gives one machine a slower path that drops packets.")
+    ] = None,
 ) -> None:
     """Measure the time of a round against its network roofline, and the traffic between nodes."""
     enter_private_namespaces()
     rates = {f"machine-{index}": aggregator_megabytes_per_second for index in range(machine_count)}
     rates |= dict.fromkeys(_COORDINATOR_NAMES, coordinator_megabytes_per_second)
+    network = Network([*rates, _TUNNEL_NAME])
+    total_rate = machine_count * aggregator_megabytes_per_second
+    if tunnel_megabytes_per_second:
+        add_tunnel(network, tunnel_megabytes_per_second)
+        total_rate -= max(0, aggregator_megabytes_per_second - tunnel_megabytes_per_second)
     counts = harness.get_behavior_counts(cohort_size)
     sizes = round_count, parameter_count, machine_count * load_process_count
     with (
         tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as directory,
-        create_cluster(Path(directory), rates, process_count, use_tls) as cluster,
+        create_cluster(Path(directory), network, rates, process_count, use_tls) as cluster,
     ):
         summary = asyncio.run(measure_capacity(cluster, counts, *sizes, has_fixed_order=True))
     interfaces = psutil.net_io_counters(pernic=True)
     received_size = sum(interfaces[f"port{index}"].bytes_sent for index in range(machine_count))
     download_size = cohort_size * 4 * parameter_count / _PAYLOAD_FRACTION
-    roofline_seconds = download_size / (machine_count * aggregator_megabytes_per_second * 1e6)
+    roofline_seconds = download_size / (total_rate * 1e6)
     summary |= {
         "roofline_share": round(roofline_seconds / summary["round_seconds"], 3),
         # What aggregators receive from other machines, mostly checkpoints, over what phones send.
