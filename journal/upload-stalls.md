@@ -1,0 +1,110 @@
+# The last uploads of a round stalled on idle links
+
+## Problem
+
+In `benchmarks.multi_host` the last 1% of the uploads took up to 66 s. The long tails were one or two
+transfers each, and the benchmark's round waits for every upload.
+
+Phones have a fixed number of transfer slots, which collect at the slowest machine. With 2 aggregator
+machines, that one had 92% of the sampled transfers. It retransmitted 25% of their download bytes, and
+the other machine 3%. The hosts ran BBR, which does not slow down on loss, with 60 KB segments.
+`ss -ti` samples show two ways in which a connection then stays slow after the link has recovered:
+
+- **Retransmission backoff.** One upload had `rto:27712 backoff:4`, 53 s after its last ACK. New runs
+  showed up to 61 s. The SDK's read timeout of 12 s would end such a wait, but the benchmark sets 300 s.
+- **BBR's rate stays fixed.** The 66 s tail was a download. For 110 s it showed `bw:200096bps` and
+  `pacing_gain:1`, at the end with a round trip of 4 ms and a window of 32 MB. After 46 segments it
+  jumped to 223 Mbit/s. That matches BBR's policer detection, which pins the rate for 48 round trips
+  after heavy loss. At 25 KB/s, pacing stretches a round trip to one segment in 2.4 s. No timeout
+  fires, because bytes keep arriving.
+
+Wrong guesses: uploads that wait for the pool behind a closed window, a low watermark that only the 60 s
+timeout ends, `TCP_CORK`, and a TLS shutdown that holds a slot. Every stalled sender that was traced had
+its data in the kernel, and waited for its own retransmission or pacing timer. Random loss of 1% in
+namespaces gave no stall either.
+
+## Options
+
+`multi_host` with TLS and a cohort of 1,500: 2 four-core aggregator machines with 2 processes each, and
+3 four-core load machines with 6 each. Variants were socket options at both ends, and alternated; the
+first two rounds of the first row are one run. One load machine was slow and set the pace, so round times
+say little.
+
+| Variant | Round, s | Last 1%, s | Longest backoff without an ACK, s |
+|---|---|---|---|
+| BBR (before) | 49, 79, 89, 63 | 14.1, 14.7, 20.8, 10.8 | 48, 61, 24 |
+| **BBR, timeout capped at 2 s** | 72, unfinished, 49, 65 | 1.2, unfinished, 4.4, 15.3 | 11, 20, 20, 15 |
+| CUBIC | 52, 69, 51 | 1.3, 1.2, 0.6 | 5, 18, 16 |
+| **CUBIC, capped** (only two runs) | 53, 65 | 1.3, 1.0 | 7, 7 |
+
+The unfinished round was stopped with 899 of 900 updates. It and the two later tails of its row had a
+download that BBR paced at 0.2 to 2.2 Mbit/s. The busier aggregator machine retransmitted 25–30% with
+BBR, and 12–18% with CUBIC.
+
+On one machine, `scaling --tls --machine-count 2 --process-count 2 --cohort-size 600
+--load-process-count 4 --tunnel-megabytes-per-second 100` reproduces the losses and the backoff, but a
+tail only sometimes. Two runs at a time shared 10 cores, and CUBIC was set only on the lossy route.
+
+| Variant | Round, s | Last 1% of the upload bytes, s |
+|---|---|---|
+| BBR | 39.8, 35.5, 38.2, 31.5, 29.9 | 8.5, 0.3, 0.3, 2.4, 0.3 |
+| BBR, capped | 32.3, 30.8, 29.4, 31.2 | 0.3, 0.8, 1.3, 0.0 |
+| CUBIC | 29.9, 31.1, 30.1, 29.9, 38.3 | 0.3, 0.0, 0.0, 0.0, 9.1 |
+| CUBIC, capped | 32.8, 30.0, 32.4, 28.3 | 0.3, 0.3, 0.3, 0.0 |
+
+**The device listener and the SDK cap the timeout** with `TCP_RTO_MAX_MS`, which needs Linux 6.15.
+**The congestion control stays a setting of the host**, and a lossy network with a very large MTU needs
+CUBIC. A phone's segments are 40 times smaller, BBR may be the operator's choice for radio links, and the
+test kernel lets an unprivileged process select only BBR or Reno. `TCP_MAXSEG` of 8,960 halved the
+retransmissions in namespaces (7–12% against 13–21%, limited by CPU), and was not tried elsewhere.
+
+## What the cap costs
+
+- The cap alone hung a round. The kernel aborted 26 connections, among them closed ones whose
+  responses it was still retransmitting, and their clients kept waiting. `TCP_USER_TIMEOUT` of 120 s now
+  sets that limit.
+- A closed socket whose client did not read for 9 s was reset, and lost the rest of its response.
+  The server therefore removes the cap before it closes a socket.
+- I expected spurious retransmissions to slow a link whose round trip exceeds the cap. Seconds for one
+  CUBIC transfer between namespaces, at 1 Mbit/s:
+
+| Link | No cap | **2 s** | 4 s |
+|---|---|---|---|
+| 2 MiB, a queue of 5 s | 17.5 each time | 17.5 each time | 17.5 each time |
+| 128 KiB, with another flow filling that queue | 32, 40, 41 | 35, 38, 39 | 37, 40, 40 |
+| 2 MiB, a short queue and an outage of 6 s | 27.7, 28.2, 28.2 | 24.1 each time | 26.5, 26.6, 26.9 |
+
+## Why 8 machines were only 7% faster than 4
+
+From the logs of those runs. The middle half of the updates took 9.3–10.1 s against 14.6–16.7, which is
+1.5 times as fast. The last 10% took 8–16 s against 3–10. The 8 machines included the slow one, with 77%
+of the mean socket rate, and the 4 did not. Every machine gets an equal share of the phones, so the
+slowest limits a round, while the roofline adds all rates. In one round it still sent at its full rate
+when the others had fallen to about a third. The 2 machines included it too, which overstates the growth
+from 2 to 8. Sharing phones by capacity was not tried.
+
+## A cut TLS upload went unnoticed
+
+A `close_notify` without a FIN stayed below the low watermark, so the shard counted the upload for 30 s
+and delayed its last commit. The check that runs every second now lowers the watermark of a socket that
+has received nothing for 0.5 s. It asks the kernel, so a slow but steady upload keeps its batches.
+
+| Alternated on 10 cores | Before | After |
+|---|---|---|
+| `scaling --tls --machine-count 2 --cohort-size 600`, round, s | 16.5, 16.8, 17.0 | 13.1, 13.8, 13.2 |
+| `paced --tls --cohort-size 900 --aggregator-count 3 --load-process-count 4`, server CPU s | 83.3, 82.9, 88.3 | 85.9, 84.9, 87.7 |
+
+A phone that vanishes without an alert still counts as a transfer until its timeout.
+
+## One rule for leaving the pool (not kept)
+
+An upload moves to disk if it is silent while another needs memory, or if the pool has no turnover. The
+first rule alone costs about 190 MB with slow phones (process-memory.md). Without it, more instant uploads
+spill. `capacity --tls --rounds 1 --cohort-size 1500 --aggregator-count 3`, alternated; CPU time was
+within the noise:
+
+| Rule | Of 1,050 uploads, started on disk |
+|---|---|
+| **Both** | 43, 0, 15 |
+| Only the lack of turnover | 44, 32, 49 |
+| After a spill, move every upload that is older than 1 s | 133, 42, 63 |
