@@ -116,13 +116,21 @@ def run_benchmark(
         str | None, typer.Option(help="Such as X25519. The default is the system's.")
     ] = None,
     has_upload_listeners: Annotated[bool, typer.Option("--upload-listeners")] = False,
+    has_late_downloads: Annotated[
+        bool,
+        typer.Option(
+            "--late-downloads", help="Download on a new connection, as part of the upload's time."
+        ),
+    ] = False,
     aggregator_count: Annotated[int, typer.Option(min=2)] = 2,
     server_core_count: Annotated[int, typer.Option(min=1)] = 4,
     cohort_size: Annotated[int, typer.Option(min=10, help="Without the dropouts.")] = 500,
     parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
 ) -> None:
     """Measure how soon the storm is answered, and whether the round survives it."""
-    storm = Storm(ramp_seconds, duration_seconds, max_backoff_seconds, key_exchange_group)
+    storm = Storm(
+        ramp_seconds, duration_seconds, max_backoff_seconds, key_exchange_group, has_late_downloads
+    )
     server_cores, load_cores = harness.split_cores(server_core_count)
     with harness.start_cluster(aggregator_count, True, server_cores) as cluster:
         if has_upload_listeners:

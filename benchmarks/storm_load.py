@@ -30,6 +30,7 @@ class Storm:
     duration_seconds: float
     max_backoff_seconds: float
     key_exchange_group: str | None
+    has_late_downloads: bool
 
 
 @dataclass
@@ -107,7 +108,10 @@ def run_cohort(settings: LoadSettings, storm: Storm, phones: list[Phone]) -> dic
                 return
             upload_at = time.monotonic()
             upload_at += storm.duration_seconds * random.uniform(*_UPLOAD_START_RANGE)
-            await asyncio.sleep(random.uniform(0, _CONNECT_TIMEOUT_SECONDS))
+            if storm.has_late_downloads:
+                await sleep_until(upload_at)
+            else:
+                await asyncio.sleep(random.uniform(0, _CONNECT_TIMEOUT_SECONDS))
             header_size = assignment.model.size - 4 * settings.parameter_count
             with contextlib.suppress(ProtocolError):
                 header = (await client.download_model(assignment.model))[:header_size]
