@@ -114,6 +114,26 @@ queue. The margins were thin: 3,018 and 3,034 updates.
   cohort never took its assignment. A device in the pool now stays a candidate
   (`tests/state_machine/test_overload.py`). Only the first attempt above predates this fix.
 
+### Models on the upload listener
+
+`benchmarks.storm --late-downloads` makes each invited phone download after its check-in's connection
+has closed. A prototype gave assignments a model URL on the upload listener. Three runs each,
+alternately, with `--phone-count 36000 --ramp-seconds 10 --duration-seconds 50 --cohort-size 200
+--server-core-count 2 --parameter-count 262144 --upload-listeners`:
+
+| Models are on | Download and upload, median, s | p99, s | Accepted, of 200 | Phones of the storm answered |
+|---|---|---|---|---|
+| The check-in listener | 10.9, 4.6, 2.9 | 35.7, 20.6, 10.8 | 198, 200, 200 | 32%, 51%, 22% |
+| The upload listener | 0.3, 0.3, 0.3 | 1.8, 2.2, 2.2 | 200, 200, 200 | 49%, 37%, 30% |
+
+Every round was published, so this size does not show that the change saves a round. It costs each
+invited phone a handshake that the check-in's connection saves now, and it bypasses a caching proxy
+that fronts only the first listener. Neither cost was measured.
+
+Postponing a round until the overload ends was rejected without building. The full-size storm was
+still an overload after 590 s, and two rounds had been published meanwhile. A storm that ends before
+the deadline, as in `benchmarks.storm`, costs no round.
+
 ## TLS transfers
 
 `python -m experiments.stream_cost`, server CPU ms per 8 MiB, three runs on a busy machine. The floor
