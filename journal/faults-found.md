@@ -123,12 +123,38 @@ tensors, and no run had one. It now derives the factors from the configuration a
 tensor to keep its exact values, and every private job of the load freezes one
 (`tests/robustness/test_checker.py`). The servers pass.
 
-## Open: a full restart on 2 cores is marginal
+## A full restart on 2 cores was marginal
 
 At d4f142c both short fault runs failed on 2 pinned cores while the other 30 ran the test suite: reads
 stopped for 15.2 and 15.0 s, against a limit of 15 s (P13, P18). On the same 2 cores of the otherwise
 idle machine, the first of them passed (one run). The limit is unchanged.
 
-A node's imports take about as long as at e039980. Turning garbage collection off during them gave no
-measurable gain (2.1–2.8 against 2.4–3.0 CPU seconds), so it was not kept. Forking the nodes of one
-machine from one process that has done the imports is the next thing to try.
+A node's imports took about as long as at e039980. Turning garbage collection off during them seemed to
+gain nothing (2.1–2.8 against 2.4–3.0 CPU seconds), but more samples showed about a tenth. The largest
+part was Numba, which a coordinator now loads once it serves (`start-up.md`).
+
+## "Fatal error on SSL protocol" in the coordinators' logs
+
+The first guess was a reply to a peer that had reset its connection, but 1,200 such resets logged
+nothing. The cause is on the calling side. When a connection attempt is cancelled, as a hedged request's
+is, uvloop closes the socket without telling its TLS layer. If the server's handshake reply arrived in
+the same loop iteration, which takes a descheduled process, that layer then writes to the closed socket.
+Forcing this order gave the error 3 times of 3, with the same frames as 4 errors of a fault run. If the
+server closes instead, the error is "Future exception was never retrieved". The request is already
+cancelled in both cases, so neither is logged now (`tests/unit/test_logs.py`).
+
+## The SDK raised `wrong_node`
+
+The 6,000-device quorum test failed once with it on an overloaded machine. That failure did not recur.
+With an aggregator paused for 4 s of every 8, one run timed out in its check-ins, and another passed
+after 6,238 redirects. Aborts with `retry_timeout_seconds=1` on a local cluster showed two ways to get
+the error, both only after that timeout (`tests/unit/test_client_device.py`):
+
+| Case | Before | After |
+|---|---|---|
+| The owner is paused, after a node had redirected to it | 34 of 40 failed, 9 with `wrong_node` | None failed |
+| A request to a live owner times out, and the next node redirects to it | 20 of 20 raised `wrong_node` | All raise the timeout |
+
+In the first, a node that had only redirected counted as failed, so the SDK would not return to it
+without a backoff. With the default of 60 s, no abort failed. The quorum test's read timeout is also
+60 s, so one abort that times out still fails it, now with the cause in the error.
