@@ -180,3 +180,32 @@ Two limits were sized for 8 MiB: the pool held one such upload or none, and the 
 
 A pool for checkpoint buffers was not built. Their page faults are 3–7% of a round's samples, but a
 shard has few checkpoints to share them, and slow rounds have no memory to spare.
+
+## What else a fast round pays for
+
+On a machine that returns freed pages to its host, `perf` put 15% of a `peers` round in page faults
+and 14% in etcd. I had rejected a pool for checkpoints above, at 3–7%. Each variant ran by itself on
+rookfl's half of `peers`, alternated on an idle EPYC of family 25:
+
+| Variant | Server CPU seconds | etcd's part | Verdict |
+|---|---|---|---|
+| Before | 35.2, 34.8, 32.4 | 3.5, 3.2, 3.0 | |
+| One pool of arrays for uploads and checkpoints | 35.7, 30.0, 29.3 | | Kept. It costs 30 MB per aggregator. |
+| etcd writes its database every second, and its Raft heartbeat is halved | 34.0, 32.4, 32.0 | 2.7, 2.5, 2.5 | The first is kept; the second takes slack from elections. |
+| All nodes poll at the same instants, so that etcd commits them together | 36.7, 32.5, 32.7 | 3.6, 3.0, 2.9 | No gain |
+| The add takes eight float32 updates, not four | 32.9, 32.3, 30.7 | | Rejected: with the pool, `paced` peaked at 3.94, 3.95 and 4.14 GB. |
+| Upload batches of 2 MiB | 33.3, 32.0, 31.3 | | See below |
+| All of them | 30.0, 28.6, 29.7 | 2.6, 2.4, 2.4 | |
+
+A second series started from the pool, the database interval and the add of eight:
+
+| Variant | Server CPU seconds | Phones' user CPU seconds | Verdict |
+|---|---|---|---|
+| Before | 33.9, 31.3, 32.8 | 60, 57, 59 | |
+| No commit at 128 waiting reports | 34.8, 29.8, 33.7 | | No gain |
+| Batches of 2 MiB once a client has proved fast | 32.2, 29.9, 30.9 | | Kept |
+| The SDK starts one timeout per buffer, not per 128 KiB | 35.4, 29.6, 30.3 | 52, 46, 49 | Kept |
+
+Only the SDK's gain and the sum of the first series are outside the noise. Wrong guess: etcd's time
+goes to its JSON gateway, so that gRPC would help. The gateway's handler is an eighth of it; most is
+thread wake-ups and fsyncs, for about 40 transactions a second.
