@@ -5,7 +5,7 @@ import functools
 import socket
 import ssl
 import sys
-from collections.abc import AsyncIterable, AsyncIterator, Mapping
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -155,10 +155,11 @@ class _Body(aiohttp.Payload):
     async def write(self, writer: AbstractStreamWriter) -> None:
         async for chunk in self._iterate_source():
             view = memoryview(chunk).cast("B")
-            for start in range(0, len(view), _CHUNK_BYTES):
-                async with _limit_wait(self._timeout_seconds):
+            async with _limit_wait(self._timeout_seconds) as restart_timeout:
+                for start in range(0, len(view), _CHUNK_BYTES):
                     await writer.write(view[start : start + _CHUNK_BYTES])
                     await writer.drain()
+                    restart_timeout()
 
     async def _iterate_source(self) -> AsyncIterator[bytes | memoryview]:
         if isinstance(self._value, bytes):
@@ -173,27 +174,35 @@ class _Body(aiohttp.Payload):
 
 
 @asynccontextmanager
-async def _limit_wait(timeout_seconds: float) -> AsyncIterator[None]:
+async def _limit_wait(timeout_seconds: float) -> AsyncIterator[Callable[[], None]]:
     """Like `asyncio.timeout`, but a delay of this process's event loop counts as one step.
 
     Connecting takes several loop iterations. With a plain timeout, a process that runs thousands
     of devices would time out on healthy servers, and its retries would sustain the overload.
+    The context's value restarts the timeout.
     """
     loop = asyncio.get_running_loop()
     timer: asyncio.TimerHandle
+    remaining_count = _TIMEOUT_STEP_COUNT
 
-    def count_steps(remaining_count: int) -> None:
-        nonlocal timer
+    def restart_timeout() -> None:
+        nonlocal remaining_count
+        # The present step has partly elapsed.
+        remaining_count = _TIMEOUT_STEP_COUNT + 1
+
+    def count_step() -> None:
+        nonlocal timer, remaining_count
+        remaining_count -= 1
         if remaining_count == 0:
             timeout.reschedule(0)
         else:
-            timer = loop.call_later(step_seconds, count_steps, remaining_count - 1)
+            timer = loop.call_later(step_seconds, count_step)
 
     step_seconds = timeout_seconds / _TIMEOUT_STEP_COUNT
     async with asyncio.timeout(None) as timeout:
-        timer = loop.call_later(step_seconds, count_steps, _TIMEOUT_STEP_COUNT - 1)
+        timer = loop.call_later(step_seconds, count_step)
         try:
-            yield
+            yield restart_timeout
         finally:
             timer.cancel()
 
