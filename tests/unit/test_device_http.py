@@ -10,12 +10,14 @@ import socket
 import ssl
 from http import HTTPStatus
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from rookfl.aggregator.http import bodies
 from rookfl.aggregator.http import server as server_module
 from rookfl.aggregator.http import stream as stream_module
 from rookfl.aggregator.http.bodies import read_body
@@ -268,3 +270,19 @@ async def test_kernel_may_lack_the_retransmission_limit(monkeypatch):
         transport.send_request(Request("GET", f"http://{HOST}:{server.port}/")) as response,
     ):
         assert response.status == 200
+
+
+async def test_batches_are_long_only_while_the_client_is_fast(monkeypatch):
+    now, batch_sizes = 0.0, []
+
+    async def receive_into(target, batch_size):
+        nonlocal now
+        batch_sizes.append(batch_size)
+        now += batch_size / (100e6 if len(batch_sizes) <= 5 else 1e6)
+        return batch_size
+
+    monkeypatch.setattr(bodies, "time", SimpleNamespace(monotonic=lambda: now))
+    body = bodies.SizedBody(SimpleNamespace(receive_into=receive_into), False, 8 * 2**20)
+    while await body.read_into(memoryview(bytes(body.size))):
+        pass
+    assert batch_sizes == 4 * [2**18] + 2 * [2**21] + 12 * [2**18]

@@ -1,17 +1,19 @@
 """Request bodies: with a declared length, chunked, or gzip-encoded."""
 
+import time
 import zlib
 from typing import Protocol
 
 import httptools
 
-from rookfl.aggregator.http.stream import Stream, move_prefix
+from rookfl.aggregator.http.stream import FAST_CLIENT_SECONDS, FAST_CLIENT_SIZE, Stream, move_prefix
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 _MAX_FRAMING_SIZE = 64 * 1024
 # The bytes for which a read waits. A cut upload loses up to one batch, which the kernel holds.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 64 * 1024, 256 * 1024
 _BATCHES_PER_BODY = 16
+_FAST_BATCH_SIZE = 2 * 2**20
 _GZIP_BLOCK_SIZE = 64 * 1024
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 
@@ -55,14 +57,27 @@ class SizedBody(FramedBody):
         self.size = self._remaining_size = size
         self.is_consumed = size == 0
         self._batch_size = min(max(size // _BATCHES_PER_BODY, _MIN_BATCH_SIZE), _MAX_BATCH_SIZE)
+        # The bytes since the last measurement of the client's rate, and the time of it.
+        self._sample_size, self._sampled_at = 0, time.monotonic()
+        self._is_client_fast = False
 
     async def _receive_into(self, target: memoryview) -> int:
         if not (target := target[: self._remaining_size]):
             return 0
-        size = await self._stream.receive_into(target, min(len(target), self._batch_size))
+        batch_size = _FAST_BATCH_SIZE if self._is_client_fast else self._batch_size
+        size = await self._stream.receive_into(target, min(len(target), batch_size))
+        self._measure_rate(size)
         self._remaining_size -= size
         self.is_consumed = self._remaining_size == 0
         return size
+
+    def _measure_rate(self, size: int) -> None:
+        self._sample_size += size
+        if self._is_client_fast or self._sample_size >= FAST_CLIENT_SIZE:
+            now = time.monotonic()
+            max_seconds = FAST_CLIENT_SECONDS * self._sample_size / FAST_CLIENT_SIZE
+            self._is_client_fast = now - self._sampled_at < max_seconds
+            self._sample_size, self._sampled_at = 0, now
 
 
 class ChunkedBody(FramedBody):

@@ -17,9 +17,8 @@ TRANSFER_TIMEOUT_SECONDS = 60.0
 
 # A longer body makes its request a transfer.
 _SHORT_BODY_SIZE = 16 * 1024
-_MIN_FILE_SIZE = 2**20
-# A client that takes `_MIN_FILE_SIZE` bytes in this time, such as a proxy, gets a longer queue.
-_FAST_CLIENT_SECONDS = 0.2
+# A client that moves this many bytes in this time, such as a proxy, gets longer socket queues.
+FAST_CLIENT_SIZE, FAST_CLIENT_SECONDS = 2**20, 0.2
 # After this long without a packet, a read stops waiting for its whole batch.
 _SILENCE_SECONDS = 0.5
 # `tcpi_last_data_recv` of `struct tcp_info`, in milliseconds.
@@ -170,14 +169,14 @@ class Stream:
         return size
 
     async def _send_long_body(self, body: bytes | memoryview) -> None:
-        if not isinstance(body, bytes) or len(body) < _MIN_FILE_SIZE:
+        if not isinstance(body, bytes) or len(body) < FAST_CLIENT_SIZE:
             await self._write_all(memoryview(body))
             return
         file, started_at = get_memory_file(body), self._loop.time()
-        await self._send_file(file.descriptor, 0, _MIN_FILE_SIZE)
-        if self._loop.time() - started_at < _FAST_CLIENT_SECONDS:
+        await self._send_file(file.descriptor, 0, FAST_CLIENT_SIZE)
+        if self._loop.time() - started_at < FAST_CLIENT_SECONDS:
             limit_unsent_bytes(self._connection, self._turn_size)
-        await self._send_file(file.descriptor, _MIN_FILE_SIZE, len(body))
+        await self._send_file(file.descriptor, FAST_CLIENT_SIZE, len(body))
         limit_unsent_bytes(self._connection)
 
     async def _send_file(self, descriptor: int, offset: int, end: int) -> None:
