@@ -108,3 +108,9 @@ within the noise:
 | **Both** | 43, 0, 15 |
 | Only the lack of turnover | 44, 32, 49 |
 | After a spill, move every upload that is older than 1 s | 133, 42, 63 |
+
+## Committing early behind silent uploads (not kept)
+
+A shard could also commit once none of its uploads has delivered a batch for 1 s. That saves 1 to 3 s
+of a receipt's wait, but a slow phone needs seconds per batch too, so the tail of a round would send
+more checkpoints. Its cost was not measured, and a round that closes commits at once anyway.
