@@ -43,6 +43,10 @@ class Group(enum.StrEnum):
     SLOW = "slow"
 
 
+# Selections by round ID and group.
+RoundCounts = Counter[tuple[int, Group]]
+
+
 class _DelayedTransport:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -56,7 +60,7 @@ class _DelayedTransport:
 
 
 async def _run_phone(
-    settings: LoadSettings, transport: Transport, phone: Phone, group: Group, counts: Counter[Group]
+    settings: LoadSettings, transport: Transport, phone: Phone, group: Group, counts: RoundCounts
 ) -> None:
     if group is Group.SLOW:
         transport = _DelayedTransport(transport)
@@ -72,7 +76,7 @@ async def _run_phone(
             delay_seconds = random.uniform(reply.retry.min_seconds, reply.retry.max_seconds)
         due_at = time.monotonic() + delay_seconds
         if isinstance(reply, Assignment):
-            counts[group] += reply.round_id >= _FIRST_COUNTED_ROUND_ID
+            counts[reply.round_id, group] += 1
             with contextlib.suppress(RefusalError):
                 await client.abort_update(reply)
         await asyncio.sleep(due_at - time.monotonic())
@@ -80,8 +84,8 @@ async def _run_phone(
 
 def count_selections(
     settings: LoadSettings, phones: list[Phone], duration_seconds: float
-) -> Counter[Group]:
-    counts = Counter(dict.fromkeys(Group, 0))
+) -> RoundCounts:
+    counts = RoundCounts()
 
     async def run_phones() -> None:
         with contextlib.suppress(TimeoutError):
@@ -121,7 +125,10 @@ async def measure_fairness(
                 for batch in harness.split_phones(phones, process_count)
             )
         )
-    counts = {group: sum(result[group] for result in results) for group in Group}
+    # A process may stop before its slow phones have received the assignments of its last round.
+    last_round_id = min(max(result)[0] for result in results)
+    round_ids, totals = range(_FIRST_COUNTED_ROUND_ID, last_round_id), sum(results, RoundCounts())
+    counts = {group: sum(totals[round_id, group] for round_id in round_ids) for group in Group}
     p_value = compute_p_value(list(counts.values()))
     return {"selection_counts": counts, "p_value": round(p_value, 6), "verified": p_value > 0.001}
 
@@ -129,7 +136,7 @@ async def measure_fairness(
 def run_benchmark(
     group_size: Annotated[int, typer.Option(min=10, help="Phones per group and process.")] = 250,
     load_process_count: Annotated[int, typer.Option(min=1)] = max(2, len(harness.CORES) // 4),
-    duration_seconds: Annotated[float, typer.Option(min=10)] = 60,
+    duration_seconds: Annotated[float, typer.Option(min=20)] = 200,
 ) -> None:
     """Count the selections of each group of phones."""
     with harness.start_cluster(harness.DEFAULT_AGGREGATOR_COUNT) as cluster:
