@@ -35,10 +35,11 @@ class MemoryDisk:
         return self.blobs.get(blob_id)
 
     def retain_blobs(self, job_id, version, digests):
-        for blob_id in [key for key in self.blobs if key.version == version]:
+        blob_ids = [key for key in self.blobs if (key.job_id, key.version) == (job_id, version)]
+        for blob_id in blob_ids:
             if blob_id.digest not in digests:
                 del self.blobs[blob_id]
-        return {blob_id.digest for blob_id in self.blobs if blob_id.version == version}
+        return {blob_id.digest for blob_id in blob_ids if blob_id in self.blobs}
 
 
 @dataclass
