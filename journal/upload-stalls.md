@@ -62,7 +62,7 @@ retransmissions in namespaces (7–12% against 13–21%, limited by CPU), and wa
 
 - The cap alone hung a round. The kernel aborted 26 connections, among them closed ones whose
   responses it was still retransmitting, and their clients kept waiting. `TCP_USER_TIMEOUT` of 120 s now
-  sets that limit.
+  sets that limit, except behind a zero window: there 15 unanswered probes end a connection after 29 s.
 - A closed socket whose client did not read for 9 s was reset, and lost the rest of its response.
   The server therefore removes the cap before it closes a socket.
 - I expected spurious retransmissions to slow a link whose round trip exceeds the cap. Seconds for one

@@ -263,7 +263,7 @@ async def test_both_ends_limit_the_retransmission_timeout_until_the_close(monkey
 
 
 async def test_kernel_may_lack_the_retransmission_limit(monkeypatch):
-    monkeypatch.setattr(transport_module, "_TCP_RTO_MAX_MS", 9999)
+    monkeypatch.setattr("rookfl.protocol.retransmission._TCP_RTO_MAX_MS", 9999)
     async with (
         start_server(handle_request) as server,
         HttpTransport() as transport,
@@ -282,7 +282,25 @@ async def test_batches_are_long_only_while_the_client_is_fast(monkeypatch):
         return batch_size
 
     monkeypatch.setattr(bodies, "time", SimpleNamespace(monotonic=lambda: now))
-    body = bodies.SizedBody(SimpleNamespace(receive_into=receive_into), False, 8 * 2**20)
+    stream = SimpleNamespace(receive_into=receive_into, fast_batch_size=2**21)
+    body = bodies.SizedBody(stream, False, 8 * 2**20)
     while await body.read_into(memoryview(bytes(body.size))):
         pass
     assert batch_sizes == 4 * [2**18] + 2 * [2**21] + 12 * [2**18]
+
+
+async def test_cut_upload_delivers_its_partial_batch():
+    sizes = []
+
+    async def read_all(request):
+        while size := await request.body.read_into(memoryview(bytearray(2**23))):
+            sizes.append(size)
+
+    async with start_server(read_all) as server:
+        _, writer = await server.connect()
+        writer.write(b"PUT / HTTP/1.1\r\nContent-Length: 8000000\r\n\r\nx")
+        await wait_until(lambda: sizes, 60)
+        writer.write(bytes(20_000))
+        writer.write_eof()
+        await wait_until(lambda: not server.table.connections, 60)
+    assert sum(sizes) == 20_001

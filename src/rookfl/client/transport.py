@@ -4,9 +4,8 @@ import asyncio
 import functools
 import socket
 import ssl
-import sys
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Protocol, Self
@@ -16,6 +15,7 @@ from aiohttp.abc import AbstractStreamWriter
 
 from rookfl.protocol.device import MAX_HOLD_SECONDS
 from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.retransmission import limit_retransmission_timeout
 
 DEFAULT_READ_TIMEOUT_SECONDS = MAX_HOLD_SECONDS + 4
 
@@ -23,10 +23,6 @@ _CHUNK_BYTES = 128 * 2**10
 # An aggregator closes a connection that has been idle for 10 s.
 _KEEPALIVE_SECONDS = 8.0
 _TIMEOUT_STEP_COUNT = 25
-# The `socket` module does not export this option of Linux 6.15.
-_TCP_RTO_MAX_MS = 44
-_MAX_RETRANSMISSION_SECONDS = 2
-_TCP_USER_TIMEOUT_MILLISECONDS = 120_000
 
 
 @dataclass(frozen=True, slots=True)
@@ -227,23 +223,6 @@ async def _prevent_implicit_retry(
         return await handler(request)
     except (aiohttp.ClientError, OSError) as error:
         raise _convert_error(str(request.url), error) from error
-
-
-def limit_retransmission_timeout(
-    connection: socket.socket, max_seconds: int = _MAX_RETRANSMISSION_SECONDS
-) -> None:
-    """Cap TCP's exponential backoff, if the kernel supports it (journal/upload-stalls.md).
-
-    After a few consecutive losses, a transfer would otherwise pause for up to a minute on a link
-    that has long recovered.
-    """
-    if sys.platform == "linux":
-        with suppress(OSError):
-            connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000 * max_seconds)
-            # By default the kernel gives up after a number of attempts, which now take only 30 s.
-            connection.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _TCP_USER_TIMEOUT_MILLISECONDS
-            )
 
 
 def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:

@@ -11,8 +11,8 @@ from rookfl.aggregator.http.handshakes import HandshakeQueue
 from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.stream import Stream
 from rookfl.aggregator.http.tls import TlsStream, create_tls_context
-from rookfl.client.transport import limit_retransmission_timeout
 from rookfl.cluster.config import ListenerConfig, TlsConfig
+from rookfl.protocol.retransmission import limit_retransmission_timeout
 from rookfl.server.listener import BACKLOG, open_listener
 
 _ACCEPTS_PER_TURN = 32

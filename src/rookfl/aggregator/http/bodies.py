@@ -10,10 +10,9 @@ from rookfl.aggregator.http.stream import FAST_CLIENT_SECONDS, FAST_CLIENT_SIZE,
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 _MAX_FRAMING_SIZE = 64 * 1024
-# The bytes for which a read waits. A cut upload loses up to one batch, which the kernel holds.
+# The bytes for which a read waits. A cut TLS upload loses up to one batch.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE = 64 * 1024, 256 * 1024
 _BATCHES_PER_BODY = 16
-_FAST_BATCH_SIZE = 2 * 2**20
 _GZIP_BLOCK_SIZE = 64 * 1024
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 
@@ -64,7 +63,7 @@ class SizedBody(FramedBody):
     async def _receive_into(self, target: memoryview) -> int:
         if not (target := target[: self._remaining_size]):
             return 0
-        batch_size = _FAST_BATCH_SIZE if self._is_client_fast else self._batch_size
+        batch_size = self._stream.fast_batch_size if self._is_client_fast else self._batch_size
         size = await self._stream.receive_into(target, min(len(target), batch_size))
         self._measure_rate(size)
         self._remaining_size -= size

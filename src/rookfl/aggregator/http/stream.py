@@ -8,7 +8,7 @@ import struct
 
 from rookfl.aggregator.http.memory_files import get_memory_file
 from rookfl.aggregator.http.scheduler import ReadyQueue, Scheduler
-from rookfl.client.transport import limit_retransmission_timeout
+from rookfl.protocol.retransmission import limit_retransmission_timeout
 from rookfl.server.listener import limit_unsent_bytes
 
 # For the handshake and each request's head. Phones would keep idle connections open for minutes.
@@ -41,6 +41,8 @@ class Stream:
     """A disconnection or a timeout cancels the task that uses the stream."""
 
     task: asyncio.Task[None]
+    # The bytes for which a read waits while the client is fast.
+    fast_batch_size = 2 * 2**20
     # A transfer moves about this many bytes, or 1 ms of work, before it waits for its next turn.
     _turn_size = 4 * 2**20
     # The most bytes that can have left the kernel without being readable yet.
@@ -232,7 +234,9 @@ class Stream:
             self._waiter, self._moved_size = None, 0
 
     def _handle_events(self, events: int) -> None:
-        if events & _DISCONNECT_EVENTS:
+        # The partial batch of a cut upload is read first, so that the device can resume after it.
+        has_batch = self._waiter is not None and self._low_watermark > 1 and events & select.EPOLLIN
+        if events & _DISCONNECT_EVENTS and not has_batch:
             self.task.cancel()
             # A handler that is slow to finish would be cancelled again in every iteration.
             self._queue.remove_socket(self._descriptor)

@@ -53,6 +53,8 @@ def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
 
 
 class TlsStream(Stream):
+    # A read that ends in an error loses its bytes, which a cut upload must send again.
+    fast_batch_size = 256 * 1024
     _turn_size = 2**20
     _withheld_size = _RECORD_SIZE
 

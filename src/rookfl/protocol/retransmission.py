@@ -1,0 +1,28 @@
+"""The TCP retransmission settings of device connections."""
+
+import socket
+import sys
+from contextlib import suppress
+
+# The `socket` module does not export this option of Linux 6.15.
+_TCP_RTO_MAX_MS = 44
+_MAX_RETRANSMISSION_SECONDS = 2
+_TCP_USER_TIMEOUT_MILLISECONDS = 120_000
+
+
+def limit_retransmission_timeout(
+    connection: socket.socket, max_seconds: int = _MAX_RETRANSMISSION_SECONDS
+) -> None:
+    """Cap TCP's exponential backoff, if the kernel supports it (journal/upload-stalls.md).
+
+    After a few consecutive losses, a transfer would otherwise pause for up to a minute on a link
+    that has long recovered.
+    """
+    if sys.platform == "linux":
+        with suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, 1000 * max_seconds)
+            # By default the kernel gives up after a number of attempts, which now take only 30 s.
+            # That limit remains for unanswered probes of a zero window.
+            connection.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, _TCP_USER_TIMEOUT_MILLISECONDS
+            )
