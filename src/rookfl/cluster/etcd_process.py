@@ -82,6 +82,8 @@ def create_etcd_arguments(
         "auto-compaction-retention": "1m",
         # etcd keeps this many log entries in memory. The default of 3.4 is 100,000.
         "snapshot-count": 10_000,
+        # Log segments of 64 MB. etcd keeps more while its last snapshot needs them.
+        "max-wals": 2,
         "logger": "zap",
         "log-level": "warn",
     }
