@@ -51,4 +51,4 @@ async def test_small_request_times_out():
 async def test_every_request_without_a_body_ends():
     for _ in range(3):
         with pytest.raises(msgspec.DecodeError):
-            await peers.receive_request(aiohttp.EMPTY_PAYLOAD, 0)
+            await peers.receive_request(aiohttp.EMPTY_PAYLOAD, memoryview(b""))

@@ -7,7 +7,6 @@ import weakref
 
 import pytest
 
-from rookfl.aggregator.buffers import UploadBuffers
 from rookfl.server import memory
 from tests.unit.http_server import start_server
 from tests.waiting import wait_until
@@ -59,16 +58,6 @@ async def test_disconnection_frees_the_request_without_a_garbage_collection(use_
         await wait_until(lambda: references, 30)
         writer.transport.abort()
         await wait_until(lambda: references[0]() is None, 30)
-
-
-async def test_idle_upload_pool_shrinks_to_one_array(tmp_path):
-    buffers = UploadBuffers(4000, tmp_path)
-    for body in [await buffers.create_body(1000) for _ in range(4)]:
-        body.close()
-    assert len(buffers.free_arrays) == 4
-    task = asyncio.create_task(buffers.release_memory())
-    await wait_until(lambda: len(buffers.free_arrays) == 1, 30)
-    task.cancel()
 
 
 @pytest.mark.usefixtures("disable_garbage_collection")

@@ -220,7 +220,7 @@ async def test_content_stays_intact_until_its_last_view_is_gone(tmp_path, memory
     assert kept[0] == CONTENT[8:]
     kept.clear()
     await wait_for_disk(buffers)
-    assert len(buffers.free_arrays) == 2
+    assert buffers.arrays.free_count == 2
 
 
 async def test_cut_upload_frees_its_memory_while_its_traceback_lives(tmp_path):
@@ -230,7 +230,7 @@ async def test_cut_upload_frees_its_memory_while_its_traceback_lives(tmp_path):
     task.cancel()
     await asyncio.wait([task])
     transfer.close()
-    assert len(buffers.free_arrays) == 1
+    assert buffers.arrays.free_count == 1
 
 
 async def test_corrupt_spill_file_is_detected(tmp_path):
@@ -250,9 +250,9 @@ async def test_corrupt_spill_file_is_detected(tmp_path):
 async def test_slow_upload_moves_to_disk_only_after_another_has_spilled(tmp_path, monkeypatch):
     monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 600)
     monkeypatch.setattr("rookfl.aggregator.buffers._STALL_SECONDS", 0)
-    monkeypatch.setattr("rookfl.aggregator.buffers._RELEASE_INTERVAL_SECONDS", 0.001)
+    monkeypatch.setattr("rookfl.aggregator.buffers._STALL_CHECK_INTERVAL_SECONDS", 0.001)
     buffers = UploadBuffers(CAPACITY, tmp_path)
-    release_task = asyncio.create_task(buffers.release_memory())
+    spill_task = asyncio.create_task(buffers.spill_stalled_bodies())
     slow = Transfer(buffers)
     await start_silent_upload(slow)
     await asyncio.sleep(0.05)
@@ -260,4 +260,4 @@ async def test_slow_upload_moves_to_disk_only_after_another_has_spilled(tmp_path
     assert await receive_body(Transfer(buffers), SourceBody(CONTENT[::-1])) == CONTENT[::-1]
     await wait_until(lambda: buffers.reserved_size == 0, 60)
     assert await receive_body(slow, SourceBody(CONTENT[2_500_000:]), 2_500_000) == CONTENT
-    release_task.cancel()
+    spill_task.cancel()

@@ -2,16 +2,12 @@
 
 import asyncio
 import contextlib
-import weakref
-from collections import deque
 from pathlib import Path
-
-import numpy as np
-from numpy.typing import NDArray
 
 from rookfl.aggregator.http.bodies import Body
 from rookfl.aggregator.spill import SpilledBody, SpillSpace
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.array_pool import ArrayPool
 from rookfl.storage.signals import Signal
 
 # Without a configured limit, the pool grows to hold this many large uploads.
@@ -21,7 +17,7 @@ _TURNOVER_SECONDS = 0.25
 _SILENCE_SECONDS = 0.5
 # Below the 10 s for which a phone's HTTP library waits on one write.
 _MAX_QUEUE_SECONDS = 5.0
-_RELEASE_INTERVAL_SECONDS = 1.0
+_STALL_CHECK_INTERVAL_SECONDS = 1.0
 # Shortly after a spill, a pool without turnover holds only a few of many slow uploads.
 _STALL_SECONDS = 3.0
 _RECENT_SPILL_SECONDS = 10.0
@@ -29,7 +25,8 @@ _RECENT_SPILL_SECONDS = 10.0
 
 class UploadBuffers:
     def __init__(self, memory_limit: int | None, spill_directory: Path) -> None:
-        self.spill_space = SpillSpace(spill_directory, self._lease_buffer)
+        self.arrays = ArrayPool()
+        self.spill_space = SpillSpace(spill_directory, self.arrays.lease_buffer)
         # The bodies in memory that no request is writing, oldest first.
         self.suspended_bodies: dict[MemoryBody, None] = {}
         # The bodies in memory that wait for bytes, with the time of their last read, oldest first.
@@ -40,7 +37,6 @@ class UploadBuffers:
         self._queue = asyncio.Lock()
         self._turnover_at = 0.0
         self._spilled_at = -_RECENT_SPILL_SECONDS
-        self.free_arrays: deque[NDArray[np.uint8]] = deque()
 
     async def create_body(self, capacity: int) -> "PartialBody":
         if capacity <= self._get_limit(capacity):
@@ -93,34 +89,12 @@ class UploadBuffers:
             return self._memory_limit
         return min(max(_MIN_BODY_COUNT * body_size, _MIN_DEFAULT_LIMIT), _MAX_DEFAULT_LIMIT)
 
-    def allocate_array(self, size: int) -> NDArray[np.uint8]:
-        """Return at least `size` bytes."""
-        # The array that was freed last is the most likely to be in a cache.
-        while self.free_arrays:
-            array = self.free_arrays.pop()
-            if size <= array.size <= 2 * size:
-                return array
-        # NumPy asks for huge pages, which makes both the socket copy and the add faster.
-        return np.empty(size, np.uint8)
-
-    async def release_memory(self) -> None:
-        """Shrink the pool after a peak, slowly enough that steady uploads rarely fault a page."""
+    async def spill_stalled_bodies(self) -> None:
         while True:
-            await asyncio.sleep(_RELEASE_INTERVAL_SECONDS)
-            for _ in range(len(self.free_arrays) // 2):
-                self.free_arrays.popleft()
+            await asyncio.sleep(_STALL_CHECK_INTERVAL_SECONDS)
             now = asyncio.get_running_loop().time()
             if self._turnover_at + _STALL_SECONDS < now < self._spilled_at + _RECENT_SPILL_SECONDS:
                 self._interrupt_silent_bodies()
-
-    def lease_array(self, array: NDArray[np.uint8], size: int) -> memoryview:
-        """Free `array` once no view of the result is left, so the result can outlive its body."""
-        lease = array[:size]
-        weakref.finalize(lease, self.free_arrays.append, array)
-        return lease.data
-
-    def _lease_buffer(self, size: int) -> memoryview:
-        return self.lease_array(self.allocate_array(size), size)
 
 
 class MemoryBody:
@@ -130,7 +104,7 @@ class MemoryBody:
         self.size = 0
         self.capacity = capacity
         self._buffers = buffers
-        self._array = buffers.allocate_array(capacity)
+        self._array = buffers.arrays.allocate_array(capacity)
         self._buffer = self._array.data[:capacity]
         self._is_leased = False
         buffers.reserved_size += capacity
@@ -157,7 +131,7 @@ class MemoryBody:
     async def read_content(self) -> memoryview:
         self._is_leased = True
         self._buffers.record_turnover()
-        return self._buffers.lease_array(self._array, self.size)
+        return self._buffers.arrays.lease_array(self._array, self.size)
 
     def suspend(self) -> None:
         self._buffers.suspended_bodies[self] = None
@@ -169,7 +143,7 @@ class MemoryBody:
             self._buffers.reserved_size -= len(self._buffer)
             # The traceback of a cut request holds views until the next garbage collection.
             if not self._is_leased:
-                self._buffers.free_arrays.append(self._array)
+                self._buffers.arrays.free_array(self._array)
             del self._array
             self._buffers.released.notify()
         self.size, self._buffer = 0, memoryview(b"")

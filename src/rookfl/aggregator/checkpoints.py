@@ -3,10 +3,12 @@
 import asyncio
 from collections import Counter
 
+import numpy as np
 from msgspec import structs
 
 from rookfl.core.tensors import Buffer
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.array_pool import ArrayPool
 from rookfl.storage.hedging import call_hedged
 from rookfl.storage.peers import (
     HEDGE_SECONDS,
@@ -24,11 +26,18 @@ _HEDGE_BYTES_PER_SECOND = 4 * 2**20
 
 
 class CheckpointStore:
-    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport, arrays: ArrayPool) -> None:
         self._view = view
         self._transport = transport
+        self._arrays = arrays
         self._checkpoints: dict[tuple[object, ...], PutCheckpoint] = {}
         view.listeners.append(self._drop_obsolete)
+
+    async def copy_checkpoint(self, parts: list[memoryview]) -> memoryview:
+        """Join `parts` in a thread. Unlike `bytes.join`, NumPy releases the GIL."""
+        content = self._arrays.lease_buffer(sum(map(len, parts)))
+        await asyncio.to_thread(np.concatenate, parts, out=np.asarray(content))
+        return content
 
     def put_checkpoint(self, checkpoint: PutCheckpoint) -> None:
         # Equal keys mean equal contents, and comparing those would take milliseconds.

@@ -42,14 +42,15 @@ async def run_aggregator(config: AggregatorConfig) -> None:
         # A full collection would scan the compiler's objects too, and stall every request.
         gc.freeze()
         async with (
-            runtime.serve_peers(aggregator.handle_peer_request),
+            runtime.serve_peers(aggregator.handle_peer_request, (), buffers.arrays.lease_buffer),
             serve_requests(handlers, config.tls, report_overload) as table,
             task_group,
         ):
             monitoring.connections = table.connections
             task_group.create_task(monitoring.metrics.run())
             task_group.create_task(runtime.view.run())
-            task_group.create_task(buffers.release_memory())
+            task_group.create_task(buffers.spill_stalled_bodies())
+            task_group.create_task(buffers.arrays.release_memory())
             task_group.create_task(collect_garbage())
             is_terminated = asyncio.Event()
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)

@@ -35,7 +35,7 @@ class Aggregator:
     ) -> None:
         resources = JobResources(view, transport, cluster_key, ticket_keys)
         self.view = view
-        self._checkpoints = CheckpointStore(view, transport)
+        self._checkpoints = CheckpointStore(view, transport, buffers.arrays)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self._prefetcher = ModelPrefetcher(view, resources, task_group)
         self.shards = ShardManager(view, resources, self._checkpoints, task_group)

@@ -8,7 +8,6 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping
 from typing import TypeVar
 
-import numpy as np
 from msgspec import structs
 
 from rookfl.aggregator.checkpoints import CheckpointStore
@@ -262,7 +261,8 @@ class Shard:
                 stratum_update_counts=dict(Counter(entry.stratum for entry in entries)),
                 abort_count=len(self._accumulator.aborted),
             )
-            digest, content = await asyncio.to_thread(_copy_checkpoint, parts)
+            content = await self._checkpoints.copy_checkpoint(parts)
+        digest = await asyncio.to_thread(compute_digest, content)
         checkpoint = PutCheckpoint(
             head.job_id, head.round_id, head.index, head.epoch, head.sequence, digest, content
         )
@@ -293,9 +293,3 @@ class Shard:
             else:
                 self.failing_since = None
                 return result
-
-
-def _copy_checkpoint(parts: list[memoryview]) -> tuple[str, memoryview]:
-    """Return the digest and the content. Unlike `bytes.join`, NumPy releases the GIL."""
-    content = np.concatenate(parts).data
-    return compute_digest(content), content

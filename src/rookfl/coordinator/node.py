@@ -45,7 +45,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             if member and not member.is_voting:
                 raise UnavailableError(f"the etcd member of {config.name} is not a voter")
             if not is_compiled.is_set():
-                raise UnavailableError(f"{config.name} has not compiled its loops yet")
+                raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")
             return create_json_response(runtime.check_readiness())
 
         routes = [

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 import aiohttp
 import msgspec
+import numpy as np
 from aiohttp import web
 
 from rookfl.cluster.certificates import read_certificate_status
@@ -82,12 +83,13 @@ class NodeRuntime:
         self,
         handle_peer_request: Callable[[PeerRequest], Awaitable[Buffer]],
         routes: Iterable[web.AbstractRouteDef] = (),
+        create_buffer: Callable[[int], memoryview] = lambda size: np.empty(size, np.uint8).data,
     ) -> contextlib.AbstractAsyncContextManager[None]:
         async def post_peer_request(request: web.Request) -> web.Response:
             size = request.content_length or 0
             if size > _MAX_PEER_BODY_SIZE:
                 raise web.HTTPRequestEntityTooLarge(_MAX_PEER_BODY_SIZE, size)
-            message = await receive_request(request.content, size)
+            message = await receive_request(request.content, create_buffer(size))
             return web.Response(body=await handle_peer_request(message))
 
         async def get_credentials(request: web.Request) -> web.Response:

@@ -31,7 +31,7 @@ class ArrayPool:
         capacity = size + int(_HEADROOM_FRACTION * size)
         queue = self._queues[capacity.bit_length()]
         # The array that was freed last is the most likely to be in a cache.
-        while queue:
+        if queue:
             _, array = queue.pop()
             if size <= array.size:
                 return array
@@ -42,7 +42,10 @@ class ArrayPool:
         self._queues[array.size.bit_length()].append((time.monotonic(), array))
 
     def lease_array(self, array: ByteVector, size: int) -> memoryview:
-        """Return the first `size` bytes, and free `array` once no view of them is left."""
+        """Return the first `size` bytes, and free `array` once no view of them is left.
+
+        `np.frombuffer` and `np.asarray` count as views, but `np.ndarray(buffer=...)` does not.
+        """
         lease = array[:size]
         weakref.finalize(lease, self.free_array, array)
         return lease.data

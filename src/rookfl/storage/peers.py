@@ -165,9 +165,9 @@ async def _iterate_blocks(parts: Sequence[memoryview]) -> AsyncIterator[memoryvi
             yield part[start : start + BUFFER_SIZE]
 
 
-async def receive_request(stream: aiohttp.StreamReader, size: int) -> PeerRequest:
-    """Read a body of `size` bytes with one copy. aiohttp's own `read` makes three."""
-    body, offset = np.empty(size, np.uint8).data, 0
+async def receive_request(stream: aiohttp.StreamReader, body: memoryview) -> PeerRequest:
+    """Read the request into `body` with one copy. aiohttp's own `read` makes three."""
+    offset = 0
     # `iter_chunks` would never end on the reader that aiohttp shares among all empty bodies.
     while not stream.at_eof():
         chunk, _ = await stream.readchunk()
