@@ -158,3 +158,13 @@ the error, both only after that timeout (`tests/unit/test_client_device.py`):
 In the first, a node that had only redirected counted as failed, so the SDK would not return to it
 without a backoff. With the default of 60 s, no abort failed. The quorum test's read timeout is also
 60 s, so one abort that times out still fails it, now with the cause in the error.
+
+## A power loss after the first start stopped every node for good
+
+The fourth promise check cut the power of all nodes just after they became ready. Numba writes its
+cache without fsync, so every file came back empty, and each restart ended in `EOFError`. Aggregators
+printed only "Aborted!", which is what Typer makes of that error. The same window follows an upgrade.
+
+An unreadable cache file is now a miss. That replaces the dispatcher's private `_cache`, which a test
+guards. The public `recompile` would reset intact indexes too, and another process could then load one
+signature's code for another. An fsync after compiling would only shorten the window.

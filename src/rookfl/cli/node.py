@@ -151,3 +151,6 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
         uvloop.run(run_until_signal())
     except asyncio.CancelledError:
         _logger.info("%s has stopped", name)
+    except EOFError as error:
+        # Typer would take it for the end of a prompt, and print no traceback.
+        raise RuntimeError(f"{name} has failed") from error

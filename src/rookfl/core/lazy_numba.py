@@ -24,8 +24,13 @@ class _LazyDispatcher:
         if self._function not in _dispatchers:
             import numba
 
+            from rookfl.core.numba_cache import RepairingCache
+
+            dispatcher: Any = numba.njit(self._function, **self._options)
+            if self._options.get("cache"):
+                dispatcher._cache = RepairingCache(self._function)
             # Concurrent callers must get one dispatcher: the compiler holds only a weak reference.
-            _dispatchers.setdefault(self._function, numba.njit(self._function, **self._options))
+            _dispatchers.setdefault(self._function, dispatcher)
         return _dispatchers[self._function]
 
 

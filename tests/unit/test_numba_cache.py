@@ -1,0 +1,40 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+from rookfl.core import lazy_numba
+
+@lazy_numba.njit(cache=True)
+def double_value(value):
+    return 2 * value
+
+@lazy_numba.njit(cache=True)
+def add_doubles(value):
+    return double_value(value) + double_value(0.25)
+
+print(add_doubles(3), sum(add_doubles.stats.cache_hits.values()))
+"""
+
+
+@pytest.mark.parametrize("pattern", ["*.nbi", "*.nbc", "*.nb?"])
+@pytest.mark.parametrize(
+    "corrupt_content",
+    [lambda content: b"", lambda content: bytes(len(content)), lambda content: content[:-40]],
+    ids=["empty", "zeroed", "truncated"],
+)
+def test_corrupt_cache_is_replaced(tmp_path, pattern, corrupt_content):
+    program_file = tmp_path / "program.py"
+    program_file.write_text(PROGRAM)
+    environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path)}
+
+    def run_program():
+        return subprocess.check_output([sys.executable, program_file], env=environment, text=True)
+
+    assert run_program() == "6.5 0\n"
+    for path in tmp_path.rglob(pattern):
+        path.write_bytes(corrupt_content(path.read_bytes()))
+    assert run_program() == "6.5 0\n"
+    assert run_program() == "6.5 1\n"
