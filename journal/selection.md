@@ -132,3 +132,10 @@ reach the request stream of a short `benchmarks.checkin` run.
 Jobs without pace steering have no allowance. `benchmarks.paced --cohort-size 2000 --parameter-count
 65536 --deadline-seconds 20 --load-process-count 2` measured 0.36, 0.36 and 0.22 s before, and 0.24,
 0.22 and 0.35 s after, alternately.
+
+## A reported candidate was displaced
+
+`test_fair_selection.py` failed after an unrelated change moved its message delays. Between the
+leader's poll and the opening of the round, a full pool released a candidate that it had just
+reported. The device was invited and rejected at once, and only an eager one returned for its
+assignment. The pool now keeps the candidates of its last report.

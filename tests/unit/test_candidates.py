@@ -51,3 +51,16 @@ async def test_candidate_that_does_not_count_yet_displaces_none():
         await pool.wait_for_release(pseudonym, "en/0", delay_seconds=600)
     assert list(pool.get_candidates()) == [b"7", b"8"]
     assert [pseudonym in pool for pseudonym in (b"1", b"2", b"9")] == [True, True, False]
+
+
+async def test_reported_candidate_is_not_displaced_until_the_next_report():
+    pool = CandidatePool(round_id=1, cohort_size=1, hold_seconds=0, return_seconds=600)
+    await pool.wait_for_release(b"9", "en/0")
+    assert list(pool.report_candidates()) == [b"9"]
+    for pseudonym in (b"8", b"7"):
+        await pool.wait_for_release(pseudonym, "en/0")
+    assert [pseudonym in pool for pseudonym in (b"7", b"8", b"9")] == [True, False, True]
+    assert list(pool.report_candidates()) == [b"7"]
+    for pseudonym in (b"6", b"5", b"4"):
+        await pool.wait_for_release(pseudonym, "en/0")
+    assert b"9" not in pool

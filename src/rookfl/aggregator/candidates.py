@@ -33,6 +33,7 @@ class CandidatePool:
         self._return_seconds = return_seconds
         self.cohort_size = cohort_size
         self._candidates: dict[bytes, _Candidate] = {}
+        self._reported: dict[bytes, str] = {}
         self._retained_count = 0
         self._loop = asyncio.get_running_loop()
 
@@ -52,6 +53,12 @@ class CandidatePool:
             if _is_present(candidate, now) and candidate.eligible_at <= now
         )
         return {key: self._candidates[key].stratum for key in present[: self.cohort_size]}
+
+    def report_candidates(self) -> dict[bytes, str]:
+        """Answer the leader. It may invite these devices, so they stay until it asks again."""
+        self.poll_count += 1
+        self._reported = self.get_candidates()
+        return self._reported
 
     async def wait_for_release(
         self, pseudonym: bytes, stratum: str, delay_seconds: float = 0.0
@@ -86,7 +93,8 @@ class CandidatePool:
             {
                 key
                 for key, candidate in self._candidates.items()
-                if _is_present(candidate, now) and (cutoff is None or key <= cutoff)
+                if _is_present(candidate, now)
+                and (cutoff is None or key <= cutoff or key in self._reported)
             }
         )
 

@@ -53,8 +53,7 @@ class CheckInService:
         pool = self._pools.get(job_id)
         if pool is None or pool.round_id != round_id:
             return {}
-        pool.poll_count += 1
-        return pool.get_candidates()
+        return pool.report_candidates()
 
     def record_overload(self) -> None:
         """Thin the slots of the jobs that had many check-ins since the last call."""
