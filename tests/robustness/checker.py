@@ -29,6 +29,7 @@ _CHECKS = [
     update_checks.check_replies,
     update_checks.check_attempts,
     update_checks.check_selection,
+    update_checks.check_array_reuse,
     update_checks.check_privacy,
     read_checks.check_chain,
     read_checks.check_freshness,

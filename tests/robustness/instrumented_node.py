@@ -10,10 +10,15 @@ import pkgutil
 import runpy
 import sys
 import time
+import weakref
 from pathlib import Path
 from typing import TextIO
 
 from rookfl.core import kernels
+from rookfl.storage.array_pool import ArrayPool
+
+# Four of these are a finite float32, so no validation refuses them before they reach a sum.
+_POISON_BYTE = 0x3C
 
 # By role, since the other role's modules would slow the start.
 _LOGGED_METHODS = {
@@ -27,6 +32,21 @@ _LOGGED_METHODS = {
         "sliced_sum": "rookfl.coordinator.reduction:ShardReducer._fetch_slices",
         "unsliced_sum": "rookfl.coordinator.reduction:ShardReducer._fetch_checkpoints",
     },
+}
+# Synchronous methods of an aggregator, with a condition on the instance and the result.
+_LOGGED_CONDITIONS = {
+    "fast_upload_batch": (
+        "rookfl.aggregator.http.bodies:SizedBody._measure_rate",
+        lambda body, _: body._is_client_fast and body._remaining_size > body._batch_size,
+    ),
+    "silent_upload": (
+        "rookfl.aggregator.http.stream:Stream._is_client_silent",
+        lambda _, is_silent: is_silent,
+    ),
+    "candidate_release": (
+        "rookfl.aggregator.candidates:CandidatePool._release_displaced",
+        lambda *_: True,
+    ),
 }
 
 
@@ -56,6 +76,43 @@ def install_call_log(label: str, qualified_name: str, log: TextIO) -> None:
     setattr(owner, method_name, call_method)
 
 
+def install_condition_log(label: str, log: TextIO) -> None:
+    qualified_name, is_logged = _LOGGED_CONDITIONS[label]
+    class_name, _, method_name = qualified_name.rpartition(".")
+    owner = pkgutil.resolve_name(class_name)
+    method = getattr(owner, method_name)
+
+    def call_method(instance, *arguments):
+        result = method(instance, *arguments)
+        if is_logged(instance, result):
+            log.write(f"{label}\n")
+        return result
+
+    setattr(owner, method_name, call_method)
+
+
+def install_array_poisoning(log: TextIO) -> None:
+    """Overwrite each freed array, so that a later read is wrong even before the array is reused."""
+    allocate_array, free_array = ArrayPool.allocate_array, ArrayPool.free_array
+    freed_arrays = weakref.WeakValueDictionary()
+
+    def poison_array(pool, array):
+        if id(array) in freed_arrays:
+            log.write("double_free\n")
+        array.fill(_POISON_BYTE)
+        freed_arrays[id(array)] = array
+        free_array(pool, array)
+
+    def allocate_checked_array(pool, size):
+        array = allocate_array(pool, size)
+        if freed_arrays.pop(id(array), None) is not None:
+            is_intact = array.min() == array.max() == _POISON_BYTE
+            log.write("reused_array\n" if is_intact else "write_after_free\n")
+        return array
+
+    ArrayPool.allocate_array, ArrayPool.free_array = allocate_checked_array, poison_array
+
+
 def install_grouped_add_log(log: TextIO) -> None:
     """Every body of the load has a float32 tensor, which a large enough batch adds in groups."""
     add_fixed_point = kernels.add_fixed_point
@@ -75,5 +132,9 @@ if __name__ == "__main__":
     [role] = _LOGGED_METHODS.keys() & sys.argv
     for label, qualified_name in _LOGGED_METHODS[role].items():
         install_call_log(label, qualified_name, call_log)
+    if role == "aggregator":
+        install_array_poisoning(call_log)
+        for label in _LOGGED_CONDITIONS:
+            install_condition_log(label, call_log)
     install_grouped_add_log(call_log)
     runpy.run_module("rookfl", run_name="__main__")

@@ -37,7 +37,7 @@ from tests.robustness import hosts
 from tests.robustness.commands import CommandSender
 from tests.robustness.deltas import encode_initial_model, get_run_schema
 from tests.robustness.history import Finding, HistoryWriter, LoadEnd, Run, get_time
-from tests.robustness.phones import run_ineligible_phone, run_phones
+from tests.robustness.phones import DEFAULT_PHONES_PER_INVITATION, run_ineligible_phone, run_phones
 from tests.robustness.readers import run_readers
 from tests.robustness.recording import Recorder, RecordingTransport
 from tests.robustness.simulated_phones import run_simulated_phones
@@ -60,6 +60,7 @@ class LoadSettings:
     # Over all hosts.
     process_count: int
     max_transfer_count: int
+    phones_per_invitation: float
     stall_probability: float
 
 
@@ -115,7 +116,9 @@ async def _run_load_process(settings: LoadSettings, run: Run, index: int) -> Non
         if settings.scenario:
             await run_simulated_phones(settings.scenario, *share)
         else:
-            await run_phones(run, settings.max_transfer_count, *share)
+            await run_phones(
+                run, settings.max_transfer_count, settings.phones_per_invitation, *share
+            )
 
 
 async def _run_operator(
@@ -196,6 +199,9 @@ def record_history(
     stall_probability: Annotated[
         float, typer.Option(min=0, max=1, help="The share of uploads that stall for up to 1 s.")
     ] = 0.0,
+    phones_per_invitation: Annotated[
+        float, typer.Option(min=1, help="The number of phones, as a multiple of the cohort size.")
+    ] = DEFAULT_PHONES_PER_INVITATION,
     sends_commands: Annotated[bool, typer.Option("--commands/--no-commands")] = True,
     process_count: Annotated[int, typer.Option(min=1, help="Per host.")] = 1,
     max_transfer_count: Annotated[
@@ -238,6 +244,7 @@ def record_history(
         scenario and structs.replace(scenario, seed=run.seed, deltas="synthetic"),
         host_count * process_count,
         max_transfer_count,
+        phones_per_invitation,
         stall_probability,
     )
     if not host_index:

@@ -43,13 +43,14 @@ _MAX_TRAINING_SECONDS = 1.5
 _SLOW_PHONE_PROBABILITY = 0.1
 _MISUSE_RETRY_SECONDS = 0.5
 # More than `max_cohort_size`, so that only that limit ends the growth of a cohort.
-_PHONES_PER_INVITATION = 2.1
+DEFAULT_PHONES_PER_INVITATION = 2.1
 _START_INTERVAL_SECONDS = 0.004
 
 
 async def run_phones(
     run: Run,
     max_transfer_count: int,
+    phones_per_invitation: float,
     target: Target,
     recorder: Recorder,
     process_index: int,
@@ -57,7 +58,7 @@ async def run_phones(
 ) -> None:
     """Run this process's share of the phones until the job finishes."""
     # With privacy, the phones of the last round are not eligible.
-    factor = _PHONES_PER_INVITATION + (1.5 if run.config.privacy else 0)
+    factor = phones_per_invitation + (1.5 if run.config.privacy else 0)
     phone_count = int(factor * run.config.cohort_size)
     async with asyncio.TaskGroup() as group:
         fleet = Fleet(

@@ -21,6 +21,7 @@ from rookfl.protocol import device as wire
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import create_body, decode_delta
 from tests.robustness.history import (
+    CallCounts,
     Command,
     Exchange,
     LoadEnd,
@@ -266,6 +267,11 @@ def test_unbounded_memory_is_caught(history):
     sample = MemorySample(node="aggregator-0", time=0, resident_bytes=29 * 10**9)
 
     assert get_broken_promises(add_event(history, sample)) == {"P23"}
+
+
+@pytest.mark.parametrize("label", ["double_free", "write_after_free"])
+def test_array_with_two_owners_is_caught(history, label):
+    assert get_broken_promises(add_event(history, CallCounts(counts={label: 1}))) == {"P4"}
 
 
 def test_text_in_a_request_is_caught(history):

@@ -15,6 +15,7 @@ from rookfl.core.tensors import decode_tensors
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import CheckIn
 from tests.robustness.deltas import TIED_TENSORS, decode_delta
+from tests.robustness.history import CallCounts
 from tests.robustness.index import Attempt, HistoryIndex, Upload
 from tests.robustness.parallel import get_worker_count, map_in_processes
 from tests.robustness.phones import INELIGIBLE_CLIENT
@@ -309,6 +310,14 @@ def check_selection(index: HistoryIndex) -> Violations:
                 yield "P21", f"{subject} invited a phone with a forged token"
             if any(item.request["completed_round_id"] >= attempt.round_id for item in exchanges):
                 yield "P21", f"{subject} invited {client} after it had completed the round"
+
+
+def check_array_reuse(index: HistoryIndex) -> Violations:
+    """P4: an array with two owners corrupts an update or a checkpoint, if the timing allows."""
+    for event in index.history.select_events(CallCounts):
+        for label in ("double_free", "write_after_free"):
+            if count := event.counts.get(label):
+                yield "P4", f"the aggregators logged {label} for {count} pooled arrays"
 
 
 def check_privacy(index: HistoryIndex) -> Violations:
