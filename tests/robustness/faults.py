@@ -335,6 +335,10 @@ def inject_faults(
         bool | None,
         typer.Option("--large-model/--small-model", help="Default: large for 4 of 7 seeds."),
     ] = None,
+    has_device_tls: Annotated[
+        bool,
+        typer.Option("--device-tls/--no-device-tls", help="Aggregators behind a proxy have none."),
+    ] = True,
     script_file: Annotated[
         Path | None, typer.Option("--script", help="All of these faults instead of random ones.")
     ] = None,
@@ -350,6 +354,8 @@ def inject_faults(
     history_directory = output_directory / "history"
     history_directory.mkdir(parents=True)
     cluster = IsolatedCluster(output_directory / "cluster", coordinator_count, aggregator_count)
+    if not has_device_tls:
+        cluster.disable_device_tls()
     job_count = job_count or (2 if seed % 3 == 2 else 1)
     other_directories = [output_directory / f"history-{index}" for index in range(1, job_count)]
     options = [*context.args, f"--cohort-size={_OTHER_COHORT_SIZE}"]

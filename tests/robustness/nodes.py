@@ -16,12 +16,14 @@ from collections import Counter
 from pathlib import Path
 
 import aiohttp
+import tomli_w
 
 from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LOG_FILE, LocalCluster
 from rookfl.cluster.node_files import NODE_FILE, NodeAddress, write_cluster_files
 from rookfl.core.rounds import Phase
+from rookfl.protocol.config_files import read_table
 from rookfl.protocol.errors import ProtocolError
 from tests.robustness.network import Network
 
@@ -67,6 +69,14 @@ class IsolatedCluster(LocalCluster):
     def set_upload_memory(self, name: str, byte_count: int) -> None:
         node_file = self.directory / name / NODE_FILE
         node_file.write_text(f"upload_memory_bytes = {byte_count}\n{node_file.read_text()}")
+
+    def disable_device_tls(self) -> None:
+        for name in self.aggregator_names:
+            table = read_table(node_file := self.directory / name / NODE_FILE)
+            del table["tls"]
+            url = table["listener"]["url"].replace("https:", "http:")
+            table["listener"] |= {"url": url, "behind_tls_proxy": True}
+            node_file.write_text(tomli_w.dumps(table))
 
     def count_logged_calls(self) -> Counter[str]:
         paths = self.directory.glob(f"*/{_CALL_LOG_FILE}")
