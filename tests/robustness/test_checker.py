@@ -263,6 +263,12 @@ def test_cluster_that_stops_answering_is_caught(history):
     assert get_broken_promises(dataclasses.replace(history, events=events)) == {"P13", "P18"}
 
 
+def test_stratum_without_a_weight_is_caught(history):
+    plan = replace(decode_manifest(history.manifests[1]).plan, strata={})
+
+    assert "P2" in get_broken_promises(change_manifest(history, 1, plan=plan))
+
+
 def test_unbounded_memory_is_caught(history):
     sample = MemorySample(node="aggregator-0", time=0, resident_bytes=29 * 10**9)
 

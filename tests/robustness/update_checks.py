@@ -144,6 +144,9 @@ def check_models(index: HistoryIndex) -> Violations:
         if not manifest.updates:
             yield "P1", f"version {manifest.version} lists no update"
             return
+        if strata := {entry.stratum for entry in manifest.updates} - manifest.plan.strata.keys():
+            yield "P2", f"version {manifest.version} has no weight for strata {sorted(strata)}"
+            return
         # `check_manifests` shows that these deltas and example counts are the ones that were sent.
         sent_updates = {
             entry.update_id: SentUpdate(
