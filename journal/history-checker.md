@@ -65,6 +65,13 @@ names private methods, so a rename stops the run at its start.
 The counts showed that size alone was not enough: 152 random faults with the large model made 3 sliced
 sums fail. With about 40% of the faults started when the leader logs the seal, 12 seeds made 45 fail.
 
+A pooled array that is freed too early corrupts a sum only if it is reused in time. An instrumented
+aggregator overwrites each freed array at once, so any later read is wrong. A second free, or a changed
+byte at the next allocation, is reported as P4.
+
+No default seed fills a candidate pool, so `--phones-per-invitation` adds phones. Batches of 2 MiB, and
+keeping the partial batch of a cut upload, need a plain connection, which `--no-device-tls` provides.
+
 ## Several hosts and the simulator
 
 Host 0 serves its clock and receives the other hosts' events. A host takes the offset of the fastest

@@ -2,8 +2,9 @@
 
 The check was made separately from the writing of the servers and of the history checker: list what
 the project promises, see what the checker covers, and run it on the final code. It has been made
-three times: for the first release (`bac2296`), after job control, privacy and key rotation were added
-(`1f876d7`), and after the speed work (`1e5bdb6`). What each found is in `faults-found.md`.
+four times: for the first release (`bac2296`), after job control, privacy and key rotation were added
+(`1f876d7`), after the speed work (`1e5bdb6`), and after the work on start-up, selection and array
+reuse (`f1c5e75`). What each found is in `faults-found.md`.
 
 ## The promises, and what checks them
 
@@ -109,8 +110,9 @@ of the noise. The checker samples the noise with the product's own function, and
 growth from it too, capped independently. An attempt that falls short because phones never got their
 assignments breaks no listed promise; it shows only in `abandoned_within_fault_model_count`.
 
-Run A was seeds 1000 to 1035 at `99b73f9`, and run B seeds 2000 to 2026 at `1f876d7`
-(`docs/guarantees.md`). Some phone waited over 5 s in 12 of A's 1,304 faults within the failure model,
+Run A was seeds 1000 to 1035 at `99b73f9` (400 s on 6 cores: 1,427 faults, 4,028 versions), and run B
+seeds 2000 to 2026 at `1f876d7` (450 s on 4 cores: 1,067 faults, 2,846 versions). Neither had a violation
+or lost an attempt within the failure model. Some phone waited over 5 s in 12 of A's 1,304 faults within the failure model,
 at most 8.6 s, and in 73 of B's 981. Four clusters on separate machines met 52 faults at `1f876d7` with
 no violation. The other runs were:
 
@@ -180,7 +182,7 @@ in each encoding, 219 private versions, 853 rotation steps, and these calls:
 Not repeated: full-size rounds under faults, slow disks, and P19 and P20. The upload pool and the
 add queue grow only for models larger than any of these runs had.
 
-What is open:
+What it left open (`upload-stalls.md` and `faults-found.md` continue the last three):
 
 - **5 s for one node's death** was missed in 14 of 389 faults, by up to 2.9 s. The long waits that
   were traced had a cut transfer as well as the fault, or met two silent aggregators in turn.
@@ -194,3 +196,66 @@ What is open:
   in TCP retransmission backoff, with 34 s since its last ACK, but nothing during the longest stall.
 - Coordinators logged 24 errors "Fatal error on SSL protocol", from a write in uvloop to a closed
   connection. No history shows an effect.
+
+## The fourth check
+
+The code under the promises changed again: uploads and checkpoints share a pool of arrays, fast clients
+are read in longer batches, candidates are displaced by another rule, and a coordinator serves before it
+has compiled. `history-checker.md` has the changes to the test. The first try stopped at a fault: a power
+loss emptied Numba's cache, and no node started again (`faults-found.md`).
+
+| Servers | Run | Faults | Versions | Violations |
+|---|---|---|---|---|
+| `f1c5e75` | Seeds 5000 to 5015, 400 s on 6 cores (`docs/guarantees.md`) | 590 | 1,317 | 0 |
+| `f1c5e75` | 2 clusters on separate machines, seeds 5020 and 5021 | 32 | 164 | 0 |
+| `69d1870` | Seed 5016, like 5012 but on 4 cores of a busy machine | 35 | 55 | 0 |
+
+No attempt was lost within the failure model. Before their load, the 16 separate machines lost power as
+soon as all were ready, twice in a row. Every cache file was empty both times, 37 on a coordinator and 15
+on an aggregator, and all 32 restarts succeeded.
+
+The 16 seeds had over 24,000 uploads of listed updates in each encoding, 253 private versions, 1,151
+rotation steps, and these calls:
+
+| Code path | Count |
+|---|---|
+| Array reused, with no write after its free and no second free | 330,839 |
+| Fast upload batch | 16,377, of them 3,635 without TLS |
+| Silent upload noticed | 8,923 |
+| Release of displaced candidates | 8,232, all in seeds 5012, 5013 and 5015 |
+| Sliced sum | 747, and 58 failed or cancelled |
+
+No node logged a traceback. The nodes' 184 error lines were 156 corrupt blobs and 28 full disks, all in
+seeds that injected those. etcd exited 7 times on a full disk, and 12 times with "member count is unequal"
+while two members rejoined together; those faults were recovered from in 4 to 16 s. The load, which has no
+filter for uvloop's error after a cancelled handshake, logged it 6 times.
+
+What misses its target:
+
+- **29 phones waited over 5 s** at `f1c5e75`, at most 6.4 s. 27 waits come from four faults that silenced two
+  aggregators. Those transfers had run for 0.7 to 2.4 s before the fault, and the failover and the retry
+  took up to 4.7 s more. Another was cut by the test, sent again, and then met the leader's partition
+  (5.0 s). The last, on separate machines, asked a silent aggregator for the status of an upload that
+  another had accepted, and noticed the outage after 3.7 s (5.1 s).
+- **Seed 5016 had a shard without a verdict for 6.8 s**, and 11 waits of 5.5 to 6.8 s, when the leader was
+  killed and an aggregator partitioned together. The new owner answered about 3 s after the fault, and
+  took over 2 s more for its first receipts.
+- **A replaced coordinator was ready after 46 and 49 s**, against 32 s in the third check, and 37 s for
+  two at once in the second. It now serves while it compiles, which is the likely cause. The commits were
+  not compared on equal machines.
+
+Not repeated: full-size rounds, slow disks, wrong clocks on separate machines, two machines replaced at
+once, and P19 and P20. No run lost every Numba cache under load; 35 s of compilation would probably exceed
+the limit of P18 for the test's 15 s deadline. The load has no pace steering, so no history checks the
+slot rules of `docs/admission.md`.
+
+Two changed tests were reviewed, and both are as strict as before:
+
+- **The fairness benchmark** omits the last round, and keeps its threshold. With the arrival allowance and
+  the announcement delay set to 0, one run of 60 s gave fast, eager and slow counts of 3,527, 3,827 and
+  3,146 by the old rule, and 3,422, 3,715 and 3,063 by the new one. Both fail.
+- **The simulated disk** deleted other jobs' blobs, which `BlobStore` does not. The two now agreed after
+  each of 500 random operations on two jobs, and no assertion changed.
+
+The checker had one defect. It raised `KeyError` for a listed stratum that the plan lacks, which failed
+the mutation test of D1 on one history. It now reports P2, and the test passes on that same history.
