@@ -114,3 +114,41 @@ within the noise:
 A shard could also commit once none of its uploads has delivered a batch for 1 s. That saves 1 to 3 s
 of a receipt's wait, but a slow phone needs seconds per batch too, so the tail of a round would send
 more checkpoints. Its cost was not measured, and a round that closes commits at once anyway.
+
+## Full-size rounds with CUBIC
+
+`multi_host` with TLS at `69d1870`, in the layout of docs/performance.md, with CUBIC on every machine
+and 3 processes per load machine. Each size had one run of three rounds, in the order 8, 4, 2. None
+failed, and all were verified. A wrapper logged each added update and each checkpoint transfer. Socket
+rates are means of three plain-TCP `measure-sockets` runs just before the rounds.
+
+| Aggregator machines | 2 | 4 | 8 |
+|---|---|---|---|
+| Round, s | 92.3, 79.5, 70.8 | 44.4, 48.2, 43.3 | 41.6, 36.4, 34.1 |
+| GB/s, median | 1.04 | 1.87 | 2.28 |
+| Socket rates in the same machine order, GB/s | 0.74, 0.72 | 0.88, 0.63, 0.64, 0.80 | 0.84, 0.49, 0.62, 0.80, 0.78, 0.44, 0.81, 0.72 |
+| Share of their sum (the roofline) | 72% of 1.46 | 63% of 2.96 | 42% of 5.49 |
+| Share of machine count × lowest rate | 73% of 1.44 | 74% of 2.53 | 65% of 3.52 |
+| Middle half of the uploads, s | 29.8, 34.8, 28.4 | 17.7, 17.6, 17.6 | 14.0, 11.3, 13.6 |
+| Last 10%, s | 32.2, 13.7, 13.7 | 8.2, 11.7, 7.8 | 7.9, 9.1, 6.0 |
+| Last 1%, s | 4.8, 2.9, 2.8 | 1.6, 4.9, 2.7 | 2.6, 4.5, 1.7 |
+| Seal to publication, s | 1.2, 1.1, 0.9 | 1.7, 1.5, 1.5 | 2.0, 2.2, 1.7 |
+| Checkpoint bytes over upload bytes | 14%, 12%, 11% | 12%, 12%, 12% | 22%, 18%, 18% |
+
+**Both goals are missed.** From 2 to 8 machines throughput grows 2.2 times, which is 55% of linear, and
+from 2 to 4 it is 90%. The earlier 80% had a 2-machine run with stalls as its base, and other machines,
+so this is no alternated comparison.
+
+- **No round stalled.** Within the last 1%, the longest interval between two uploads was 0.95 s.
+  Aggregator machines retransmitted at most 0.2% of their segments, and were 23–52% busy.
+- **With 8 machines the slowest one lags.** Late in each round it still moved 0.4–0.5 GB/s when the
+  others had fallen to about 0.2. Equal shares of the phones allow at most 64% of that roofline.
+- **With 2 and 4, the end of a round waits for the slowest load machines**, whose shares are equal too.
+  During the middle half, the links carried 90–110% and 86–88% of the roofline, checkpoints included.
+  In the 92 s round, five load machines had received 98% of their bytes after 51–62 s, and the sixth
+  after 86 s.
+- The sets of 2 and 4 were chosen for mean rates of 0.66 and 0.69 GB/s in the 8-machine measurement,
+  against 0.69 for all. Neither has the slowest machine, which lowers the growth to 8. The rates also
+  vary: one machine's rose from 0.49 to 0.72 between the runs.
+- The busiest coordinator machine used 63–68% of its 2 cores with 8 machines, and 27–29% with 4, where
+  etcd was its busiest process in one sample. Whether that delays a round was not measured.
