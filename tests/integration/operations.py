@@ -57,8 +57,7 @@ class Deployment:
         await self.generate_files()
         self.copy_files()
         for name in self.hosts.coordinator_names:
-            if (config := self.hosts.read_node_config(name)).etcd_member:
-                request_bootstrap(config)
+            request_bootstrap(self.hosts.read_node_config(name))
         await asyncio.to_thread(self.hosts.__enter__)
         self._stack = contextlib.AsyncExitStack()
         return self

@@ -66,7 +66,8 @@ class MemberDirectory:
 def request_bootstrap(config: CoordinatorConfig) -> None:
     """Allow one start as a founding member. Has no effect on a member that has run before."""
     if config.etcd_member is None:
-        raise ClusterError("--bootstrap requires an [etcd_member] table")
+        # The systemd unit passes `--bootstrap` with an external etcd too.
+        return
     directory = MemberDirectory(config)
     state = directory.read_state()
     if state.counter == 0 and not directory.has_etcd_data():
