@@ -188,5 +188,7 @@ def format_candidate_shortage(config: JobConfig, candidate_count: int) -> str:
             "(check_in_period_seconds)"
         )
     if config.privacy:
-        reason += f", and counts once in {config.privacy.separation} rounds (min_separation)"
+        reason += (
+            f", and a device counts once in {config.privacy.separation} rounds (min_separation)"
+        )
     return reason
