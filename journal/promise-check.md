@@ -2,9 +2,9 @@
 
 The check was made separately from the writing of the servers and of the history checker: list what
 the project promises, see what the checker covers, and run it on the final code. It has been made
-four times: for the first release (`bac2296`), after job control, privacy and key rotation were added
-(`1f876d7`), after the speed work (`1e5bdb6`), and after the work on start-up, selection and array
-reuse (`f1c5e75`). What each found is in `faults-found.md`.
+five times: for the first release (`bac2296`), after job control, privacy and key rotation were added
+(`1f876d7`), after the speed work (`1e5bdb6`), after the work on start-up, selection and array
+reuse (`f1c5e75`), and for release 0.3.0 (`7f9cfff`). What each found is in `faults-found.md`.
 
 ## The promises, and what checks them
 
@@ -206,7 +206,7 @@ loss emptied Numba's cache, and no node started again (`faults-found.md`).
 
 | Servers | Run | Faults | Versions | Violations |
 |---|---|---|---|---|
-| `f1c5e75` | Seeds 5000 to 5015, 400 s on 6 cores (`docs/guarantees.md`) | 590 | 1,317 | 0 |
+| `f1c5e75` | Seeds 5000 to 5015, 400 s on 6 cores; from 5012 with the options of seed 6008 in `docs/guarantees.md` | 590 | 1,317 | 0 |
 | `f1c5e75` | 2 clusters on separate machines, seeds 5020 and 5021 | 32 | 164 | 0 |
 | `69d1870` | Seed 5016, like 5012 but on 4 cores of a busy machine | 35 | 55 | 0 |
 
@@ -229,6 +229,19 @@ No node logged a traceback. The nodes' 184 error lines were 156 corrupt blobs an
 seeds that injected those. etcd exited 7 times on a full disk, and 12 times with "member count is unequal"
 while two members rejoined together; those faults were recovered from in 4 to 16 s. The load, which has no
 filter for uvloop's error after a cancelled handshake, logged it 6 times.
+
+The failover cost in seeds 5000 to 5011, as median and worst in seconds, was:
+
+| Nodes affected | Faults, small and large model | No read | No verdict in a shard | Phone's wait, small model | Phone's wait, large model |
+|---|---|---|---|---|---|
+| Coordinators, leader included | 26, 59 | 0.5, 2.4 | 1.2, 4.0 | 0.7, 2.3 | 2.1, 5.0 |
+| Other coordinators | 14, 37 | 0.7, 1.4 | 1.2, 2.8 | 0.9, 1.7 | 2.1, 4.6 |
+| One aggregator failure domain | 32, 54 | 0.1, 0.8 | 1.5, 3.5 | 2.7, 4.3 | 2.8, 6.4 |
+| The same, with SIGTERM | 1, 7 | 0.1, 0.2 | 1.3, 1.5 | 1.6, 1.6 | 1.9, 3.3 |
+| Coordinators and a domain together | 21, 31 | 0.7, 1.5 | 1.3, 4.9 | 2.2, 4.1 | 2.3, 6.4 |
+
+Some phone waited over 5 s in 7 of their 403 faults within the failure model. After the 29 kills of all
+nodes in the 16 seeds, reads resumed in 2.2 to 3.4 s, and every node was ready in 3.5 to 6.0 s.
 
 What misses its target:
 
@@ -259,3 +272,55 @@ Two changed tests were reviewed, and both are as strict as before:
 
 The checker had one defect. It raised `KeyError` for a listed stratum that the plan lacks, which failed
 the mutation test of D1 on one history. It now reports P2, and the test passes on that same history.
+
+## The fifth check
+
+Three small fixes followed the fourth check: a pool keeps the candidates that it reported, `--bootstrap`
+accepts an external etcd, and a message changed. Default seeds displace no candidate, so seed 6008 was
+added for the first fix. It had 3,063 releases of displaced candidates. No run used an external etcd.
+
+| Servers | Run | Faults | Versions | Violations |
+|---|---|---|---|---|
+| `7f9cfff` | Seeds 6000 to 6008, 400 s on 6 cores (`docs/guarantees.md`) | 334 | 786 | 0 |
+| `7f9cfff` | 3 coordinators and 4 aggregators on separate machines, seed 6020 | 14 | 57 | 4, all of readiness |
+
+No attempt was lost within the failure model. The 9 seeds had over 16,000 uploads of listed updates in
+each encoding, 115 private versions and 673 rotation steps. No node logged a traceback, and the only
+errors were corrupt blobs and full disks.
+
+**The run on separate machines failed**, with P13 "no recovery" after each coordinator's power loss and
+after that of all nodes. These come from the script that polls readiness, which requires every node to be
+ready before the next fault, 15 to 24 s after a restart. All 12 restarts found every Numba cache file
+empty, so coordinators were ready after 23 to 35 s, and aggregators after 5.5 to 8.3 s. That is within the
+60 s that `tests.robustness` allows, and matches the fourth check's 35 s. The script's limit was not
+changed, and the run was not repeated. It showed three new things:
+
+- The cache is not at risk only just after a start. Three aggregators lost files that were about 265 s old.
+  The power loss is simulated, and a real disk's writeback may come sooner.
+- Faults overlapped: twice a coordinator lost power while another was still compiling. Reads stopped for
+  at most 0.9 s.
+- With every cache lost under load, reads resumed 6.9 s after the restart. A sealed round then waited
+  13.4 s, probably for the leader's compiler, and published 26 s after the restart. P18 held, so the
+  fourth check's guess was wrong.
+
+**32 phone waits exceeded 5 s**, during faults within the failure model:
+
+| Seed | Fault | Waits | Longest, s |
+|---|---|---|---|
+| 6000 | Two aggregators receive no packets | 3 | 5.4 |
+| 6000 | A coordinator and two aggregators paused | 8 | 7.7 |
+| 6002 | A coordinator paused and two aggregators killed | 1 | 5.2 |
+| 6002 | A coordinator and an aggregator partitioned, just after another aggregator's restart | 1 | 6.1 |
+| 6003 | Two aggregators paused, and a coordinator's disk full | 2 | 5.7 |
+| 6007 | Two aggregators paused, twice | 7 | 5.2 |
+| 6008 | Two aggregators can send no requests, just after a third's pause | 3 | 6.0 |
+| 6020 | Two aggregators partitioned | 2 | 5.6 |
+| 6020 | A coordinator and an aggregator partitioned | 5 | 6.2 |
+
+Seeds 6000 and 6007 have the small model, whose worst wait in the fourth check was 4.3 s. The fixes do
+not touch the client or failover, and the commits were not compared on the same seeds. In the 7.7 s wait,
+the phone left one paused aggregator after 5.0 s for the other, although an outage reply had listed that
+one 2.6 s earlier.
+
+Not repeated: 5 coordinators on separate machines, replaced machines, devices without TLS, and what the
+fourth check did not repeat.
