@@ -178,7 +178,7 @@ Two limits were sized for 8 MiB: the pool held one such upload or none, and the 
 | The default pool holds four uploads | 61, 63, 65 | 6.1–6.6 | 84, 90, 96 | 11.8–11.9 |
 | The queue holds 128 MiB too | 51, 52, 53 | 6.8–6.9 | | |
 
-A pool for checkpoint buffers was not built. Their page faults are 3–7% of a round's samples, but a
+A pool for checkpoint buffers was not built then (see the next section). Their page faults are 3–7% of a round's samples, but a
 shard has few checkpoints to share them, and slow rounds have no memory to spare.
 
 ## What else a fast round pays for
@@ -191,7 +191,7 @@ rookfl's half of `peers`, alternated on an idle EPYC of family 25:
 |---|---|---|---|
 | Before | 35.2, 34.8, 32.4 | 3.5, 3.2, 3.0 | |
 | One pool of arrays for uploads and checkpoints | 35.7, 30.0, 29.3 | | Kept. It costs 30 MB per aggregator. |
-| etcd writes its database every second, and its Raft heartbeat is halved | 34.0, 32.4, 32.0 | 2.7, 2.5, 2.5 | The first is kept; the second takes slack from elections. |
+| etcd writes its database every second, and its Raft heartbeat is halved | 34.0, 32.4, 32.0 | 2.7, 2.5, 2.5 | Both rejected. The second takes slack from elections; see below for the first. |
 | All nodes poll at the same instants, so that etcd commits them together | 36.7, 32.5, 32.7 | 3.6, 3.0, 2.9 | No gain |
 | The add takes eight float32 updates, not four | 32.9, 32.3, 30.7 | | Rejected: with the pool, `paced` peaked at 3.94, 3.95 and 4.14 GB. |
 | Upload batches of 2 MiB | 33.3, 32.0, 31.3 | | See below |
@@ -203,9 +203,32 @@ A second series started from the pool, the database interval and the add of eigh
 |---|---|---|---|
 | Before | 33.9, 31.3, 32.8 | 60, 57, 59 | |
 | No commit at 128 waiting reports | 34.8, 29.8, 33.7 | | No gain |
-| Batches of 2 MiB once a client has proved fast | 32.2, 29.9, 30.9 | | Kept |
+| Batches of 2 MiB once a client has proved fast | 32.2, 29.9, 30.9 | | Kept without TLS |
 | The SDK starts one timeout per buffer, not per 128 KiB | 35.4, 29.6, 30.3 | 52, 46, 49 | Kept |
 
 Only the SDK's gain and the sum of the first series are outside the noise. Wrong guess: etcd's time
 goes to its JSON gateway, so that gRPC would help. The gateway's handler is an eighth of it; most is
 thread wake-ups and fsyncs, for about 40 transactions a second.
+
+The review found two costs that I had missed. With the longer database interval, a salvage from one
+member lost the last acknowledged write in 4 of 5 trials, against none, so the flag never landed. And a
+cut upload lost up to 1.8 MiB that the kernel held. A plain connection now reads that remainder, and TLS
+keeps its short batches.
+
+What landed, against 6347936, alternated on a noisier host. Server CPU seconds:
+
+| Benchmark | Before | After |
+|---|---|---|
+| `capacity --rounds 1` | 54.7, 57.2, 51.8 | 54.6, 52.3, 48.5 |
+| The same bytes in a 32 MiB model | 71.7, 49.5, 55.5 | 47.3, 48.8, 46.2 |
+| In an 80 MiB model | 124, 86, 80 | 70, 80, 72 |
+| `peers`, ms per update | 10.7, 9.9, 9.8 | 10.4, 9.9, 9.5 |
+
+At 8 MiB the gain is within the noise, and `paced` rose from 3.5–3.6 to 3.7–3.9 GB. The pool stays for
+the large models, where it costs a tenth more memory.
+
+## etcd's log in a long run
+
+etcd keeps five log segments, so `endurance` ended with 1,060 MB of other disk, still rising. With
+`--max-wals=2` it stayed at 675–715 MB from round 1,200 (one run each). Segments that the last snapshot
+needs are kept regardless, and a member with a corrupt snapshot rejoins from the others.
