@@ -167,4 +167,6 @@ printed only "Aborted!", which is what Typer makes of that error. The same windo
 
 An unreadable cache file is now a miss. That replaces the dispatcher's private `_cache`, which a test
 guards. The public `recompile` would reset intact indexes too, and another process could then load one
-signature's code for another. An fsync after compiling would only shorten the window.
+signature's code for another. An fsync after compiling only shortens the window, so I left it out.
+That was wrong: in the next check every power loss emptied the cache again, and coordinators missed
+the checker's readiness limit four times while they compiled. Nodes now fsync the cache as well.

@@ -1,8 +1,12 @@
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
+
+from rookfl.core import kernels
+from rookfl.server.compilation import compile_durably
 
 PROGRAM = """
 from rookfl.core import lazy_numba
@@ -38,3 +42,12 @@ def test_corrupt_cache_is_replaced(tmp_path, pattern, corrupt_content):
         path.write_bytes(corrupt_content(path.read_bytes()))
     assert run_program() == "6.5 0\n"
     assert run_program() == "6.5 1\n"
+
+
+def test_node_fsyncs_the_cache_of_its_kernels(monkeypatch):
+    synced_paths = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_paths.add(Path(file.name)))
+    compile_durably(kernels.compile_kernels)
+    expected = set(Path(kernels._add_batch.stats.cache_path).glob("*_add_batch*.nb?"))
+    assert {path.suffix for path in expected} == {".nbi", ".nbc"}
+    assert expected <= synced_paths

@@ -12,6 +12,7 @@ from rookfl.aggregator.service import Aggregator
 from rookfl.cluster.config import AggregatorConfig, ListenerConfig
 from rookfl.cluster.secret_files import Secret
 from rookfl.core.kernels import compile_kernels
+from rookfl.server.compilation import compile_durably
 from rookfl.server.memory import collect_garbage
 from rookfl.server.runtime import create_runtime
 
@@ -38,7 +39,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             monitoring.overload_seconds += 1
             aggregator.check_ins.record_overload()
 
-        compile_kernels()
+        compile_durably(compile_kernels)
         # A full collection would scan the compiler's objects too, and stall every request.
         gc.freeze()
         async with (

@@ -17,6 +17,7 @@ from rookfl.core.kernels import compile_kernels
 from rookfl.core.optimizers import compile_optimizers
 from rookfl.core.privacy.noise import compile_sampler
 from rookfl.protocol.errors import UnavailableError
+from rookfl.server.compilation import compile_durably
 from rookfl.server.http import create_json_response, create_token_middleware, serve_routes
 from rookfl.server.listener import READY_PATH
 from rookfl.server.runtime import create_runtime
@@ -79,8 +80,7 @@ async def _compile_loops(view: ClusterView, is_compiled: asyncio.Event) -> None:
     # After a restart of all nodes, the compiler would compete for cores with the start of etcd.
     while not view.is_ready:
         await view.changed.wait()
-    for compile_function in (compile_kernels, compile_optimizers, compile_sampler):
-        await asyncio.to_thread(compile_function)
+    await asyncio.to_thread(compile_durably, compile_kernels, compile_optimizers, compile_sampler)
     # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
     gc.freeze()
     is_compiled.set()

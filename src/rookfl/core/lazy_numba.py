@@ -34,6 +34,11 @@ class _LazyDispatcher:
         return _dispatchers[self._function]
 
 
+def get_cache_directories() -> set[str]:
+    """Return the directories of the cached functions that have been called."""
+    return {path for item in list(_dispatchers.values()) if (path := item.stats.cache_path)}
+
+
 def njit(**options: object) -> Callable[[Function], Function]:
     def wrap_function(function: Function) -> Function:
         return cast(Function, _LazyDispatcher(function, options))
