@@ -82,8 +82,10 @@ async def measure_storm(
         cpu_seconds = job.meter.get_cpu_seconds() - start_cpu_seconds
         elapsed_seconds = time.monotonic() - start_at
         uploads = {key: value for batch in await cohort for key, value in batch.items()}
+        # The storm can clear long before the round's deadline.
+        remaining_seconds = start_at - _START_DELAY_SECONDS + deadline_seconds - time.monotonic()
         try:
-            await job.operator.wait_for_version(JOB_ID, 1, 15)
+            await job.operator.wait_for_version(JOB_ID, 1, max(15, remaining_seconds + 5))
         except (RetryableError, TimeoutError):
             is_published = False
         else:
