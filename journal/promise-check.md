@@ -2,9 +2,10 @@
 
 The check was made separately from the writing of the servers and of the history checker: list what
 the project promises, see what the checker covers, and run it on the final code. It has been made
-five times: for the first release (`bac2296`), after job control, privacy and key rotation were added
+six times: for the first release (`bac2296`), after job control, privacy and key rotation were added
 (`1f876d7`), after the speed work (`1e5bdb6`), after the work on start-up, selection and array
-reuse (`f1c5e75`), and for release 0.3.0 (`7f9cfff`). What each found is in `faults-found.md`.
+reuse (`f1c5e75`), for release 0.3.0 (`7f9cfff`), and after Numba's cache was made durable (`673a7c0`).
+What each found is in `faults-found.md`.
 
 ## The promises, and what checks them
 
@@ -281,7 +282,7 @@ added for the first fix. It had 3,063 releases of displaced candidates. No run u
 
 | Servers | Run | Faults | Versions | Violations |
 |---|---|---|---|---|
-| `7f9cfff` | Seeds 6000 to 6008, 400 s on 6 cores (`docs/guarantees.md`) | 334 | 786 | 0 |
+| `7f9cfff` | Seeds 6000 to 6008, 400 s on 6 cores | 334 | 786 | 0 |
 | `7f9cfff` | 3 coordinators and 4 aggregators on separate machines, seed 6020 | 14 | 57 | 4, all of readiness |
 
 No attempt was lost within the failure model. The 9 seeds had over 16,000 uploads of listed updates in
@@ -302,6 +303,19 @@ changed, and the run was not repeated. It showed three new things:
 - With every cache lost under load, reads resumed 6.9 s after the restart. A sealed round then waited
   13.4 s, probably for the leader's compiler, and published 26 s after the restart. P18 held, so the
   fourth check's guess was wrong.
+
+The failover cost in seeds 6000 to 6007, as median and worst in seconds, was:
+
+| Nodes affected | Faults, small and large model | No read | No verdict in a shard | Phone's wait, small model | Phone's wait, large model |
+|---|---|---|---|---|---|
+| Coordinators, leader included | 28, 20 | 0.7, 1.5 | 1.1, 2.4 | 0.8, 2.0 | 1.9, 3.3 |
+| Other coordinators | 13, 12 | 0.5, 1.4 | 1.1, 2.3 | 0.8, 1.8 | 2.2, 3.6 |
+| One aggregator failure domain | 37, 34 | 0.1, 0.8 | 1.6, 3.9 | 2.3, 5.4 | 3.2, 6.1 |
+| The same, with SIGTERM | 5, 3 | 0.1, 0.2 | 0.7, 1.2 | 0.5, 2.1 | 2.0, 4.2 |
+| Coordinators and a domain together | 16, 19 | 0.7, 1.4 | 1.4, 4.2 | 2.6, 7.7 | 3.2, 6.1 |
+
+Some phone waited over 5 s in 8 of their 271 faults within the failure model. After the 8 kills of all
+nodes in the 9 seeds, reads resumed in 2.3 to 3.4 s, and every node was ready in 3.9 to 6.8 s.
 
 **32 phone waits exceeded 5 s**, during faults within the failure model:
 
@@ -324,3 +338,54 @@ one 2.6 s earlier.
 
 Not repeated: 5 coordinators on separate machines, replaced machines, devices without TLS, and what the
 fourth check did not repeat.
+
+## The sixth check
+
+Nodes now fsync Numba's cache before they report ready. The failed run was repeated once, with the same
+seed, load and readiness limit, beside 6 new seeds.
+
+| Servers | Run | Faults | Versions | Violations |
+|---|---|---|---|---|
+| `673a7c0` | Seeds 7000 to 7005, 400 s on 6 cores (`docs/guarantees.md`) | 229 | 594 | 0 |
+| `673a7c0` | 3 coordinators and 4 aggregators on separate machines, seed 6020 | 14 | 66 | 0 |
+
+No attempt was lost within the failure model. The 6 seeds had over 12,000 uploads of listed updates in
+each encoding, 55 private versions and 440 rotation steps. No node logged a traceback, and the only
+errors were corrupt blobs and full disks.
+
+| After a power loss in seed 6020, one run each | `7f9cfff` | `673a7c0` |
+|---|---|---|
+| Restarts that found empty cache files | 12 of 12 | 0 of 12 |
+| Coordinator ready, s | 23 to 35 | 2.6 to 3.6 |
+| Aggregator ready, s | 5.5 to 8.3 | 1.9 to 2.3 |
+| First read after the restart of all nodes, s | 6.9 | 1.8 |
+| First version after that restart, s | 26 | 10 |
+
+The fault schedule was rebuilt from the fifth check's fault records and logs, which give each fault's
+kind, nodes and times. They omit the direction of the two one-way partitions, the sides of the partition
+without a majority, and the size of the load's machine. This run used one partition in each direction,
+separated all three coordinators, and gave the load 4 cores. As before, the first power loss came about
+80 s after the coordinators were ready, so a power loss just after the fsync was not tested.
+
+**22 phone waits exceeded 5 s**, during faults within the failure model:
+
+| Seed | Fault | Waits | Longest, s |
+|---|---|---|---|
+| 7003 | Two aggregators paused, and a coordinator's clock wrong | 3 | 5.2 |
+| 7005 | Two aggregators paused, and a coordinator receives no packets | 18 | 7.6 |
+| 6020 | A coordinator and an aggregator partitioned | 1 | 5.2 |
+
+In seed 7005, the round published without 15 of those uploads, which were refused as stale. The monitors
+logged one paused aggregator as down after 2.1 s, as alive after 2.5 s, and as down again after 4.5 s.
+They logged the other as down only after 4.1 s. Heartbeats that etcd committed late are the likely cause;
+this was not confirmed. The six longest waits tried both paused aggregators in turn, as in the fifth check.
+
+**The storm benchmark's new timeout** was reviewed by reading, and is as strict as it should be. The old
+one ended 15 s after the load. Dropouts keep the round open until its deadline, so a storm that cleared
+after 38 s left no time for publication at 56 s. The wait now lasts at least until 5 s after the deadline.
+It cannot count a retried attempt, since each phone takes one assignment and has finished before the wait.
+The deadline, the quorum and the verification are unchanged. Two older weaknesses remain: a storm that
+lasts its whole duration gets about 11 s after the deadline instead of 5, and a run that does not publish
+prints `"verified": true` and exits with 0, so its reader must look at `published`.
+
+Not repeated: the options of seed 6008, and what the fifth check did not repeat.
