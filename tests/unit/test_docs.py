@@ -10,7 +10,7 @@ from msgspec import inspect
 from rookfl.cli.main import app
 from rookfl.cluster.config import AggregatorConfig, CoordinatorConfig
 from rookfl.cluster.inventory import Inventory
-from rookfl.core.config import JobConfig
+from rookfl.core.config import MANAGED_KEYS, JobConfig
 from rookfl.protocol.errors import HTTP_STATUSES
 from rookfl.simulator.scenario import Scenario
 
@@ -66,7 +66,7 @@ def test_relative_links_and_anchors_resolve():
 def test_every_configuration_key_is_documented(config_type, page_names):
     prose = "".join(read_prose(DOCS_DIRECTORY / name) for name in page_names)
     documented_keys = set(re.findall(r"\w+", " ".join(re.findall(r"`([^`\n]+)`", prose))))
-    assert collect_keys(inspect.type_info(config_type)) - documented_keys == set()
+    assert collect_keys(inspect.type_info(config_type)) - documented_keys - {*MANAGED_KEYS} == set()
 
 
 def test_documented_commands_and_options_exist():

@@ -21,7 +21,7 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.tickets import Ticket
 from rookfl.protocol.updates import UpdateParser
 from rookfl.storage.peers import PutCheckpoint
-from rookfl.storage.records import ShardHead, encode_record, format_gate_key
+from rookfl.storage.records import ShardHead, decode_record, encode_record, format_gate_key
 from rookfl.storage.signals import Signal, wait_for_event
 from rookfl.storage.view import RETRY_SECONDS, ClusterView
 
@@ -234,9 +234,14 @@ class Shard:
         if batch or self._lacks_replica() or self._has_leaving_replica():
             head = await self._create_checkpoint(head)
 
+        # Another release may encode an equal head differently, so etcd compares the stored bytes.
+        content = self._view.snapshot.values.get(head.key)
+        if content is None or decode_record(content, ShardHead) != self.head:
+            self.stop()
+            return
         # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
         expected = {
-            head.key: encode_record(self.head),
+            head.key: content,
             format_gate_key(head.job_id): encode_record(head.round_id),
         }
         # Repeating the same transaction until etcd answers resolves an unknown outcome.

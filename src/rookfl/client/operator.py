@@ -13,9 +13,11 @@ from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS, FailoverClient
 from rookfl.client.transport import Transport
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import Manifest, VersionRecord, decode_manifest
+from rookfl.core.migrations import import_record
+from rookfl.core.unknown_fields import Fields
 from rookfl.protocol import administration
 from rookfl.protocol import operator as wire
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import ClusterStatus, JobStatus
 
 if TYPE_CHECKING:
@@ -48,9 +50,7 @@ class OperatorClient:
         form.add_field("model", model_content, filename="model.safetensors")
         payload = form()
         headers = {"Content-Type": payload.content_type}
-        return await self._client.fetch_message(
-            "PUT", path, JobStatus, self._retry_timeout_seconds, headers, await payload.as_bytes()
-        )
+        return await self._fetch_status("PUT", path, headers, await payload.as_bytes())
 
     async def update_config(self, job_id: str, changes: Mapping[str, object]) -> JobStatus:
         """Apply the JSON merge patch `changes` from the next round on. None restores a default."""
@@ -76,10 +76,10 @@ class OperatorClient:
         return await self._send_command("POST", wire.PRUNE_PATH, job_id, wire.Prune(before_version))
 
     async def get_job(self, job_id: str) -> JobStatus:
-        return await self._get_message(format_job_path(wire.JOB_PATH, job_id), JobStatus)
+        return await self._fetch_status("GET", format_job_path(wire.JOB_PATH, job_id))
 
     async def list_jobs(self) -> list[JobStatus]:
-        return await self._get_message(wire.JOBS_PATH, list[JobStatus])
+        return list(map(_import_status, await self._get_message(wire.JOBS_PATH, list[Fields])))
 
     async def get_cluster(self) -> ClusterStatus:
         return await self._get_message(wire.CLUSTER_PATH, ClusterStatus)
@@ -193,16 +193,30 @@ class OperatorClient:
             "Content-Type": "application/json",
             wire.IDEMPOTENCY_KEY_HEADER: secrets.token_hex(16),
         }
-        return await self._client.fetch_message(
-            method,
-            format_job_path(path, job_id),
-            JobStatus,
-            self._retry_timeout_seconds,
-            headers,
-            msgspec.json.encode(body),
+        path = format_job_path(path, job_id)
+        return await self._fetch_status(method, path, headers, msgspec.json.encode(body))
+
+    async def _fetch_status(
+        self,
+        method: str,
+        path: str,
+        headers: Mapping[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> JobStatus:
+        fields = await self._client.fetch_message(
+            method, path, Fields, self._retry_timeout_seconds, headers, body
         )
+        return _import_status(fields)
 
     async def _get_message(self, path: str, reply_type: type[T]) -> T:
         return await self._client.fetch_message(
             "GET", path, reply_type, self._retry_timeout_seconds
         )
+
+
+def _import_status(fields: Fields) -> JobStatus:
+    """The coordinator may run an earlier or a later release."""
+    try:
+        return import_record(fields, JobStatus)
+    except msgspec.ValidationError as error:
+        raise UnavailableError(f"the job's status is invalid in this release: {error}") from error

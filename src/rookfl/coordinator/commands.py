@@ -15,8 +15,9 @@ from msgspec import structs
 
 from rookfl.coordinator import transitions
 from rookfl.coordinator.replication import BlobReplicator
-from rookfl.core.config import JobConfig, merge_config
+from rookfl.core.config import JobConfig
 from rookfl.core.manifest import decode_manifest
+from rookfl.core.migrations import check_config_format, downgrade_config, upgrade_config
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers import create_optimizer
 from rookfl.core.privacy.rules import find_forbidden_change
@@ -24,7 +25,7 @@ from rookfl.core.publication import Publication, create_initial_version, derive_
 from rookfl.core.tensors import InvalidModelError, Tensors
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.job_config import change_job_config
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId
 from rookfl.storage.records import Job
@@ -55,6 +56,11 @@ class JobCommands:
         """Publish version 0. Repeating the call with the same arguments succeeds."""
         # A plugin's import may take seconds, which must not delay heartbeats.
         await asyncio.to_thread(_check_config, config)
+        if (await self._view.read()).format_version < config.format_version:
+            try:
+                config = downgrade_config(config)
+            except ValueError as error:
+                raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
         try:
             publication = await asyncio.to_thread(create_initial_version, job_id, config, model)
         except InvalidModelError as error:
@@ -78,8 +84,8 @@ class JobCommands:
             return
         # A manifest in an earlier format has another digest.
         content = await self._replicator.read_blob(BlobId(job_id, 0, record.manifest_digest))
-        stored = record.model_digest, decode_manifest(content).config
-        if stored != (publication.record.model_digest, config):
+        stored = record.model_digest, upgrade_config(decode_manifest(content).config)
+        if stored != (publication.record.model_digest, upgrade_config(config)):
             message = f"job {job_id!r} exists with another model or configuration"
             raise RefusalError(ErrorCode.JOB_EXISTS, message)
 
@@ -101,10 +107,10 @@ class JobCommands:
         def change(job: Job) -> Job:
             if job.state == "stopped":
                 raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is stopped")
-            table = merge_config(job.next_config or job.config, changes)
             try:
-                config = convert_job_config(table)
-            except ConfigError as error:
+                config = change_job_config(job.next_config or job.config, changes)
+                check_config_format(config)
+            except (ConfigError, ValueError) as error:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
             _check_config(config)
             if reason := find_forbidden_change(job.config, config):

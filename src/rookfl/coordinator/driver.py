@@ -110,7 +110,9 @@ class JobDriver:
         if snapshot.leader.instance != self._view.node.instance:
             return
         if active is None:
-            if job.selecting_round is None:
+            if job.format_version < snapshot.format_version:
+                await self._commit_job(snapshot, transitions.upgrade_job(job))
+            elif job.selecting_round is None:
                 self._quorum_reached_at = None
             else:
                 await self._open_round(snapshot, job, job.selecting_round)

@@ -14,6 +14,7 @@ from aiohttp import web
 from rookfl.coordinator.commands import MAX_CONFIG_SIZE
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.manifest import VersionRecord
+from rookfl.core.migrations import export_record
 from rookfl.core.tensors import MAX_MODEL_BYTES, InvalidModelError, import_model
 from rookfl.protocol import operator
 from rookfl.protocol.config_files import ConfigError
@@ -65,6 +66,7 @@ class OperatorRoutes:
                 url=node.url,
                 is_alive=node.instance in snapshot.live_nodes,
                 is_ready=node.instance in ready_nodes,
+                format_version=snapshot.heartbeats[node.name].format_version,
             )
             for node in snapshot.nodes.values()
         ]
@@ -193,8 +195,8 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
     return parts
 
 
-def _get_status(snapshot: Snapshot, job: Job) -> JobStatus:
-    return JobStatus(
+def _get_status(snapshot: Snapshot, job: Job) -> dict[str, Any]:
+    status = JobStatus(
         job_id=job.job_id,
         config=job.config,
         next_config=job.next_config,
@@ -207,3 +209,4 @@ def _get_status(snapshot: Snapshot, job: Job) -> JobStatus:
         selecting_round=job.selecting_round,
         ended_rounds=job.ended_rounds,
     )
+    return export_record(status)

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
+from rookfl.core.migrations import upgrade_config
 from rookfl.core.rounds import Phase, Round, advance_round, get_next_cohort_size
 from rookfl.storage.records import Job, Node, ShardHead, get_domain_ranks
 
@@ -42,6 +43,11 @@ def apply_requests(job: Job, now: float) -> Job:
         size = config.cohort_size if is_resized else min(job.cohort_size, config.invitation_limit)
         job = structs.replace(job, config=config, next_config=None, cohort_size=size)
     return update_selection(job, now)
+
+
+def upgrade_job(job: Job) -> Job:
+    """Convert a job that has no active round to the current format, rules and defaults."""
+    return structs.replace(job, config=upgrade_config(job.config))
 
 
 def add_version(job: Job, record: VersionRecord) -> Job:

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import Meta, structs
 
 # Programs build a `JobConfig` from the names in this module.
 from rookfl.core.optimizer_config import AdamConfig as AdamConfig
@@ -14,12 +14,18 @@ from rookfl.core.optimizer_config import OptimizerConfig as OptimizerConfig
 from rookfl.core.optimizer_config import PluginConfig as PluginConfig
 from rookfl.core.optimizer_config import WhitenedConfig as WhitenedConfig
 from rookfl.core.optimizer_config import YogiConfig as YogiConfig
-from rookfl.core.privacy.config import PrivacyConfig
+from rookfl.core.privacy.config import PrivacyConfig, create_private_whitened_config
 from rookfl.core.settings import Fraction as Fraction
 from rookfl.core.settings import LearningRate as LearningRate
 from rookfl.core.settings import PositiveInt as PositiveInt
 from rookfl.core.settings import Seconds as Seconds
 from rookfl.core.settings import Settings as Settings
+from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY, ExtensibleRecord
+
+# The version of manifests and job records, and of the rules by which a round is computed.
+FORMAT_VERSION = 3
+# The fields of `JobConfig` that the cluster sets.
+MANAGED_KEYS = ("format_version", UNKNOWN_FIELDS_KEY)
 
 # The cohort is one etcd value of 17 bytes per device, and etcd accepts 1.5 MiB per request.
 MAX_COHORT_SIZE = 65_536
@@ -43,13 +49,22 @@ MetricBound = Annotated[float, Meta(ge=-1e12, le=1e12)]
 # Devices receive these keys unless the job's `training` table sets them.
 DEFAULT_TRAINING: TrainingSettings = {"proximal_mu": 0.1, "max_step_count": 4}
 
+_DEFAULT_QUORUM = 3000
+# This is below the norm of any useful update, so every device uses its whole share of the budget.
+_PRIVATE_CLIP_NORM = 1e-6
+# The default of a setting that `_resolve_defaults` derives from other settings.
+_DERIVED: Any = msgspec.UNSET
 
-class JobConfig(Settings, frozen=True):
-    """The contents of `job.toml`. docs/configuration.md describes each key."""
+
+class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
+    """The contents of `job.toml`. docs/configuration.md describes each key.
+
+    Every default is resolved here, so that TOML, HTTP and Python give the same job.
+    """
 
     cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] = 6000
     max_cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] | None = None
-    quorum: PositiveInt = 3000
+    quorum: PositiveInt = _DERIVED
     deadline_seconds: Seconds = 150.0
     close_tail_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.2
     short_round_count: Annotated[int, Meta(ge=0, le=2**31)] = 15
@@ -65,9 +80,9 @@ class JobConfig(Settings, frozen=True):
     correct_dropout: bool = True
     max_locale_boost: Annotated[float, Meta(ge=1, le=4)] = 3.0
     max_example_count: PositiveInt = 8
-    clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = 100.0
-    adaptive_clipping: bool = True
-    optimizer: OptimizerConfig = WhitenedConfig()
+    clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = _DERIVED
+    adaptive_clipping: bool = _DERIVED
+    optimizer: OptimizerConfig = _DERIVED
     averaged_tensors: tuple[str, ...] = (
         "*running_mean",
         "*running_var",
@@ -97,7 +112,11 @@ class JobConfig(Settings, frozen=True):
     checkpoint_replica_count: Annotated[int, Meta(ge=1, le=4)] = 1
     verifiable_version_count: PositiveInt = 100
 
+    # Below `FORMAT_VERSION`, rounds follow an earlier release's rules (`migrations.py`).
+    format_version: int = FORMAT_VERSION
+
     def __post_init__(self) -> None:
+        self._resolve_defaults()
         for key, value in self.training.items():
             if isinstance(value, float) and not math.isfinite(value):
                 raise ValueError(f"training.{key} is {value}; expected a finite number")
@@ -127,7 +146,24 @@ class JobConfig(Settings, frozen=True):
         if self.privacy is not None:
             self._check_privacy(self.privacy)
 
+    def _resolve_defaults(self) -> None:
+        privacy, is_small = self.privacy, self.cohort_size < _DEFAULT_QUORUM
+        defaults = {
+            "quorum": (self.cohort_size + 1) // 2 if is_small else _DEFAULT_QUORUM,
+            "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
+            "adaptive_clipping": privacy is None,
+            "optimizer": create_private_whitened_config(privacy) if privacy else WhitenedConfig(),
+        }
+        for key, value in defaults.items():
+            if getattr(self, key) is _DERIVED:
+                structs.force_setattr(self, key, value)
+
     def _check_privacy(self, privacy: PrivacyConfig) -> None:
+        if self.clip_norm == _PRIVATE_CLIP_NORM and not isinstance(self.optimizer, WhitenedConfig):
+            raise ValueError(
+                "clip_norm is required with privacy and this optimizer, because the noise is "
+                "proportional to it; use a norm that most updates exceed"
+            )
         if self.adaptive_clipping:
             raise ValueError(
                 "adaptive_clipping must be false with privacy, because the clip norm would reveal "

@@ -3,10 +3,11 @@
 import msgspec
 from msgspec import Struct
 
-from rookfl.core.config import JobConfig
+from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.evaluation import Evaluation
-from rookfl.core.migrations import FORMAT_VERSION, decode_stored_record
+from rookfl.core.migrations import decode_stored_record, export_record
 from rookfl.core.privacy.config import PrivacyAccount
+from rookfl.core.unknown_fields import ExtensibleRecord
 
 
 class UpdateEntry(Struct, frozen=True):
@@ -56,7 +57,7 @@ class LearningState(Struct, frozen=True):
     tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
 
 
-class VersionRecord(Struct, frozen=True):
+class VersionRecord(ExtensibleRecord, frozen=True):
     """The digests of a published version's blobs. Only a round gives a sum and optimizer state."""
 
     version: int
@@ -110,9 +111,12 @@ class Manifest(Struct, frozen=True, kw_only=True):
     evaluation: Evaluation = msgspec.field(default_factory=dict)
     updates: list[UpdateEntry]
 
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "format_version", self.config.format_version)
+
 
 def encode_manifest(manifest: Manifest) -> bytes:
-    return msgspec.json.encode(manifest, order="deterministic")
+    return msgspec.json.encode(export_record(manifest))
 
 
 def decode_manifest(content: bytes) -> Manifest:

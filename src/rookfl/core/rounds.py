@@ -6,6 +6,7 @@ import math
 from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
+from rookfl.core.unknown_fields import ExtensibleRecord
 
 # Selection of the next cohort starts when this fraction of the closing count has reported.
 _SELECTION_START_FRACTION = 0.95
@@ -50,7 +51,7 @@ class IllegalTransitionError(Exception):
     """`NEXT_PHASES` does not list the requested transition."""
 
 
-class Round(Struct, frozen=True):
+class Round(ExtensibleRecord, frozen=True):
     """One attempt to produce version `base_version + 1`. Times are on the cluster clock."""
 
     round_id: int

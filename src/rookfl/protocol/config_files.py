@@ -9,6 +9,8 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec import inspect
 
+from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY
+
 T = TypeVar("T")
 
 MIN_SECRET_LENGTH = 32
@@ -74,6 +76,7 @@ def _format_choices(config_type: type, message: str) -> str:
             choices += [member.value for member in candidate.cls]
         elif "unknown field" in message:
             choices += [field.name for table in _list_tables(candidate) for field in table.fields]
+    choices = [choice for choice in choices if choice != UNKNOWN_FIELDS_KEY]
     return f"; allowed: {', '.join(map(str, dict.fromkeys(choices)))}" if choices else ""
 
 

@@ -1,28 +1,31 @@
 """Conversion of a job's TOML or JSON table to its configuration."""
 
+from collections.abc import Mapping
 from typing import Any
 
-from rookfl.core.config import JobConfig
-from rookfl.core.privacy.rules import PRIVATE_DEFAULTS, add_optimizer_defaults
-from rookfl.protocol.config_files import ConfigError, convert_config
+import msgspec
+
+from rookfl.core.config import MANAGED_KEYS, JobConfig, merge_config
+from rookfl.protocol.config_files import convert_config
 
 
 def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConfig:
-    """Like `convert_config`, with the defaults that depend on other keys."""
-    table = _convert_whole_floats(table)
+    """Like `convert_config`. An `optimizer` table of the default kind changes the default."""
+    table = {k: value for k, value in _convert_whole_floats(table).items() if k not in MANAGED_KEYS}
     if isinstance(optimizer := table.get("optimizer"), dict):
-        table["optimizer"] = {"kind": "whitened"} | optimizer
-    cohort_size = table.get("cohort_size")
-    if isinstance(cohort_size, int) and cohort_size < JobConfig().quorum:
-        table.setdefault("quorum", max(1, (cohort_size + 1) // 2))
-    if table.get("privacy") is None:
-        return convert_config(table, JobConfig, source)
-    table = PRIVATE_DEFAULTS | table
-    config = convert_config(table, JobConfig, source)
-    try:
-        return convert_config(add_optimizer_defaults(table, config), JobConfig, source)
-    except ValueError as error:
-        raise ConfigError(f"{source}: {error}") from error
+        del table["optimizer"]
+        default = msgspec.to_builtins(convert_config(table, JobConfig, source).optimizer)
+        is_default_kind = optimizer.get("kind", default["kind"]) == default["kind"]
+        table["optimizer"] = default | optimizer if is_default_kind else optimizer
+    return convert_config(table, JobConfig, source)
+
+
+def change_job_config(
+    config: JobConfig, changes: Mapping[str, Any], source: str = "config"
+) -> JobConfig:
+    """Return `config` after the JSON merge patch `changes`. Raises `ConfigError`."""
+    changed = convert_job_config(merge_config(config, changes), source)
+    return msgspec.structs.replace(changed, **{key: getattr(config, key) for key in MANAGED_KEYS})
 
 
 def _convert_whole_floats(table: dict[str, Any]) -> dict[str, Any]:

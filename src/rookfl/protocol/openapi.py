@@ -9,6 +9,7 @@ import msgspec
 
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import Manifest, VersionRecord
+from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY
 from rookfl.protocol import administration as admin
 from rookfl.protocol import device, operator
 from rookfl.protocol.errors import ErrorCode, ErrorReply
@@ -105,6 +106,8 @@ def format_description(version: str) -> str:
     )
     schemas = dict(zip(types, type_schemas, strict=True))
     components["ErrorReply"]["properties"]["code"]["examples"] = list(ErrorCode)
+    for component in components.values():
+        component.get("properties", {}).pop(UNKNOWN_FIELDS_KEY, None)
     paths: Json = {}
     for tag, group in groups.items():
         for operation in group:

@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
+from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.rounds import Progress, Round
 from rookfl.core.settings import Settings
 from rookfl.protocol.device import NonNegativeInt
@@ -69,6 +70,7 @@ class NodeStatus(Struct, frozen=True):
     url: str
     is_alive: bool
     is_ready: bool
+    format_version: int = MIN_NODE_FORMAT_VERSION
 
 
 class ClusterStatus(Struct, frozen=True):

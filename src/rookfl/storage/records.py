@@ -6,16 +6,17 @@ values live outside it.
 
 from collections import Counter
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, cast
 
 import msgspec
 from msgspec import Struct
 
-from rookfl.core.config import MAX_COHORT_SIZE, JobConfig
+from rookfl.core.config import FORMAT_VERSION, MAX_COHORT_SIZE, JobConfig
 from rookfl.core.manifest import RoundPlan, VersionRecord
-from rookfl.core.migrations import FORMAT_VERSION, Fields, decode_stored_record
+from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION, decode_stored_record, export_record
 from rookfl.core.rounds import Round
 from rookfl.core.selection import Cohort, compute_pseudonym
+from rookfl.core.unknown_fields import ExtensibleRecord, Fields, Record, convert_fields
 from rookfl.protocol.operator import JobState, Role
 
 STATE_PREFIX = "state/"
@@ -53,9 +54,11 @@ class Heartbeat(Struct, frozen=True):
     thinned_until: dict[str, float] = {}
     # Of an aggregator's `upload_listener`. It is not in `Node`, which older releases must read.
     upload_url: str | None = None
+    # The highest format that the node reads and writes.
+    format_version: int = MIN_NODE_FORMAT_VERSION
 
 
-class Job(Struct, frozen=True, kw_only=True):
+class Job(ExtensibleRecord, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     job_id: str
     # Makes the job's keys differ from those of an earlier job with the same ID and cluster key.
@@ -77,6 +80,9 @@ class Job(Struct, frozen=True, kw_only=True):
     first_sum_version: int = 0
     # Those of the most recent operator commands, oldest first.
     idempotency_keys: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "format_version", self.config.format_version)
 
     @property
     def latest(self) -> VersionRecord:
@@ -140,7 +146,7 @@ class Invitation(Struct, frozen=True):
     plan: RoundPlan
 
 
-class ShardHead(Struct, frozen=True, kw_only=True):
+class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     """A shard's owner and its last committed checkpoint."""
 
     job_id: str
@@ -163,7 +169,17 @@ class ShardHead(Struct, frozen=True, kw_only=True):
 
 
 def encode_record(record: object) -> bytes:
+    if isinstance(record, ExtensibleRecord):
+        record = export_record(record)
     return msgspec.msgpack.encode(record)
+
+
+def decode_record(content: bytes, record_type: type[Record]) -> Record:
+    if record_type is Job:
+        return cast(Record, decode_job(content))
+    if issubclass(record_type, ExtensibleRecord):
+        return convert_fields(msgspec.msgpack.decode(content, type=dict), record_type)
+    return msgspec.msgpack.decode(content, type=record_type)
 
 
 def decode_job(content: bytes) -> Job:

@@ -6,8 +6,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import TypeVar
 
-import msgspec
-
+from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.rounds import Progress
 from rookfl.protocol.operator import Role
 from rookfl.storage import records
@@ -28,6 +27,12 @@ class Snapshot:
     shard_heads: Mapping[str, list[ShardHead]] = field(default_factory=dict)
     # The nodes whose heartbeat has changed recently, by instance.
     live_nodes: Mapping[str, Node] = field(default_factory=dict)
+
+    @property
+    def format_version(self) -> int:
+        """The highest format that every registered node has. A dead node may return."""
+        versions = (heartbeat.format_version for heartbeat in self.heartbeats.values())
+        return min(versions, default=MIN_NODE_FORMAT_VERSION)
 
     def get_ready_nodes(self, role: Role | None = None) -> dict[str, Node]:
         """Return the live nodes that accept work, by instance. `role` filters them."""
@@ -86,7 +91,7 @@ def decode_snapshot(values: Mapping[str, bytes]) -> Snapshot:
 
     def decode_prefix(prefix: str, record_type: type[Record]) -> dict[str, Record]:
         return {
-            key.removeprefix(prefix): _decode_record(value, record_type)  # type: ignore[misc,arg-type]
+            key.removeprefix(prefix): _decode_record(value, record_type)  # type: ignore[arg-type]
             for key, value in values.items()
             if key.startswith(prefix)
         }
@@ -104,8 +109,4 @@ def decode_snapshot(values: Mapping[str, bytes]) -> Snapshot:
     )
 
 
-@lru_cache(maxsize=1024)
-def _decode_record(value: bytes, record_type: type) -> object:
-    if record_type is Job:
-        return records.decode_job(value)
-    return msgspec.msgpack.decode(value, type=record_type)
+_decode_record = lru_cache(maxsize=1024)(records.decode_record)

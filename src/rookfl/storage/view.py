@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
 
+from rookfl.core.config import FORMAT_VERSION
 from rookfl.core.manifest import VersionRecord
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import records
@@ -164,6 +165,7 @@ class ClusterView:
             self.jobs_with_candidates,
             self.thinned_until,
             self.upload_url,
+            FORMAT_VERSION,
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:

@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from rookfl.core.optimizer_config import WhitenedConfig
 from rookfl.core.settings import Settings
 
 RoundCount = Annotated[int, Meta(ge=1, le=10_000)]
@@ -35,6 +36,19 @@ class PrivacyAccount(Struct, frozen=True):
     spent_epsilon: float = 0.0
     # The blob with the earlier noise and the recent participants. Version 0 has none.
     state_digest: str | None = None
+
+
+def create_private_whitened_config(privacy: PrivacyConfig) -> WhitenedConfig:
+    """Return the defaults that suit noise (journal/differential-privacy.md)."""
+    return WhitenedConfig(
+        # Noise makes the tensors grow with each relative step, so a longer job needs smaller ones.
+        learning_rate=round(min(0.9, 0.6 * (200 / privacy.round_count) ** (1 / 3)), 2),
+        beta1=0.75,
+        beta2=0.8,
+        damping=1.0,
+        decay_rounds=privacy.round_count,
+        tail_rate_fraction=0.12,
+    )
 
 
 def format_budget(config: PrivacyConfig, account: PrivacyAccount) -> str:

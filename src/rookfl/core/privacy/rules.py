@@ -1,43 +1,11 @@
-"""The defaults of a private job, and the models and changes that it refuses."""
-
-from typing import Any
+"""The models and changes that a private job refuses."""
 
 from rookfl.core import tensors
 from rookfl.core.config import JobConfig
-from rookfl.core.optimizer_config import WhitenedConfig
 from rookfl.core.tensors import InvalidModelError, Tensors
 
-# journal/differential-privacy.md has the measurements behind the defaults.
-PRIVATE_DEFAULTS = {"adaptive_clipping": False}
-# This is below the norm of any useful update, so every device uses its whole share of the budget.
-_DEFAULT_CLIP_NORM = 1e-6
 # The state holds 8 bytes per value, and must fit in one request between coordinators.
 _MAX_PARAMETER_COUNT = 48_000_000
-
-
-def add_optimizer_defaults(table: dict[str, Any], config: JobConfig) -> dict[str, Any]:
-    """Return `table`, from which `config` was read, with the defaults that suit noise."""
-    assert config.privacy is not None
-    if not isinstance(config.optimizer, WhitenedConfig):
-        if table.get("clip_norm", _DEFAULT_CLIP_NORM) == _DEFAULT_CLIP_NORM:
-            raise ValueError(
-                "clip_norm is required with privacy and this optimizer, because the noise is "
-                "proportional to it; use a norm that most updates exceed"
-            )
-        return table
-    round_count = config.privacy.round_count
-    optimizer = {
-        "kind": "whitened",
-        # Noise makes the tensors grow with each relative step, so a longer job needs smaller ones.
-        "learning_rate": round(min(0.9, 0.6 * (200 / round_count) ** (1 / 3)), 2),
-        "beta1": 0.75,
-        "beta2": 0.8,
-        "damping": 1.0,
-        "decay_rounds": round_count,
-        "tail_rate_fraction": 0.12,
-    }
-    optimizer |= table.get("optimizer", {})
-    return {"clip_norm": _DEFAULT_CLIP_NORM, **table, "optimizer": optimizer}
 
 
 def check_model(config: JobConfig, model: Tensors) -> None:

@@ -1,0 +1,90 @@
+"""Unknown fields, and the conversion of configurations between formats."""
+
+import msgspec
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec import structs
+
+from rookfl.coordinator import transitions
+from rookfl.core.config import FORMAT_VERSION, AdamConfig, JobConfig
+from rookfl.core.manifest import VersionRecord
+from rookfl.core.migrations import downgrade_config
+from rookfl.core.privacy.config import PrivacyAccount, PrivacyConfig
+from rookfl.core.rounds import Phase, advance_round
+from rookfl.protocol.job_config import change_job_config, convert_job_config
+from rookfl.storage.records import decode_job, encode_record
+
+PRIVACY = PrivacyConfig(epsilon=5, delta=1e-8)
+CONFIGS = [
+    JobConfig(),
+    JobConfig(cohort_size=10, deadline_seconds=7.0),
+    JobConfig(cohort_size=65_536, quorum=60_000),
+    JobConfig(optimizer=AdamConfig(learning_rate=0.5), adaptive_clipping=False),
+    JobConfig(privacy=PRIVACY),
+    JobConfig(privacy=PRIVACY, optimizer=AdamConfig(), clip_norm=100.0),
+]
+TABLE_PATHS = [
+    (),
+    ("config",),
+    ("config", "optimizer"),
+    ("config", "privacy"),
+    ("selecting_round",),
+    ("recent_versions", 0),
+    ("recent_versions", 0, "privacy"),
+]
+VALUES = st.recursive(
+    st.none() | st.integers(-5, 5) | st.binary(max_size=3) | st.text(max_size=3),
+    lambda values: st.lists(values, max_size=2) | st.dictionaries(st.just("key"), values),
+)
+
+
+def create_job(config):
+    record = VersionRecord(0, 0, "a", "b", 1, None, None, privacy=PrivacyAccount(1.0))
+    return transitions.create_job("job", "salt", config, record, 0.0)
+
+
+@given(st.dictionaries(st.sampled_from(TABLE_PATHS), VALUES))
+def test_unknown_fields_survive_a_rewrite(added_values):
+    fields = msgspec.msgpack.decode(encode_record(create_job(JobConfig(privacy=PRIVACY))))
+    for path, value in added_values.items():
+        table = fields
+        for key in path:
+            table = table[key]
+        table["added"] = value
+    job = decode_job(msgspec.msgpack.encode(fields))
+    config = change_job_config(job.config, {"deadline_seconds": 9.0})
+    fields["config"]["deadline_seconds"] = 9.0
+    assert msgspec.msgpack.decode(encode_record(structs.replace(job, config=config))) == fields
+
+
+def test_unknown_fields_move_with_their_round():
+    fields = msgspec.msgpack.decode(encode_record(create_job(JobConfig())))
+    fields["selecting_round"]["added"] = 1
+    job = decode_job(msgspec.msgpack.encode(fields))
+    opened = advance_round(job.selecting_round, Phase.OPEN, 1.0)
+    job = structs.replace(job, active_round=opened, selecting_round=None)
+    fields = msgspec.msgpack.decode(encode_record(transitions.update_selection(job, 2.0)))
+    assert fields["active_round"]["added"] == 1
+    assert "added" not in fields["selecting_round"]
+
+
+@pytest.mark.parametrize("config", CONFIGS)
+def test_job_created_during_an_upgrade_ends_with_its_requested_settings(config):
+    job = create_job(downgrade_config(config))
+    content = encode_record(job)
+    fields = msgspec.msgpack.decode(content)
+    assert (fields["format_version"], len(fields["config"])) == (2, 28)
+    assert decode_job(content) == job
+    upgraded = decode_job(encode_record(transitions.upgrade_job(job)))
+    assert (upgraded.format_version, upgraded.config) == (FORMAT_VERSION, config)
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [{}, {"cohort_size": 7}, {"privacy": PRIVACY}, {"privacy": PRIVACY, "cohort_size": 100}],
+)
+def test_constructor_and_table_give_the_same_job(settings):
+    config = JobConfig(**settings)
+    assert convert_job_config(msgspec.to_builtins(settings)) == config
+    assert convert_job_config(msgspec.json.decode(msgspec.json.encode(config))) == config
