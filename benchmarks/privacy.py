@@ -12,10 +12,10 @@ from benchmarks.accuracy import centralized
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
-from benchmarks.accuracy.workers import create_worker_pool
 from rookfl.core.privacy.mechanism import decode_state
 from rookfl.core.selection import compute_pseudonym
 from rookfl.protocol.job_config import convert_job_config
+from testkit.workers import create_worker_pool
 
 DELTA = 1e-8
 
@@ -24,7 +24,7 @@ class PrivateJob(InProcessJob):
     """Invites only the phones that the participation limit admits, as the leader does."""
 
     def draw_invitations(self, round_id, count):
-        content = self._latest.blobs.get(self._latest.record.privacy_digest)
+        content = self.latest.blobs.get(self.latest.record.privacy_digest)
         participants = decode_state(content).participants
         drawn_count, eligible = 0, []
         while len(eligible) < count:
@@ -35,10 +35,10 @@ class PrivateJob(InProcessJob):
             eligible = list(itertools.compress(candidates.values(), is_eligible))
         return eligible[:count]
 
-    def sum_updates(self, plan, reports):
-        accumulator = super().sum_updates(plan, reports)
+    def sum_updates(self, round_id, plan, invitations, *arguments):
+        accumulator = super().sum_updates(round_id, plan, invitations, *arguments)
         for index, entry in accumulator.entries.items():
-            pseudonym = _get_pseudonym(reports[int(index)][1]).hex()
+            pseudonym = _get_pseudonym(invitations[int(index)][0]).hex()
             accumulator.entries[index] = structs.replace(entry, pseudonym=pseudonym)
         return accumulator
 

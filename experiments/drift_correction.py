@@ -12,16 +12,16 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 from msgspec import structs
 
-from benchmarks.accuracy.cache import cache_on_disk
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.local_training import apply_sgd_step
 from benchmarks.accuracy.recipes import create_default_recipe
 from rookfl.client.drift import DriftCorrection
 from rookfl.client.training import AssignedTraining
-from rookfl.core.control_variates import CONTROL_PREFIX, add_controls, split_controls
+from rookfl.core.control_variates import CONTROL_PREFIX, split_controls
 from rookfl.core.tensors import flatten_tensors, get_schema, split_vector
 from rookfl.simulator.model import PRESET_SIZES, compute_gradients, iterate_batches
+from testkit.cache import cache_on_disk
 
 SIZES = PRESET_SIZES["small"]
 COHORT_SIZE = 1500
@@ -44,9 +44,9 @@ class StratumScaffoldJob(InProcessJob):
         super().__init__(*arguments)
         self.global_term, self.stratum_terms = None, {}
 
-    def sum_updates(self, plan, reports):
+    def sum_updates(self, round_id, plan, *arguments):
         self.sums, self.counts = defaultdict(float), Counter()
-        accumulator = super().sum_updates(plan, reports)
+        accumulator = super().sum_updates(round_id, plan, *arguments)
         self.stratum_terms |= {name: self.sums[name] / self.counts[name] for name in self.counts}
         self.global_term = sum(
             stratum.invited_count / COHORT_SIZE * self.stratum_terms.get(name, 0)
@@ -74,10 +74,9 @@ class ControlTensorJob(InProcessJob):
 
     def __init__(self, case, config, split):
         super().__init__(case, structs.replace(config, control_variates=True), split)
-        self.model = add_controls(self.model, ())
 
     def compute_delta(self, base, examples, seed, stratum):
-        training = AssignedTraining(self._config.assigned_training)
+        training = AssignedTraining(self.config.assigned_training)
         model, training.controls = split_controls(split_vector(base.copy(), get_schema(self.model)))
         drift = DriftCorrection(model, training, lambda: compute_gradients(model, examples))
         for indices in iterate_batches(len(examples), self.settings, seed):

@@ -19,7 +19,6 @@ import numpy as np
 from msgspec import Struct
 
 from benchmarks.accuracy.cases import CASES, draw_invitations
-from benchmarks.accuracy.codecs import apply_encoding
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.recipes import create_default_recipe
 from rookfl.core import tensors, weighting
@@ -28,6 +27,7 @@ from rookfl.core.manifest import LearningState, UpdateEntry
 from rookfl.core.optimizers import compute_step
 from rookfl.core.selection import format_stratum
 from rookfl.simulator import model as next_word
+from testkit.codecs import Codec
 
 
 class Arm(Struct, frozen=True, forbid_unknown_fields=True):
@@ -128,7 +128,8 @@ def run_arm(text):
         if arm.weight_quantile:
             cap = np.quantile(corrections, arm.weight_quantile)
         base = tensors.flatten_tensors(job.model)
-        apply_encoding(base, schema, config.download_encoding)
+        Codec(schema, config.download_encoding).apply_encoding(base)
+        codec = Codec(schema, arm.upload_encoding, generator)
         total, entries = noise.copy(), []
         for stratum, correction, (phone, behavior, examples) in zip(
             strata, corrections, invitations, strict=True
@@ -136,7 +137,7 @@ def run_arm(text):
             if behavior.dropout:
                 continue
             delta = job.compute_delta(base, examples, behavior.training_seed, stratum)
-            apply_encoding(delta, schema, arm.upload_encoding, generator)
+            codec.apply_encoding(delta)
             delta[-job.model["output.weight"].size :] *= arm.output_layer_scale
             weight = min(1, correction / cap) * min(1, phone.example_count / arm.max_example_count)
             delta *= weight * min(1, arm.clip_norm / (math.sqrt(delta @ delta) + 1e-30))

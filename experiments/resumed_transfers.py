@@ -10,14 +10,14 @@ from random import Random
 
 import numpy as np
 
-from benchmarks.accuracy import timeline
 from benchmarks.accuracy.cases import CASES, draw_invitations
-from benchmarks.accuracy.codecs import count_encoded_bytes
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import LearningState
 from rookfl.core.selection import format_stratum
 from rookfl.core.weighting import create_plan
 from rookfl.simulator.model import count_trained_examples, parse_sgd_settings
+from testkit import timeline
+from testkit.codecs import count_encoded_bytes
 
 CONFIG = JobConfig()
 RECONNECT_SECONDS = 1.0

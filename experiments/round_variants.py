@@ -11,12 +11,12 @@ from random import Random
 import numpy as np
 from msgspec import structs
 
-from benchmarks.accuracy.cache import cache_on_disk
 from benchmarks.accuracy.cases import draw_invitations
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.recipes import create_default_recipe
 from experiments.recipe_ablations import compare_arms
 from rookfl.simulator.model import compute_accuracies
+from testkit.cache import cache_on_disk
 
 
 def scale_weights(plan, get_factor):
@@ -50,9 +50,9 @@ class ErrorWeightedJob(InProcessJob):
         mean = np.mean(list(errors.values()) or 1)
         return scale_weights(plan, lambda name: (errors.get(name, mean) / mean) ** self.parameter)
 
-    def sum_updates(self, plan, reports):
+    def sum_updates(self, round_id, plan, invitations, strata, *arguments):
         examples = defaultdict(list)
-        for stratum, _, _, phone_examples in reports:
+        for stratum, (_, _, phone_examples) in zip(strata, invitations, strict=True):
             examples[stratum].append(phone_examples[:32])
         sets = [np.concatenate(arrays) for arrays in examples.values()]
         self.errors = self.errors or {}
@@ -60,21 +60,22 @@ class ErrorWeightedJob(InProcessJob):
             weight = len(examples[name]) / (len(examples[name]) + 100)
             previous = self.errors.get(name, 100 - accuracy)
             self.errors[name] = previous + weight * (100 - accuracy - previous)
-        return super().sum_updates(plan, reports)
+        return super().sum_updates(round_id, plan, invitations, strata, *arguments)
 
 
 class OracleMixJob(InProcessJob):
     """Weights the true dialects equally, which no server can. It bounds what a mix can gain."""
 
-    def sum_updates(self, plan, reports):
-        counts = Counter(phone.dialect for _, phone, _, _ in reports)
+    def sum_updates(self, round_id, plan, invitations, strata, *arguments):
+        counts = Counter(phone.dialect for phone, _, _ in invitations)
         stratum = next(iter(plan.strata.values()))
-        strata = {
+        dialect_plans = {
             f"{dialect}/0": structs.replace(stratum, correction_weight=min(4096, 20_000 // count))
             for dialect, count in counts.items()
         }
-        reports = [(f"{report[1].dialect}/0", *report[1:]) for report in reports]
-        return super().sum_updates(structs.replace(plan, strata=strata), reports)
+        plan = structs.replace(plan, strata=dialect_plans)
+        strata = [f"{phone.dialect}/0" for phone, _, _ in invitations]
+        return super().sum_updates(round_id, plan, invitations, strata, *arguments)
 
 
 class TiltedJob(InProcessJob):

@@ -8,7 +8,6 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from benchmarks.accuracy.cache import cache_on_disk
 from experiments.torch_tasks import TASKS, TorchTask
 from rookfl.core import tensors
 from rookfl.core.accumulator import Accumulator, NonFiniteUpdateError
@@ -18,6 +17,7 @@ from rookfl.core.publication import InvalidRoundError, create_initial_version, d
 from rookfl.core.tensor_scales import expand_tensor_scales
 from rookfl.core.weighting import create_plan
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
+from testkit.cache import cache_on_disk
 
 STRATUM = "en/0"
 ROUND_COUNT = 60

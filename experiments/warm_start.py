@@ -8,7 +8,6 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from benchmarks.accuracy.cache import cache_on_disk
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.recipes import CONTROL_SETTINGS, create_control, create_default_recipe
@@ -16,6 +15,7 @@ from rookfl.core.config import WhitenedConfig
 from rookfl.core.whitened_optimizer import is_model_trained
 from rookfl.simulator.language import Language
 from rookfl.simulator.model import compute_accuracies, create_model
+from testkit.cache import cache_on_disk
 
 CASE = CASES["default"].replace_seed(101)
 REPORTED_ROUNDS = (1, 2, 5, 10, 20, 40, 60)

@@ -14,8 +14,8 @@ from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import run_recipe
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
 from benchmarks.accuracy.recipes import create_recipes
-from benchmarks.accuracy.workers import create_worker_pool
 from rookfl.simulator.language import Language
+from testkit.workers import create_worker_pool
 
 _FEDADAM_RECIPES = ("rookfl", "fedadam-first", "fedadam-deadline")
 

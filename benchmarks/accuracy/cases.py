@@ -6,9 +6,9 @@ from random import Random
 
 from msgspec import Struct, structs
 
-from benchmarks.accuracy.cache import cache_on_disk
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Distribution, DropoutConfig, Group, Scenario
+from testkit.cache import cache_on_disk
 
 _BLOCK_SIZE = 500
 _SECONDS_PER_DAY = 86_400

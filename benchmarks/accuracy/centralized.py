@@ -4,11 +4,11 @@ import itertools
 
 import numpy as np
 
-from benchmarks.accuracy.cache import cache_on_disk
 from rookfl.core.tensors import flatten_tensors, get_schema, split_vector
 from rookfl.simulator.language import DIALECT_COUNT, VOCABULARY_SIZE
 from rookfl.simulator.model import compute_accuracies, compute_gradients, create_model
 from rookfl.simulator.population import Population
+from testkit.cache import cache_on_disk
 
 MIXES = ("pooled", "balanced")
 LEARNING_RATES = (0.003, 0.01, 0.03)

@@ -21,7 +21,6 @@ from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.centralized import compute_bayes_accuracy
 from benchmarks.accuracy.in_process import run_recipe
 from benchmarks.accuracy.recipes import create_default_recipe
-from benchmarks.accuracy.timeline import PARAMETER_COUNT
 from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LocalCluster
@@ -30,6 +29,7 @@ from rookfl.simulator.language import Language
 from rookfl.simulator.model import Preset, compute_accuracies, create_model
 from rookfl.simulator.participation import Target
 from rookfl.simulator.simulation import Simulation
+from testkit.timeline import PARAMETER_COUNT
 
 JOB_ID = "accuracy"
 # Phones that are still busy with one round cannot join the next one.

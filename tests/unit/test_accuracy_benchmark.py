@@ -4,14 +4,15 @@ import numpy as np
 import pytest
 
 from benchmarks.accuracy.cases import CASES
-from benchmarks.accuracy.codecs import apply_encoding
-from benchmarks.accuracy.in_process import Attempt, InProcessJob
+from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run
 from benchmarks.accuracy.recipes import create_default_recipe
 from rookfl.core.tensors import flatten_tensors, get_schema
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
+from testkit.codecs import Codec
+from testkit.virtual_job import Attempt
 
 
 @pytest.mark.parametrize("example_count", [1, 37, 200])
@@ -40,7 +41,7 @@ def test_encoding_matches_the_wire_format(encoding):
     model["embedding"][:20] = 0
     content = encode_quantized(model, encoding, generator=np.random.default_rng(1))
     vector = flatten_tensors(model)
-    apply_encoding(vector, get_schema(model), encoding, np.random.default_rng(1))
+    Codec(get_schema(model), encoding, np.random.default_rng(1)).apply_encoding(vector)
     np.testing.assert_array_equal(vector, flatten_tensors(decode_quantized(content)))
 
 

@@ -7,7 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.tensors import flatten_tensors, get_schema
-from rookfl.simulator.language import DIALECT_COUNT, SHARED_WORD_COUNT, Language, get_own_words
+from rookfl.simulator.language import DIALECT_COUNT, Language
 from rookfl.simulator.population import DropoutPhase, Population
 from rookfl.simulator.scenario import Distribution, DropoutConfig, FaultConfig, Group, Scenario
 from rookfl.simulator.synthetic_deltas import SyntheticDeltas
@@ -44,7 +44,10 @@ def test_text_is_one_chain_of_the_dialects_words(user, dialect, example_count):
     examples = POPULATION.language.generate_examples(user, dialect, example_count)
     assert examples.shape == (example_count, 3)
     assert np.array_equal(examples[1:, :2], examples[:-1, 1:])
-    assert set(examples.ravel()) <= {*range(SHARED_WORD_COUNT), *get_own_words(dialect)}
+    assert set(examples.ravel()) <= {
+        *range(POPULATION.language.config.shared_word_count),
+        *POPULATION.language.get_own_words(dialect),
+    }
 
 
 def test_other_seeds_give_other_phones_and_languages():

@@ -9,13 +9,7 @@ from statistics import NormalDist
 import numpy as np
 from msgspec import Struct
 
-from rookfl.simulator.language import (
-    DIALECT_COUNT,
-    Categorical,
-    Examples,
-    Language,
-    get_dialect_position,
-)
+from rookfl.simulator.language import Categorical, Examples, Language
 from rookfl.simulator.scenario import MAX_EXAMPLE_COUNT, Distribution, Group, Scenario
 
 _LINK_CLASS_BOUNDS_MBIT_PER_SECOND = (2, 5, 12)
@@ -74,14 +68,22 @@ class Behavior(Struct, frozen=True):
 class Population:
     def __init__(self, scenario: Scenario) -> None:
         self.scenario = scenario
-        self.language = Language(scenario.language_seed)
+        self.language = Language(scenario.language_seed, scenario.language)
         self._group_mix = Categorical([group.share for group in scenario.groups])
         self._dialect_mixes = [
             Categorical(list(group.dialect_weights or self.language.dialect_weights))
             for group in scenario.groups
         ]
+        dialects = range(scenario.language.dialect_count)
+        positions = list(map(self.language.get_dialect_position, dialects))
+        self._mean_qualities = [
+            [group.quality_mean + group.quality_spread * (1 - 2 * value) for value in positions]
+            for group in scenario.groups
+        ]
         self._dropout_intercepts = list(
-            map(_solve_dropout_intercept, scenario.groups, self._dialect_mixes)
+            map(
+                _solve_dropout_intercept, scenario.groups, self._dialect_mixes, self._mean_qualities
+            )
         )
 
     def derive_phone(self, device_index: int) -> Phone:
@@ -89,14 +91,19 @@ class Population:
         random = Random(f"phone/{self.scenario.seed}/{device_id}")
         group_index = self._group_mix.draw_index(random)
         group = self.scenario.groups[group_index]
-        dialect = self._dialect_mixes[group_index].draw_index(random)
-        quality = _get_mean_quality(group, dialect) + random.gauss(0, group.quality_sigma)
+        dialect, quality = self._draw_dialect_and_quality(group_index, random)
         locale = random.choice(group.locales)
         if random.random() < group.locale_match_probability:
-            locale = group.locales[dialect * len(group.locales) // DIALECT_COUNT]
+            dialect_count = self.scenario.language.dialect_count
+            locale = group.locales[dialect * len(group.locales) // dialect_count]
         measured_quality = random.gauss(quality, _MEASURED_QUALITY_SIGMA)
-        measured_speed = _compute_value(group.upload_mbit_per_second, measured_quality, 0)
         example_count = round(_compute_value(group.example_count, quality, random.gauss()))
+        examples_per_second = _compute_value(group.examples_per_second, quality, random.gauss())
+        if random.random() < group.stale_link_class_probability:
+            _, measured_quality = self._draw_dialect_and_quality(group_index, random)
+        measured_speed = _compute_value(group.upload_mbit_per_second, measured_quality, 0)
+        if variants := [variant for variant in group.locale_variants if variant.locale == locale]:
+            locale = random.choices(variants, [variant.weight for variant in variants])[0].name
         return Phone(
             device_id=device_id,
             group_index=group_index,
@@ -105,7 +112,7 @@ class Population:
             locale=locale,
             link_class=bisect(_LINK_CLASS_BOUNDS_MBIT_PER_SECOND, measured_speed),
             example_count=min(max(example_count, 1), MAX_EXAMPLE_COUNT),
-            examples_per_second=_compute_value(group.examples_per_second, quality, random.gauss()),
+            examples_per_second=examples_per_second,
             dropout_probability=_compute_dropout_probability(
                 group, self._dropout_intercepts[group_index], quality
             ),
@@ -154,14 +161,15 @@ class Population:
         previous, following = (values[(int(index) + step) % len(values)] for step in (0, 1))
         return previous + fraction * (following - previous)
 
+    def _draw_dialect_and_quality(self, group_index: int, random: Random) -> tuple[int, float]:
+        dialect = self._dialect_mixes[group_index].draw_index(random)
+        deviation = random.gauss(0, self.scenario.groups[group_index].quality_sigma)
+        return dialect, self._mean_qualities[group_index][dialect] + deviation
+
 
 def _compute_value(distribution: Distribution, quality: float, normal_deviate: float) -> float:
     exponent = distribution.quality_exponent * quality + distribution.sigma * normal_deviate
     return min(max(distribution.median * math.exp(exponent), distribution.min), distribution.max)
-
-
-def _get_mean_quality(group: Group, dialect: int) -> float:
-    return group.quality_mean + group.quality_spread * (1 - 2 * get_dialect_position(dialect))
 
 
 def _compute_dropout_probability(group: Group, intercept: float, quality: float) -> float:
@@ -170,13 +178,13 @@ def _compute_dropout_probability(group: Group, intercept: float, quality: float)
     return max(_DROPOUT_PROBABILITY_CEILING, group.dropout.rate) * logistic
 
 
-def _solve_dropout_intercept(group: Group, dialect_mix: Categorical) -> float:
+def _solve_dropout_intercept(
+    group: Group, dialect_mix: Categorical, mean_qualities: list[float]
+) -> float:
     """Bisect for the intercept at which the group's mean dropout probability is `dropout.rate`."""
     deviates = [NormalDist().inv_cdf((index + 0.5) / 32) for index in range(32)]
     qualities = [
-        _get_mean_quality(group, dialect) + group.quality_sigma * deviate
-        for dialect in range(DIALECT_COUNT)
-        for deviate in deviates
+        mean + group.quality_sigma * deviate for mean in mean_qualities for deviate in deviates
     ]
     weights = np.repeat(dialect_mix.probabilities, len(deviates))
     low, high = -256.0, 256.0

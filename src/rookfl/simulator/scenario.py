@@ -7,7 +7,6 @@ from msgspec import Meta
 
 from rookfl.core.config import Fraction, PositiveInt, Seconds, Settings
 from rookfl.protocol.device import CheckIn
-from rookfl.simulator.language import DIALECT_COUNT
 
 MAX_EXAMPLE_COUNT = 100_000
 
@@ -39,6 +38,24 @@ class Distribution(Settings, frozen=True):
             )
 
 
+class LanguageConfig(Settings, frozen=True):
+    """The sizes and probabilities from which `language_seed` draws a synthetic language."""
+
+    dialect_count: Annotated[int, Meta(ge=1, le=256)] = 24
+    shared_word_count: Annotated[int, Meta(ge=3, le=1024)] = 128
+    own_word_count: Annotated[int, Meta(ge=3, le=64)] = 16
+    context_class_count: Annotated[int, Meta(ge=1, le=8)] = 2
+    dialect_zipf_exponent: Sigma = 0.5
+    word_zipf_exponent: Annotated[float, Meta(ge=0, le=2)] = 1.0
+    contested_row_probability: Fraction = 0.8
+    dialect_row_probability: Fraction = 0.1
+    successor_probability: Annotated[float, Meta(ge=0, le=0.95)] = 0.85
+
+    @property
+    def vocabulary_size(self) -> int:
+        return self.shared_word_count + self.dialect_count * self.own_word_count
+
+
 class DropoutConfig(Settings, frozen=True):
     """How often an assigned phone vanishes, and in which phase."""
 
@@ -66,16 +83,23 @@ class FaultConfig(Settings, frozen=True):
     late_upload: Fraction = 0.0
 
 
+class LocaleVariant(Settings, frozen=True):
+    """A phone of `locale` declares the `name` of one of its variants, drawn by `weight`."""
+
+    locale: str
+    name: str
+    weight: Magnitude = 1.0
+
+
 class Group(Settings, frozen=True):
     share: Weight = 1.0
-    dialect_weights: (
-        Annotated[tuple[Weight, ...], Meta(min_length=DIALECT_COUNT, max_length=DIALECT_COUNT)]
-        | None
-    ) = None
+    dialect_weights: tuple[Weight, ...] | None = None
     locales: Annotated[tuple[str, ...], Meta(min_length=1)] = tuple(
         f"region-{index}" for index in range(8)
     )
     locale_match_probability: Fraction = 0.8
+    locale_variants: tuple[LocaleVariant, ...] = ()
+    stale_link_class_probability: Fraction = 0.0
 
     quality_mean: Coefficient = 0.0
     quality_spread: Coefficient = 2.0
@@ -94,7 +118,12 @@ class Group(Settings, frozen=True):
     def __post_init__(self) -> None:
         if self.dialect_weights is not None:
             _check_weights("dialect_weights", list(self.dialect_weights))
-        for locale in self.locales:
+        for variant in self.locale_variants:
+            if variant.locale not in self.locales:
+                raise ValueError(
+                    f"locale_variants has the locale {variant.locale!r}, which is not in locales"
+                )
+        for locale in (*self.locales, *(variant.name for variant in self.locale_variants)):
             try:
                 msgspec.convert({"locale": locale}, CheckIn)
             except msgspec.ValidationError as error:
@@ -104,6 +133,7 @@ class Group(Settings, frozen=True):
 class Scenario(Settings, frozen=True):
     seed: Seed = 1
     language_seed: Seed = 1
+    language: LanguageConfig = LanguageConfig()
     population_size: PositiveInt = 40_000_000
     available_count: Annotated[int, Meta(ge=1, le=10_000_000)] = 800_000
     session_seconds: Seconds = 3600.0
@@ -122,3 +152,9 @@ class Scenario(Settings, frozen=True):
                 f"population_size ({self.population_size})"
             )
         _check_weights("the groups' shares", [group.share for group in self.groups])
+        for index, group in enumerate(self.groups):
+            if group.dialect_weights and len(group.dialect_weights) != self.language.dialect_count:
+                raise ValueError(
+                    f"groups[{index}].dialect_weights has length {len(group.dialect_weights)}; "
+                    f"expected language.dialect_count ({self.language.dialect_count})"
+                )

@@ -1,14 +1,26 @@
 """Optional reuse of generated phones and finished runs between invocations."""
 
+import contextlib
 import functools
 import hashlib
 import os
 import pickle
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 # An entry's key is the function's name and arguments. Empty the directory after a code change.
-CACHE_VARIABLE = "ROOKFL_ACCURACY_CACHE"
+CACHE_VARIABLE = "ROOKFL_BENCHMARK_CACHE"
+
+
+@contextlib.contextmanager
+def ensure_cache_directory():
+    """Use a temporary directory, also in new processes, unless `CACHE_VARIABLE` is set."""
+    with (
+        tempfile.TemporaryDirectory(prefix="rookfl-cache-") as directory,
+        mock.patch.dict(os.environ, {CACHE_VARIABLE: os.environ.get(CACHE_VARIABLE, directory)}),
+    ):
+        yield
 
 
 def cache_on_disk(function):

@@ -1,0 +1,1 @@
+"""Default settings on generated languages, models and populations (docs/learning.md)."""

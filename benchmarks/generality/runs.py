@@ -1,0 +1,62 @@
+"""One federated run of a case."""
+
+import numpy as np
+import torch
+from msgspec import Struct
+
+from benchmarks.generality import variants
+from benchmarks.generality.centralized import create_initial_model
+from benchmarks.generality.dataset import get_dataset
+from benchmarks.generality.task import CaseTask
+from rookfl.protocol.job_config import convert_job_config
+from testkit.virtual_job import VirtualJob
+
+ROUND_COUNT = 60
+LAST_VERSION_COUNT = 10
+ARMS = ("default", *variants.FAULTS, *variants.ORACLES)
+
+
+class Run(Struct, frozen=True):
+    # Of every version from 0, with dialects weighted equally.
+    accuracies: list[float]
+    seconds_per_round: float
+    dropout_percent: float
+
+    @property
+    def last_accuracies(self):
+        return self.accuracies[-LAST_VERSION_COUNT:]
+
+    @property
+    def accuracy(self):
+        return float(np.mean(self.last_accuracies))
+
+
+def create_job(case, config, task, job_type=VirtualJob):
+    # The softmax of a converged model has denormal values, which are slow.
+    torch.set_flush_denormal(True)
+    dataset = get_dataset(case.scenario)
+    return job_type(config, create_initial_model(case), dataset, task, case.scenario.seed)
+
+
+def run_job(job, round_count=ROUND_COUNT):
+    initial_accuracies = job.task.compute_accuracies(job.model)
+    with np.errstate(over="ignore", invalid="ignore"):
+        attempts = job.run_attempts(round_count)
+    accuracies = [initial_accuracies, *(a.accuracies for a in attempts if a.accuracies)]
+    return Run(
+        np.mean(accuracies, axis=1).tolist(),
+        float(np.mean([attempt.seconds for attempt in attempts])),
+        100 * float(np.mean([a.dropout_count / a.invited_count for a in attempts])),
+    )
+
+
+def run_arm(case, arm="default", settings=None, round_count=ROUND_COUNT, split="test"):
+    """`settings` is the table of a `job.toml`, and `arm` one of `ARMS`."""
+    settings, task = settings or {}, CaseTask(case, split)
+    if arm in variants.FAULTS:
+        task = variants.FaultyTask(case, split, arm)
+    elif arm in variants.ORACLES:
+        settings, task = variants.ORACLE_SETTINGS | settings, variants.OracleTask(case, split, arm)
+    elif arm != "default":
+        raise ValueError(f"arm is {arm!r}; expected one of {', '.join(ARMS)}")
+    return run_job(create_job(case, convert_job_config(settings), task), round_count)

@@ -1,0 +1,169 @@
+"""Trains a job in one process, with the cluster's `core` functions and a virtual clock."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple, Protocol
+
+import numpy as np
+from msgspec import Struct
+
+from rookfl.core import rounds, tensors
+from rookfl.core.accumulator import Accumulator, NonFiniteUpdateError
+from rookfl.core.config import TrainingSettings
+from rookfl.core.evaluation import summarize_metrics
+from rookfl.core.kernels import wrap_vector
+from rookfl.core.manifest import decode_manifest
+from rookfl.core.privacy.mechanism import derive_noise_key
+from rookfl.core.publication import InvalidRoundError, create_initial_version, derive_version
+from rookfl.core.selection import format_stratum
+from rookfl.core.tensor_scales import expand_tensor_scales
+from rookfl.core.tensors import FloatVector, Tensors
+from rookfl.core.weighting import create_plan
+from rookfl.simulator.model import parse_sgd_settings
+from rookfl.simulator.population import Behavior, Phone
+from testkit import timeline
+from testkit.codecs import Codec, count_encoded_bytes
+
+# The third value is the phone's data, which only the task reads.
+Invitation = tuple[Phone, Behavior, Any]
+
+
+class LocalUpdate(NamedTuple):
+    """The result of `invitations[index]`. The job overwrites the flat `delta`, and keeps it."""
+
+    index: int
+    delta: FloatVector
+    example_count: int
+    metrics: Mapping[str, float] | None = None
+
+
+class InvitationSource(Protocol):
+    def draw_invitations(self, round_id: int, count: int) -> list[Invitation]: ...
+
+
+class Task(Protocol):
+    def train_phones(
+        self,
+        base: Tensors,
+        training: TrainingSettings,
+        invitations: list[Invitation],
+        round_id: int,
+    ) -> Iterable[LocalUpdate]:
+        """Yield one update per invitation, in any order."""
+
+    def compute_accuracies(self, model: Tensors) -> list[float]:
+        """Return the held-out accuracy, in percent, of each dialect or source."""
+
+
+class Attempt(Struct, frozen=True):
+    """`accuracies` has one value per dialect, and is None if the attempt was abandoned."""
+
+    seconds: float
+    phone_bytes: float
+    invited_count: int
+    dropout_count: int
+    update_count: int
+    accuracies: list[float] | None
+
+
+class VirtualJob:
+    """`latest` is the last publication, and `model` its tensors. Experiments override methods."""
+
+    def __init__(self, config, initial_model, population: InvitationSource, task: Task, seed):
+        self.config, self.population, self.task, self.seed = config, population, task, seed
+        self._cohort_size = config.cohort_size
+        self.set_latest(create_initial_version("virtual", config, initial_model))
+
+    def set_latest(self, publication):
+        self.latest = publication
+        self.model = tensors.decode_tensors(publication.blobs[publication.record.model_digest])
+        self.manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
+
+    def run_attempts(self, attempt_count):
+        return [self.run_attempt(round_id) for round_id in range(1, attempt_count + 1)]
+
+    def run_attempt(self, round_id):
+        config = self.config
+        invitations = self.population.draw_invitations(round_id, self._cohort_size)
+        strata = [format_stratum(phone.locale, phone.link_class) for phone, _, _ in invitations]
+        plan = self.create_plan(Counter(strata))
+
+        sizes = [
+            count_encoded_bytes(timeline.PARAMETER_COUNT, name)
+            for name in (config.download_encoding, config.assigned_upload_encoding)
+        ]
+        settings = parse_sgd_settings(config.assigned_training)
+        transfers = [timeline.Transfer(p, b, settings, *sizes) for p, b, _ in invitations]
+        finishers = [index for index, (_, b, _) in enumerate(invitations) if not b.dropout]
+        arrivals = [(transfers[index].arrival_time, strata[index]) for index in finishers]
+        close_time = timeline.find_close_time(config, plan, len(invitations), arrivals)
+        counted = [index for index in finishers if transfers[index].arrival_time <= close_time]
+        accumulator = self.sum_updates(
+            round_id, plan, [invitations[i] for i in counted], [strata[i] for i in counted]
+        )
+
+        try:
+            self.set_latest(self.derive_version(round_id, plan, accumulator))
+            accuracies = self.task.compute_accuracies(self.model)
+        except InvalidRoundError:
+            accuracies = None
+        update_count = len(accumulator.entries)
+        self._cohort_size = rounds.get_next_cohort_size(config, len(invitations), update_count)
+        return Attempt(
+            seconds=close_time + timeline.ROUND_OVERHEAD_SECONDS,
+            phone_bytes=sum(transfer.count_bytes(close_time) for transfer in transfers),
+            invited_count=len(invitations),
+            dropout_count=len(invitations) - len(finishers),
+            update_count=update_count,
+            accuracies=accuracies,
+        )
+
+    def create_plan(self, invited_counts):
+        return create_plan(self.config, self.manifest.learning_state, invited_counts)
+
+    def iterate_uploads(self, round_id, invitations):
+        """Yield each phone's `LocalUpdate` as an aggregator would decode it."""
+        config, schema = self.config, tensors.get_schema(self.model)
+        base = tensors.flatten_tensors(self.model).astype(np.float32)
+        Codec(schema, config.download_encoding).apply_encoding(base)
+        generator = np.random.default_rng([self.seed, self.latest.record.version])
+        codec = Codec(schema, config.assigned_upload_encoding, generator)
+        for update in self.task.train_phones(
+            tensors.split_vector(base, schema), config.assigned_training, invitations, round_id
+        ):
+            codec.apply_encoding(update.delta)
+            yield update
+
+    def sum_updates(self, round_id, plan, invitations, strata):
+        schema = tensors.get_schema(self.model)
+        accumulator = Accumulator(tensors.count_parameters(schema))
+        factors = expand_tensor_scales(plan.tensor_scales, schema)
+        for index, delta, example_count, metrics in self.iterate_uploads(round_id, invitations):
+            try:
+                accumulator.queue_update(
+                    wrap_vector(delta * factors if plan.tensor_scales else delta),
+                    self.config,
+                    plan,
+                    pseudonym=str(index),
+                    update_id="",
+                    stratum=strata[index],
+                    example_count=example_count,
+                    metrics=metrics,
+                )
+            except NonFiniteUpdateError:
+                accumulator.add_abort(str(index))
+        accumulator.flush_updates()
+        return accumulator
+
+    def derive_version(self, round_id, plan, accumulator):
+        return derive_version(
+            self.latest.record,
+            self.latest.blobs,
+            round_id=round_id,
+            config=self.config,
+            plan=plan,
+            total=accumulator.total,
+            entries=accumulator.entries.values(),
+            evaluation=summarize_metrics(self.config, accumulator.metric_sums),
+            noise_key=derive_noise_key(str(self.seed), round_id, []),
+        )
