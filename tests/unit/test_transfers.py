@@ -261,3 +261,17 @@ async def test_slow_upload_moves_to_disk_only_after_another_has_spilled(tmp_path
     await wait_until(lambda: buffers.reserved_size == 0, 60)
     assert await receive_body(slow, SourceBody(CONTENT[2_500_000:]), 2_500_000) == CONTENT
     spill_task.cancel()
+
+
+async def test_resumed_request_is_not_interrupted_before_it_stores_a_byte(tmp_path):
+    transfer = Transfer(UploadBuffers(2 * CAPACITY, tmp_path))
+    await cut_upload(transfer)
+    silent_body = SourceBody(b"", is_cut=True)
+    silent_task = asyncio.create_task(receive_body(transfer, silent_body, 2_500_000))
+    await silent_body.is_silent.wait()
+    assert (transfer.update_id, transfer.received_size) == (None, 0)
+    with pytest.raises(RetryableError, match="wrong_offset"):
+        await receive_body(transfer, SourceBody(CONTENT[2_500_000:]), 2_500_000)
+    assert not silent_task.done()
+    assert await receive_body(transfer, SourceBody(CONTENT)) == CONTENT
+    assert await silent_task is None

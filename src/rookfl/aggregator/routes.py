@@ -4,7 +4,7 @@ import functools
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from http import HTTPStatus
-from urllib.parse import parse_qsl
+from urllib.parse import parse_qsl, urljoin
 
 import msgspec
 
@@ -12,10 +12,10 @@ from rookfl.aggregator.http.bodies import read_body
 from rookfl.aggregator.http.messages import ReceivedBody, Request, Response, create_json_response
 from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
-from rookfl.aggregator.updates import Upload
+from rookfl.aggregator.updates import Upload, check_round
 from rookfl.aggregator.urls import get_outages
 from rookfl.protocol import device
-from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
+from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.protocol.tickets import Ticket
 from rookfl.protocol.tokens import verify_device_token
@@ -121,23 +121,25 @@ class DeviceRoutes:
         return Response(HTTPStatus.PARTIAL_CONTENT, headers, content, on_sent)
 
     async def _put_update(self, request: Request, job_id: str, round_id: str) -> Response:
-        ticket = await self._check_ticket(request, job_id, round_id)
+        device_id = self._authenticate_device(request)
+        url_round_id = parse_integer(round_id, "the round ID")
+        text = _get_header(request, device.TICKET_HEADER)
+        ticket = await self._updates.verify_device_ticket(job_id, device_id, text)
         update_id = _get_header(request, device.UPDATE_ID_HEADER)
         if not _UPDATE_ID_PATTERN.fullmatch(update_id):
             message = f"{device.UPDATE_ID_HEADER} must be 32 lowercase hexadecimal digits"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
-        base_version = _get_header(request, device.BASE_VERSION_HEADER)
-        offset = _get_header(request, device.UPLOAD_OFFSET_HEADER, default="0")
-        upload = Upload(
-            update_id=update_id,
-            base_version=parse_integer(base_version, device.BASE_VERSION_HEADER),
-            base_digest=_get_header(request, device.BASE_DIGEST_HEADER),
-            example_count=_parse_example_count(request),
-            offset=parse_integer(offset, device.UPLOAD_OFFSET_HEADER),
-            body=request.body,
-            metrics=_parse_metrics(request),
-        )
-        return create_json_response(await self._updates.upload_update(ticket, upload))
+        try:
+            check_round(ticket, url_round_id)
+            receipt = await self._updates.upload_update(ticket, _parse_upload(request, update_id))
+        except RefusalError as refusal:
+            try:
+                receipt = await self._updates.confirm_refusal(ticket, update_id, refusal)
+            except RetryableError as error:
+                # The owner must get the same request, also if its URL names the wrong round.
+                error.url = error.url and urljoin(error.url, f"../{url_round_id}/update")
+                raise
+        return create_json_response(receipt)
 
     async def _get_update(self, request: Request, job_id: str, round_id: str) -> Response:
         ticket = await self._check_ticket(request, job_id, round_id)
@@ -161,6 +163,20 @@ class DeviceRoutes:
             device_id,
             _get_header(request, device.TICKET_HEADER),
         )
+
+
+def _parse_upload(request: Request, update_id: str) -> Upload:
+    base_version = _get_header(request, device.BASE_VERSION_HEADER)
+    offset = _get_header(request, device.UPLOAD_OFFSET_HEADER, default="0")
+    return Upload(
+        update_id=update_id,
+        base_version=parse_integer(base_version, device.BASE_VERSION_HEADER),
+        base_digest=_get_header(request, device.BASE_DIGEST_HEADER),
+        example_count=_parse_example_count(request),
+        offset=parse_integer(offset, device.UPLOAD_OFFSET_HEADER),
+        body=request.body,
+        metrics=_parse_metrics(request),
+    )
 
 
 @functools.cache

@@ -1,6 +1,7 @@
 """Upload, status and abort. Every final answer comes from committed state."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 
@@ -16,7 +17,13 @@ from rookfl.core.accumulator import NonFiniteUpdateError
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import is_accepting_updates
 from rookfl.protocol.device import Aborted, Missing, Receipt, UpdateStatus
-from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError, UnavailableError
+from rookfl.protocol.errors import (
+    CONCLUSIVE_CODES,
+    ErrorCode,
+    RefusalError,
+    RetryableError,
+    UnavailableError,
+)
 from rookfl.protocol.tickets import Ticket, verify_ticket
 from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
@@ -55,15 +62,17 @@ class UpdateService:
         view.listeners.append(self._close_late_transfers)
 
     async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
+        ticket = await self.verify_device_ticket(job_id, device_id, text)
+        check_round(ticket, round_id)
+        return ticket
+
+    async def verify_device_ticket(self, job_id: str, device_id: str, text: str) -> Ticket:
         job = await self._view.get_job(job_id)
         job_key = self._resources.get_job_key(job)
         ticket = verify_ticket(self._resources.get_ticket_keys(job), text)
         pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
         if ticket.pseudonym != pseudonym.hex():
             raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
-        if ticket.round_id != round_id:
-            message = f"the ticket is for round {ticket.round_id}; the URL is for round {round_id}"
-            raise RefusalError(ErrorCode.WRONG_ROUND, message)
         return ticket
 
     async def upload_update(self, ticket: Ticket, upload: Upload) -> Receipt:
@@ -81,6 +90,23 @@ class UpdateService:
             raise RefusalError(ErrorCode.ALREADY_SUBMITTED, message)
         return outcome
 
+    async def confirm_refusal(self, ticket: Ticket, update_id: str, error: RefusalError) -> Receipt:
+        """Raise `error` once no earlier request for `update_id` can be counted.
+
+        Return the receipt instead if one is counted.
+        """
+        if error.code in CONCLUSIVE_CODES:
+            if not self._view.snapshot.jobs[ticket.job_id].has_round_ended(ticket.round_id):
+                # This node may have lost the shard since its last read.
+                await self._view.read()
+            with contextlib.suppress(RefusalError):
+                outcome = await self._resolve_ticket(ticket)
+                if isinstance(outcome, Receipt) and outcome.update_id == update_id:
+                    return outcome
+                if isinstance(outcome, Shard) and (transfer := self._get_transfer(outcome, ticket)):
+                    transfer.discard_update(update_id)
+        raise error
+
     async def get_status(self, ticket: Ticket) -> UpdateStatus:
         # A deposed owner would otherwise miss an update that its successor accepted.
         await self._view.read()
@@ -90,7 +116,7 @@ class UpdateService:
         round_ = self._view.snapshot.jobs[ticket.job_id].active_round
         assert round_ is not None
         remaining_seconds = max(0.0, round_.deadline - self._view.get_time())
-        if transfer := self._transfers.get(outcome, {}).get(ticket.pseudonym):
+        if transfer := self._get_transfer(outcome, ticket):
             return Missing(remaining_seconds, transfer.update_id, transfer.received_size)
         return Missing(remaining_seconds)
 
@@ -120,7 +146,7 @@ class UpdateService:
                     if shard.has_report(ticket.pseudonym):
                         await shard.changed.wait()
                         continue
-                    transfer = self._transfers.get(shard, {}).get(ticket.pseudonym)
+                    transfer = self._get_transfer(shard, ticket)
                     is_waiting = waits_for_transfer and transfer is not None and transfer.is_active
                     if shard.is_accepting and not is_waiting:
                         return shard
@@ -196,6 +222,9 @@ class UpdateService:
         if shard.has_report(ticket.pseudonym):
             self._close_transfer(shard, ticket.pseudonym)
 
+    def _get_transfer(self, shard: Shard, ticket: Ticket) -> Transfer | None:
+        return self._transfers.get(shard, {}).get(ticket.pseudonym)
+
     def _close_transfer(self, shard: Shard, pseudonym: str) -> None:
         if transfer := self._transfers.get(shard, {}).pop(pseudonym, None):
             transfer.close()
@@ -203,8 +232,14 @@ class UpdateService:
     def _close_late_transfers(self, snapshot: Snapshot) -> None:
         for shard in [shard for shard in self._transfers if not shard.is_accepting]:
             for transfer in self._transfers.pop(shard).values():
-                transfer.interrupt_request()
+                transfer.interrupt_requests()
                 asyncio.get_running_loop().call_later(_DISCARD_DELAY_SECONDS, transfer.close)
+
+
+def check_round(ticket: Ticket, round_id: int) -> None:
+    if ticket.round_id != round_id:
+        message = f"the ticket is for round {ticket.round_id}; the URL is for round {round_id}"
+        raise RefusalError(ErrorCode.WRONG_ROUND, message)
 
 
 def _check_base(ticket: Ticket, upload: Upload) -> None:

@@ -39,6 +39,7 @@ from rookfl.protocol.device import (
     UpdateStatus,
 )
 from rookfl.protocol.errors import (
+    CONCLUSIVE_CODES,
     HTTP_STATUSES,
     ErrorCode,
     ProtocolError,
@@ -59,13 +60,6 @@ _MIN_TIMEOUT_SECONDS = 2.0
 # device before the TLS handshake, which is most of its cost, so only the devices can end a storm.
 _MIN_OVERLOAD_BACKOFF_SECONDS = 5.0
 _MAX_OVERLOAD_BACKOFF_SECONDS = 300.0
-# These refusals concern the ticket's round or the delta's values, so they also apply to earlier
-# attempts of an upload. Others, such as an expired token, say nothing about those attempts.
-_CONCLUSIVE_CODES = frozenset(
-    code
-    for code, status in HTTP_STATUSES.items()
-    if status in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY)
-)
 # msgspec accepts unions, which `type[T]` cannot express.
 _CHECK_IN_REPLY_TYPE = cast(type[CheckInReply], CheckInReply)
 _UPDATE_STATUS_TYPE = cast(type[UpdateStatus], UpdateStatus)
@@ -286,7 +280,7 @@ class AsyncDeviceClient:
                 assignment.update_url, attempt_upload, timeout_seconds
             )
         except RefusalError as error:
-            if has_unknown_attempt and error.code not in _CONCLUSIVE_CODES:
+            if has_unknown_attempt and error.code not in CONCLUSIVE_CODES:
                 raise UnavailableError(
                     f"an upload has an unknown outcome, and its retry was refused with {error}"
                 ) from error

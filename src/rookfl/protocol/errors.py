@@ -71,6 +71,13 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.WRONG_OFFSET: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.VERSION_BEHIND: HTTPStatus.SERVICE_UNAVAILABLE,
 }
+# These refusals concern the ticket's round or the delta's values, so they also apply to earlier
+# attempts of an upload. Others, such as an expired token, say nothing about those attempts.
+CONCLUSIVE_CODES = frozenset(
+    code
+    for code, status in HTTP_STATUSES.items()
+    if status in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY)
+)
 
 
 class ErrorReply(Struct, frozen=True, omit_defaults=True):
