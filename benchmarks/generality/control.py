@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from benchmarks.generality.runs import ROUND_COUNT, create_job, run_job
 from benchmarks.generality.task import CaseTask
 from rookfl.core.config import AdamConfig, JobConfig
+from rookfl.core.migrations import downgrade_config
 from testkit.cache import cache_on_disk
 
 _MAX_LINE_SEARCH_STEP_COUNT = 5
@@ -24,7 +25,8 @@ def create_control_config(settings, round_count):
     """No update is quantized, clipped or rejected, and the deadline admits every finisher."""
     beta1, beta2 = settings.betas
     return replace(
-        JobConfig(),
+        # The rules of format 2 are fixed, so no change to the defaults reaches the control.
+        downgrade_config(JobConfig()),
         max_cohort_size=6000,
         quorum=1,
         goal_count=settings.goal_count,

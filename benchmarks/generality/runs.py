@@ -8,12 +8,13 @@ from benchmarks.generality import variants
 from benchmarks.generality.centralized import create_initial_model
 from benchmarks.generality.dataset import get_dataset
 from benchmarks.generality.task import CaseTask
+from rookfl.core.migrations import downgrade_config
 from rookfl.protocol.job_config import convert_job_config
 from testkit.virtual_job import VirtualJob
 
 ROUND_COUNT = 60
 LAST_VERSION_COUNT = 10
-ARMS = ("default", *variants.FAULTS, *variants.ORACLES)
+ARMS = ("default", "format-2", *variants.FAULTS, *variants.ORACLES)
 
 
 class Run(Struct, frozen=True):
@@ -57,6 +58,9 @@ def run_arm(case, arm="default", settings=None, round_count=ROUND_COUNT, split="
         task = variants.FaultyTask(case, split, arm)
     elif arm in variants.ORACLES:
         settings, task = variants.ORACLE_SETTINGS | settings, variants.OracleTask(case, split, arm)
-    elif arm != "default":
+    elif arm not in ARMS:
         raise ValueError(f"arm is {arm!r}; expected one of {', '.join(ARMS)}")
-    return run_job(create_job(case, convert_job_config(settings), task), round_count)
+    config = convert_job_config(settings)
+    if arm == "format-2":
+        config = downgrade_config(config)
+    return run_job(create_job(case, config, task), round_count)
