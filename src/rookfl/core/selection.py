@@ -2,17 +2,24 @@
 
 import hashlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
+
+from rookfl.core.locales import normalize_locale
 
 PSEUDONYM_SIZE = 16
 DEVICE_TAG_SIZE = 8
 # A cohort stores each member's stratum as one byte.
 MAX_STRATUM_COUNT = 256
 LINK_CLASS_COUNT = 4
+OTHER_LOCALE = "*"
 
-_OTHER_LOCALE = "*"
+AttributeName = Annotated[str, Meta(pattern=r"\A[a-z][a-z0-9_]{0,31}\Z")]
+# Every shard head in etcd lists the strata by name, so the values are short.
+AttributeValue = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9 _.,+()-]{0,24}\Z")]
+
 _MEMBER_SIZE = PSEUDONYM_SIZE + 1
 
 
@@ -30,16 +37,20 @@ class Cohort(Struct, frozen=True):
         }
 
 
-def format_stratum(locale: str, link_class: int) -> str:
-    return f"{locale.lower().replace('_', '-')}/{link_class}"
+def format_stratum(
+    locale: str, link_class: int, attribute_values: Iterable[str | None] = ()
+) -> str:
+    """`attribute_values` follow the job's `stratum_attributes`, with None if undeclared."""
+    values = (value or "" for value in attribute_values)
+    return "/".join((normalize_locale(locale), str(link_class), *values))
 
 
 def get_locale(stratum: str) -> str:
-    return stratum.rpartition("/")[0]
+    return stratum.partition("/")[0]
 
 
 def get_link_class(stratum: str) -> int:
-    return int(stratum.rpartition("/")[2])
+    return int(stratum.split("/")[1])
 
 
 def compute_pseudonym(
@@ -87,7 +98,7 @@ def select_cohort(candidates: Mapping[bytes, str], cohort_size: int) -> Cohort:
     counts = Counter(members.values())
     common = dict(counts.most_common(MAX_STRATUM_COUNT - LINK_CLASS_COUNT))
     merged = {
-        name: name if name in common else format_stratum(_OTHER_LOCALE, get_link_class(name))
+        name: name if name in common else format_stratum(OTHER_LOCALE, get_link_class(name))
         for name in counts
     }
     indices = {name: index for index, name in enumerate(sorted(set(merged.values())))}

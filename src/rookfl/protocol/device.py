@@ -5,7 +5,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from rookfl.core.config import Encoding, TrainingSettings
-from rookfl.core.selection import LINK_CLASS_COUNT
+from rookfl.core.locales import DECLARED_LOCALE_PATTERN
+from rookfl.core.selection import LINK_CLASS_COUNT, AttributeName, AttributeValue
 
 CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"
 LATEST_VERSION_PATH = "/v1/jobs/{job_id}/latest"
@@ -32,12 +33,14 @@ NonNegativeInt = Annotated[int, Meta(ge=0, le=2**53)]
 
 
 class CheckIn(Struct, frozen=True):
-    locale: Annotated[str, Meta(pattern=r"\A[A-Za-z0-9_-]{1,35}\Z")] = "und"
+    locale: Annotated[str, Meta(pattern=DECLARED_LOCALE_PATTERN)] = "und"
     link_class: Annotated[int, Meta(ge=0, le=LINK_CLASS_COUNT - 1)] = 0
     highest_version: NonNegativeInt = 0
     completed_round_id: NonNegativeInt = 0
     # Besides float32. The names are plain strings so that a server ignores newer encodings.
     encodings: tuple[str, ...] = ()
+    # The server ignores those that the job's `stratum_attributes` does not name.
+    attributes: dict[AttributeName, AttributeValue | None] | None = None
 
 
 class RetryWindow(Struct, frozen=True):

@@ -1,0 +1,68 @@
+"""One name for all the spellings of a locale."""
+
+import functools
+import re
+
+from langcodes import Language
+from langcodes.tag_parser import LanguageTagError
+
+# The characters of BCP 47 tags and of Android, Java, ICU and POSIX locale identifiers.
+DECLARED_LOCALE_PATTERN = r"\A[A-Za-z0-9_.,;:@=#+/-]{0,255}\Z"
+UNDETERMINED_LOCALE = "und"
+
+_MAX_NAME_LENGTH = 35
+_UNDETERMINED_NAMES = frozenset({"", "c", "posix"})
+_POSIX_SCRIPTS = {"latin": "latn", "cyrillic": "cyrl", "devanagari": "deva"}
+# The CLDR data of langcodes keeps these apart, but platforms use both codes for Bokmål.
+_LANGUAGE_ALIASES = {"no": "nb"}
+
+# A POSIX codeset follows ".", a POSIX modifier or ICU keywords "@", and Java's script "#".
+_PLATFORM_SUFFIX = re.compile(r"[.,;:@=#/].*")
+_JAVA_SCRIPT = re.compile(r"#([a-z]{4})(?![a-z])")
+_JAVA_VARIANT = re.compile(r"\A([a-z]{2,3}-[a-z]{2})-[a-z]{2}\Z")
+_ANDROID_REGION = re.compile(r"\A([a-z]{2,3})-r([a-z]{2})\Z")
+# RFC 5646, section 2.1: a singleton starts an extension or the private use part.
+_EXTENSIONS = re.compile(r"-[a-z]-.*")
+_LANGUAGE = re.compile(r"[a-z]{2,3}(?=-)")
+
+
+@functools.lru_cache(maxsize=4096)
+def normalize_locale(declared: str) -> str:
+    """Return `language[-script][-region]` in lower case, without the language's likely script.
+
+    A name that is no language tag, such as `region-3`, only loses its case and its suffixes.
+    """
+    text = declared.lower()
+    tag = re.sub("[_+]", "-", _PLATFORM_SUFFIX.sub("", text).removeprefix("b+"))
+    if tag.startswith("-"):
+        tag = UNDETERMINED_LOCALE + tag
+    tag = _EXTENSIONS.sub("", tag)[:_MAX_NAME_LENGTH].rstrip("-")
+    if tag in _UNDETERMINED_NAMES:
+        return UNDETERMINED_LOCALE
+    tag = _JAVA_VARIANT.sub(r"\1", _ANDROID_REGION.sub(r"\1-\2", tag))
+    try:
+        parsed = Language.get(tag).prefer_macrolanguage()
+    except LanguageTagError:
+        return tag
+    language = parsed.language or UNDETERMINED_LOCALE
+    if not (language.isalpha() and len(language) <= 3):
+        return tag
+    language = _LANGUAGE_ALIASES.get(language, language)
+    script = _find_platform_script(text) or (parsed.script or "").lower()
+    if script.title() == Language.make(language, territory=parsed.territory).maximize().script:
+        script = ""
+    return "-".join(filter(None, (language, script, parsed.territory))).lower()
+
+
+def get_language(locale: str) -> str:
+    """Return the language subtag of a normalized `locale`, or `locale` if it has none.
+
+    Plans depend on it, so it uses no locale data that another release could change.
+    """
+    match = _LANGUAGE.match(locale)
+    return match[0] if match else locale
+
+
+def _find_platform_script(text: str) -> str | None:
+    match = _JAVA_SCRIPT.search(text)
+    return match[1] if match else _POSIX_SCRIPTS.get(text.partition("@")[2])
