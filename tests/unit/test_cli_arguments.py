@@ -7,7 +7,7 @@ import typer
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.cli.job.control import parse_assignment
+from rookfl.cli.job.assignments import parse_assignment
 from rookfl.cli.options import CommandError
 from rookfl.cli.simulate import parse_process_range
 from rookfl.cli.verify import parse_version_range
@@ -44,3 +44,18 @@ def test_assignment_keeps_the_type_of_its_value(value):
         "training.key",
         value,
     )
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [(".05", 0.05), ("5.", 5.0), ("007", 7), ("False", False), ("sgd", "sgd"), ('"0,5"', "0,5")],
+)
+def test_assignment_accepts_common_spellings(text, expected):
+    _, value = parse_assignment(f"training.key={text}")
+    assert (value, type(value)) == (expected, type(expected))
+
+
+@pytest.mark.parametrize("text", ["new=0,05", "new=5%", "new=[1,", "new=None", "new=", "flag=yes"])
+def test_ambiguous_assignment_is_refused(text):
+    with pytest.raises(typer.BadParameter, match="is not a number"):
+        parse_assignment(f"training.{text}", {"training": {"flag": True}})

@@ -7,7 +7,7 @@ from rookfl.cli.job.control import list_warnings
 from rookfl.core.config import AdamConfig, JobConfig, WhitenedConfig, merge_config
 from rookfl.core.privacy.config import PrivacyConfig
 from rookfl.protocol.config_files import ConfigError, read_config
-from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.job_config import change_job_config, convert_job_config
 
 VALUES = st.recursive(
     st.integers() | st.floats() | st.booleans() | st.sampled_from(["", "adam", "plugin", "int8"]),
@@ -98,3 +98,9 @@ def test_any_table_is_refused_or_gives_a_config_that_can_be_stored(table, nested
     else:
         assert msgspec.json.decode(msgspec.json.encode(config), type=JobConfig) == config
         assert convert_job_config(merge_config(config, {})) == config
+
+
+@pytest.mark.parametrize("changes", [{"max_verison": None}, {"training": {"max_verison": None}}])
+def test_removal_of_an_absent_key_is_refused(changes):
+    with pytest.raises(ConfigError, match="max_verison' cannot be unset"):
+        change_job_config(JobConfig(), changes)

@@ -91,10 +91,11 @@ async def list_nodes(client: "OperatorClient", as_json: JsonOption = False) -> N
             "ready" if node.is_ready else "not_ready" if node.is_alive else "dead",
             node.failure_domain,
             node.url,
+            str(node.format_version),
         ]
         for node in cluster.nodes
     ]
-    return print_table(["NAME", "ROLE", "STATE", "DOMAIN", "URL"], rows)
+    return print_table(["NAME", "ROLE", "STATE", "DOMAIN", "URL", "FORMAT"], rows)
 
 
 @node_app.command("wait")

@@ -64,7 +64,10 @@ def upgrade_config(config: JobConfig) -> JobConfig:
     if config.format_version == FORMAT_VERSION:
         return config
     settings = _get_chosen_settings(
-        config, _create_format_2_defaults(None), _create_format_2_defaults(config.privacy)
+        config,
+        {"optimizer": WhitenedConfig(adaptive_rate=False)},  # The default of format 1.
+        _create_format_2_defaults(None),
+        _create_format_2_defaults(config.privacy),
     )
     return JobConfig(**{key: settings[key] for key in settings.keys() & _FORMAT_2_DEFAULTS})
 

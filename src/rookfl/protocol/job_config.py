@@ -1,12 +1,12 @@
 """Conversion of a job's TOML or JSON table to its configuration."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
 
 from rookfl.core.config import MANAGED_KEYS, JobConfig, merge_config
-from rookfl.protocol.config_files import convert_config
+from rookfl.protocol.config_files import ConfigError, convert_config
 
 
 def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConfig:
@@ -24,8 +24,19 @@ def change_job_config(
     config: JobConfig, changes: Mapping[str, Any], source: str = "config"
 ) -> JobConfig:
     """Return `config` after the JSON merge patch `changes`. Raises `ConfigError`."""
+    if key := next(_find_absent_removals(msgspec.to_builtins(config), changes), None):
+        raise ConfigError(f"{source}: {key!r} cannot be unset, because the job has no such key")
     changed = convert_job_config(merge_config(config, changes), source)
     return msgspec.structs.replace(changed, **{key: getattr(config, key) for key in MANAGED_KEYS})
+
+
+def _find_absent_removals(table: dict[str, Any], changes: Mapping[str, Any]) -> Iterator[str]:
+    for key, value in changes.items():
+        if value is None and key not in table:
+            yield key
+        # A change of `kind` replaces the table, and with it the keys that exist.
+        elif isinstance(value, dict) and isinstance(table.get(key), dict) and "kind" not in value:
+            yield from (f"{key}.{name}" for name in _find_absent_removals(table[key], value))
 
 
 def _convert_whole_floats(table: dict[str, Any]) -> dict[str, Any]:

@@ -2,16 +2,17 @@
 
 import math
 import re
-import tomllib
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
+from rookfl.cli.job.assignments import parse_assignment, set_value
 from rookfl.cli.job.status import print_job
 from rookfl.cli.operator_session import JobIdArgument, operator_command, resolve_job_id
 from rookfl.cli.options import CommandError, JsonOption
-from rookfl.core.config import JobConfig, merge_config
+from rookfl.core.config import JobConfig
 from rookfl.protocol.config_files import read_table
 
 if TYPE_CHECKING:
@@ -100,19 +101,20 @@ async def update_config(
     as_json: JsonOption = False,
 ) -> None:
     """Change settings from the next round on. The other keys keep their values."""
-    from rookfl.protocol.job_config import convert_job_config
+    from rookfl.protocol.job_config import change_job_config
 
     if not (config_file or assignments or unset_keys):
         raise typer.BadParameter("expected --config, --set or --unset")
     changes = read_table(config_file) if config_file else {}
-    for text in assignments or ():
-        _set_value(changes, *parse_assignment(text))
-    for key in unset_keys or ():
-        _set_value(changes, key, None)
     job = await client.get_job(await resolve_job_id(client, job_id))
+    config = job.next_config or job.config
+    for text in assignments or ():
+        set_value(changes, *parse_assignment(text, msgspec.to_builtins(config)))
+    for key in unset_keys or ():
+        set_value(changes, key, None)
     # The server repeats this check, but cannot name the file.
     source = str(config_file) if config_file and not assignments else "the changed settings"
-    convert_job_config(merge_config(job.next_config or job.config, changes), source)
+    change_job_config(config, changes, source)
     print_job(await client.update_config(job.job_id, changes), as_json)
 
 
@@ -155,26 +157,6 @@ def list_warnings(config: JobConfig, model_size: int) -> list[str]:
             "lower verifiable_version_count if that does not fit"
         )
     return warnings
-
-
-def parse_assignment(text: str) -> tuple[str, object]:
-    """Return the key and the TOML value. A shell removes quotes, so a word is a string."""
-    key, separator, value = (part.strip() for part in text.partition("="))
-    if not (key and separator):
-        raise typer.BadParameter(f"{text!r} is not KEY=VALUE", param_hint="--set")
-    try:
-        return key, tomllib.loads(f"value = {value}")["value"]
-    except tomllib.TOMLDecodeError:
-        return key, value
-
-
-def _set_value(table: dict[str, Any], dotted_key: str, value: object) -> None:
-    *parents, key = dotted_key.split(".")
-    for parent in parents:
-        table = table.setdefault(parent, {})
-        if not isinstance(table, dict):
-            raise CommandError(f"{dotted_key} cannot be set, because {parent} is not a table")
-    table[key] = value
 
 
 def _derive_job_id(model_file: Path) -> str:
