@@ -67,6 +67,12 @@ def test_state_of_a_later_format_is_refused(tmp_path):
         ("panic: failed to open database", ExitCause.CORRUPT_DATA),
         ('{"level":"fatal","msg":"failed","error":"walpb: crc mismatch"}', ExitCause.CORRUPT_DATA),
         ("panic: write wal/0.tmp: no space left on device", ExitCause.RESOURCE_FAILURE),
+        ("fatal error: fault", ExitCause.CORRUPT_DATA),
+        ("panic: freepages: failed to get all reachable pages", ExitCause.CORRUPT_DATA),
+        ("panic: invalid downgrade; server version is lower than", ExitCause.NEWER_DATA),
+        ("panic: runtime error: invalid memory address", ExitCause.UNKNOWN),
+        ("fatal error: concurrent map writes", ExitCause.UNKNOWN),
+        ('{"level":"fatal","msg":"unsupported database schema"}', ExitCause.UNKNOWN),
         ("fatal error: runtime: out of memory", ExitCause.RESOURCE_FAILURE),
         (
             '{"level":"fatal","error":"bind: address already in use","stacktrace":"wal.go"}',

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from pathlib import Path
 
 from rookfl.aggregator.http.bodies import Body
@@ -24,9 +25,11 @@ _RECENT_SPILL_SECONDS = 10.0
 
 
 class UploadBuffers:
-    def __init__(self, memory_limit: int | None, spill_directory: Path) -> None:
+    def __init__(
+        self, memory_limit: int | None, spill_directory: Path, disk_limit: float = math.inf
+    ) -> None:
         self.arrays = ArrayPool()
-        self.spill_space = SpillSpace(spill_directory, self.arrays.lease_buffer)
+        self.spill_space = SpillSpace(spill_directory, self.arrays.lease_buffer, disk_limit)
         # The bodies in memory that no request is writing, oldest first.
         self.suspended_bodies: dict[MemoryBody, None] = {}
         # The bodies in memory that wait for bytes, with the time of their last read, oldest first.

@@ -19,8 +19,11 @@ from rookfl.server.runtime import create_runtime
 
 async def run_aggregator(config: AggregatorConfig) -> None:
     """Serve until cancelled, or drain after SIGTERM. An error in a task ends the process."""
-    buffers = UploadBuffers(config.upload_memory_bytes, config.data_directory)
     async with create_runtime(config, "aggregator", config.failure_domain) as runtime:
+        disk_limit = config.upload_disk_bytes
+        if disk_limit is None:
+            disk_limit = runtime.disk_space.measure_total_bytes() // 2
+        buffers = UploadBuffers(config.upload_memory_bytes, config.data_directory, disk_limit)
         device_key = runtime.key_rings[Secret.DEVICE_KEY]
         ticket_keys = runtime.key_rings[Secret.TICKET_KEY]
         task_group = asyncio.TaskGroup()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import os
 import secrets
 import tempfile
@@ -17,6 +18,8 @@ from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
 from rookfl.aggregator.http.bodies import Body
 from rookfl.protocol.errors import UnavailableError
+
+logger = logging.getLogger(__name__)
 
 # A block fits in the L2 cache between the copy and the cipher.
 _BLOCK_SIZE = 512 * 1024
@@ -36,7 +39,12 @@ class _DiskThread(ThreadPoolExecutor):
 class SpillSpace:
     """What all spilled bodies share."""
 
-    def __init__(self, directory: Path, lease_buffer: Callable[[int], memoryview]) -> None:
+    def __init__(
+        self, directory: Path, lease_buffer: Callable[[int], memoryview], quota_bytes: float
+    ) -> None:
+        self.quota_bytes = quota_bytes
+        # A body reserves its whole capacity, so that every admitted upload can complete.
+        self.reserved_bytes = 0
         self.lease_buffer = lease_buffer
         self.directory = directory
         self.read_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_READS)
@@ -53,6 +61,11 @@ class SpilledBody:
     _disk_call: Future[None]
 
     def __init__(self, space: SpillSpace, capacity: int) -> None:
+        if space.reserved_bytes + capacity > space.quota_bytes:
+            message = f"partial uploads fill upload_disk_bytes ({space.quota_bytes})"
+            logger.warning("%s", message)
+            raise UnavailableError(f"cannot buffer the upload: {message}")
+        space.reserved_bytes += capacity
         self.size = 0
         self._space = space
         self._capacity = capacity
@@ -95,7 +108,8 @@ class SpilledBody:
         return buffer[: self.size]
 
     def close(self) -> None:
-        self.size, self._unwritten = 0, b""
+        self._space.reserved_bytes -= self._capacity
+        self.size, self._capacity, self._unwritten = 0, 0, b""
         self._start_disk_call(self._exit_stack.close)
 
     async def _start_write(self) -> None:

@@ -77,6 +77,8 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
     etcd_tls: PeerTlsConfig | None = None
     etcd_prefix: str = "rookfl/"
     node_timeout_seconds: Annotated[float, Meta(ge=0.5, le=600)] = 2.0
+    # The free space that blobs and uploads never use. The default depends on the disk's size.
+    min_free_disk_bytes: Annotated[int, Meta(ge=0, le=2**60)] | None = None
 
     def __post_init__(self) -> None:
         self.listener.check_encryption("listener", "tls", self.tls is not None)
@@ -101,6 +103,8 @@ class AggregatorConfig(NodeConfig, frozen=True, kw_only=True):
     # Aggregators that can fail together, such as those on one host, share a failure domain.
     failure_domain: NodeName
     upload_memory_bytes: Annotated[int, Meta(ge=0)] | None = None
+    # For partial uploads that do not fit in memory. The default is half of the file system.
+    upload_disk_bytes: Annotated[int, Meta(ge=0)] | None = None
     # Keeps uploads from waiting for a TLS handshake among a storm of check-ins. It is off because
     # devices must reach a second public address or port. Set it if the fleet can exceed the
     # aggregators' handshake rate, as after an outage (journal/admission.md).
@@ -122,6 +126,7 @@ class EtcdMemberConfig(Settings, frozen=True):
     # Coordinator name to the peer URL of its etcd member, this coordinator included.
     members: dict[NodeName, Url]
     binary: Path | None = None
+    quota_bytes: Annotated[int, Meta(ge=2**24, le=2**33)] = 2**31
 
 
 class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):

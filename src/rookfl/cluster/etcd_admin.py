@@ -1,4 +1,4 @@
-"""The membership calls of etcd's JSON gateway."""
+"""The membership and maintenance calls of etcd's JSON gateway."""
 
 from collections.abc import Iterable
 from typing import TypeVar
@@ -26,11 +26,16 @@ class _MemberList(Struct, frozen=True):
 
 class _Header(Struct, frozen=True):
     member_id: str
+    revision: int = 0
 
 
 class MemberStatus(Struct, frozen=True):
     header: _Header
     is_learner: bool = field(name="isLearner", default=False)
+    database_bytes: int = field(name="dbSize", default=0)
+    used_bytes: int = field(name="dbSizeInUse", default=0)
+    # The alarms of every member, such as `memberID:1 alarm:NOSPACE`, and the lack of a leader.
+    errors: list[str] = []
 
 
 class EtcdAdmin:
@@ -61,6 +66,16 @@ class EtcdAdmin:
     async def promote_learner(self, member_id: str) -> None:
         await self._call_gateway("cluster/member/promote", {"ID": member_id}, object)
 
+    async def compact_history(self, revision: int) -> None:
+        await self._call_gateway("kv/compaction", {"revision": revision, "physical": True}, object)
+
+    async def defragment_database(self) -> None:
+        await self._call_gateway("maintenance/defragment", {}, object)
+
+    async def disarm_space_alarm(self, member_id: str) -> None:
+        request = {"action": "DEACTIVATE", "memberID": member_id, "alarm": "NOSPACE"}
+        await self._call_gateway("maintenance/alarm", request, object)
+
     async def _call_gateway(self, path: str, request: object, reply_type: type[T]) -> T:
         failures = []
         for url in self._urls:
@@ -70,7 +85,7 @@ class EtcdAdmin:
                 ) as response:
                     body = await response.read()
                 if response.ok:
-                    return msgspec.json.decode(body, type=reply_type)
+                    return msgspec.json.decode(body, type=reply_type, strict=False)
                 failures.append(f"{url}: {body[:200].decode(errors='replace')}")
             except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
                 failures.append(f"{url}: {type(error).__name__} {error}")

@@ -17,6 +17,7 @@ from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.etcd_admin import EtcdAdmin, Member, MembershipError
 from rookfl.cluster.etcd_binary import resolve_etcd_binary
 from rookfl.cluster.etcd_process import ExitCause, create_etcd_arguments, run_etcd
+from rookfl.cluster.etcd_space import EtcdSpace
 from rookfl.cluster.member_state import MemberDirectory
 from rookfl.cluster.sessions import create_session
 from rookfl.cluster.witness import WITNESS_PATH, Witness
@@ -43,6 +44,7 @@ class EtcdMember:
         self._witness = Witness(
             config, self._directory, self._member.client_listener.url, peer_token
         )
+        self.space = EtcdSpace(self._member)
         self._corrupt_exit_count = 0
         self._is_removed = False
         self._next_log_time = 0.0
@@ -55,6 +57,7 @@ class EtcdMember:
         async with create_session(self._config.peer_tls) as self._session:  # noqa: SIM117
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._witness.run(self._session))
+                tasks.create_task(self.space.run(self._session, self._find_peer_urls))
                 await self._supervise_etcd()
 
     async def _supervise_etcd(self) -> None:
@@ -161,15 +164,20 @@ class EtcdMember:
                 status = await local_admin.get_status()
                 if not status.is_learner:
                     break
-                peers = await self._witness.exchange_counters(self._session)
-                admin = self._create_admin(list(peers.values()))
+                admin = self._create_admin(await self._find_peer_urls())
                 await admin.promote_learner(status.header.member_id)
             except MembershipError as error:
                 self._log_retry(f"etcd member is not a voter yet: {error}")
         self.is_voting = True
         _logger.info("etcd member is a voter")
 
+    async def _find_peer_urls(self) -> list[str]:
+        """Return the client URLs of the members whose coordinators answer."""
+        return list((await self._witness.exchange_counters(self._session)).values())
+
     async def _record_exit(self, cause: ExitCause) -> None:
+        if cause is ExitCause.NEWER_DATA:
+            _logger.error("%s is older than the etcd that wrote the data; upgrade it", self._binary)
         self._is_removed = cause is ExitCause.REMOVED
         is_corrupt = cause is ExitCause.CORRUPT_DATA
         self._corrupt_exit_count = self._corrupt_exit_count + 1 if is_corrupt else 0

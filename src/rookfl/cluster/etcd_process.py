@@ -31,18 +31,24 @@ class ExitCause(enum.IntEnum):
     RESOURCE_FAILURE = 2
     REMOVED = 3
     LOST_ENTRIES = 4
+    # A later release of etcd has written the data, and can still read it.
+    NEWER_DATA = 5
 
 
 _EXIT_PATTERNS = {
+    ExitCause.NEWER_DATA: r"invalid downgrade|cannot be downgraded",
     ExitCause.LOST_ENTRIES: r"tocommit\(\d+\) is out of range",
     ExitCause.REMOVED: r"permanently removed from the cluster",
     ExitCause.RESOURCE_FAILURE: (
         r"no space left|quota exceeded|file too large|input/output error|read-only file system"
         r"|permission denied|too many open files|out of memory|cannot allocate memory"
     ),
+    # The data of a corrupt member is replaced, so only the known signs of damage are listed.
     ExitCause.CORRUPT_DATA: (
-        r'^panic: |^fatal error: |"level":"fatal".*"(msg|error)":"[^"]*'
-        r"\b(WAL|wal|walpb|proto|snap|snapshot|database)\b"
+        r'^fatal error: fault$|(^panic: |"level":"(fatal|panic)").*'
+        r"(crc mismatch|wal: (max entry size|file not found|snapshot not found|slice bounds)"
+        r"|proto: |unexpected EOF|failed to repair WAL|freepages: |invalid page type"
+        r"|page \d+ already freed|failed to open database|failed to recover v3 backend)"
     ),
 }
 
@@ -84,6 +90,7 @@ def create_etcd_arguments(
         "snapshot-count": 10_000,
         # Log segments of 64 MB. etcd keeps more while its last snapshot needs them.
         "max-wals": 2,
+        "quota-backend-bytes": member.quota_bytes,
         "logger": "zap",
         "log-level": "warn",
     }

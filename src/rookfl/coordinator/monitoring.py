@@ -10,6 +10,7 @@ from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.monitor import ACTIVITY_FILE, ActivityMonitor
 from rookfl.coordinator.dashboard.page import DashboardPage
 from rookfl.coordinator.dashboard.routes import CONTENT_PATH, PUBLIC_PATHS, create_dashboard_routes
+from rookfl.coordinator.disk_metrics import DiskCollector
 from rookfl.coordinator.metrics import CoordinatorCollector
 from rookfl.server.http import create_json_response, has_token
 from rookfl.server.metrics import (
@@ -24,14 +25,16 @@ from rookfl.storage.blobs import BlobStore
 
 
 class Monitoring:
-    def __init__(self, runtime: NodeRuntime, store: BlobStore) -> None:
+    def __init__(
+        self, runtime: NodeRuntime, store: BlobStore, disk_collector: DiskCollector
+    ) -> None:
         view = runtime.view
         activity_path = runtime.config.data_directory / ACTIVITY_FILE
         self.activity = ActivityMonitor(view, runtime.transport, activity_path)
         self._runtime = runtime
         self._history = VersionHistory(view, store)
         self._collector = CoordinatorCollector(view, self.activity, self._history)
-        self._metrics = NodeMetrics(runtime, self._collector)
+        self._metrics = NodeMetrics(runtime, self._collector, disk_collector)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as task_group:

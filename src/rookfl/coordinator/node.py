@@ -10,6 +10,7 @@ from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.etcd_member import EtcdMember
 from rookfl.cluster.secret_files import Secret
 from rookfl.coordinator.administration import AdministrationRoutes
+from rookfl.coordinator.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring import Monitoring
 from rookfl.coordinator.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.service import Coordinator
@@ -33,7 +34,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         store = BlobStore(config.data_directory / "blobs")
         coordinator = Coordinator(runtime.view, runtime.transport, store, config.coordinators)
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
-        monitoring = Monitoring(runtime, store)
+        monitoring = Monitoring(runtime, store, DiskCollector(member.space if member else None))
         is_compiled = asyncio.Event()
 
         async def handle_peer_request(request: PeerRequest) -> bytes:

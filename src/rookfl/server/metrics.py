@@ -45,12 +45,12 @@ def create_metric(
 
 
 class NodeMetrics(Collector):
-    def __init__(self, runtime: NodeRuntime, role_collector: Collector) -> None:
+    def __init__(self, runtime: NodeRuntime, *role_collectors: Collector) -> None:
         self._runtime = runtime
         self._release = version("rookfl")
         self._registry = CollectorRegistry()
-        self._registry.register(self)
-        self._registry.register(role_collector)
+        for collector in (self, *role_collectors):
+            self._registry.register(collector)
         ProcessCollector(registry=self._registry)
         self._lag = Histogram(
             "rookfl_event_loop_lag_seconds",
@@ -78,10 +78,15 @@ class NodeMetrics(Collector):
             {(node.name, node.role, node.failure_domain, self._release): 1},
             ["node", "role", "failure_domain", "release"],
         )
-        yield create_metric("node_ready", "1 if the node accepts work.", view.is_ready)
+        is_out_of_space = self._runtime.store.is_out_of_space
+        is_ready = self._runtime.find_unready_reason() is None
+        yield create_metric("node_ready", "1 if the node accepts work.", is_ready)
         yield create_metric(
-            "etcd_connected", "1 if it reaches an etcd majority.", view.is_connected
+            "etcd_connected",
+            "1 if an etcd majority accepts its writes.",
+            view.is_connected and not is_out_of_space,
         )
+        yield create_metric("etcd_out_of_space", "1 during etcd's NOSPACE alarm.", is_out_of_space)
         yield create_metric(
             "log_records_total",
             "Log records, suppressed ones included.",
@@ -97,6 +102,8 @@ class NodeMetrics(Collector):
         usage = shutil.disk_usage(config.data_directory)
         yield create_metric("disk_free_bytes", "Free space for data_directory.", usage.free)
         yield create_metric("disk_size_bytes", "The size of its file system.", usage.total)
+        reserve_bytes = self._runtime.disk_space.reserve_bytes
+        yield create_metric("disk_reserve_bytes", "min_free_disk_bytes.", reserve_bytes)
         expiries = {}
         for table_name, tls in (("tls", config.tls), ("peer_tls", config.peer_tls)):
             if tls is not None:

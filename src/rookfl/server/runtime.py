@@ -25,6 +25,7 @@ from rookfl.server.http import (
     create_token_middleware,
     serve_routes,
 )
+from rookfl.storage.disk_space import DiskSpace
 from rookfl.storage.etcd import EtcdStore
 from rookfl.storage.peers import PEER_PATH, HttpPeerTransport, PeerRequest, receive_request
 from rookfl.storage.records import Node, create_instance
@@ -46,6 +47,7 @@ class NodeRuntime:
     store: EtcdStore
     session: aiohttp.ClientSession
     certificate: CertificateStatus | None
+    disk_space: DiskSpace
 
     @property
     def cluster_key(self) -> bytes:
@@ -60,10 +62,17 @@ class NodeRuntime:
     def monitoring_token(self) -> KeyRing:
         return self.key_rings[Secret.MONITORING_TOKEN]
 
-    def check_readiness(self) -> dict[str, str]:
-        view = self.view
+    def find_unready_reason(self) -> str | None:
+        view, name = self.view, self.view.node.name
+        if self.store.is_out_of_space:
+            return f"{name} is not ready: etcd is out of space (NOSPACE alarm)"
         if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
-            raise UnavailableError(f"{view.node.name} is not ready")
+            return f"{name} is not ready"
+        return None
+
+    def check_readiness(self) -> dict[str, str]:
+        if reason := self.find_unready_reason():
+            raise UnavailableError(reason)
         return {"status": "ready"}
 
     async def fetch_credentials(self, node: Node) -> NodeCredentials | None:
@@ -141,4 +150,5 @@ async def create_runtime(
             store,
             session,
             certificate,
+            DiskSpace(config.data_directory, config.min_free_disk_bytes),
         )

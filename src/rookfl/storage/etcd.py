@@ -64,6 +64,8 @@ class EtcdStore:
         prefix: str,
         timeout_seconds: float,
     ) -> None:
+        # From a write that etcd's NOSPACE alarm refused until one succeeds. Reads still work.
+        self.is_out_of_space = False
         self._session = session
         self._endpoints = endpoints
         self._prefix = prefix
@@ -84,6 +86,8 @@ class EtcdStore:
                 )
         except TimeoutError:
             raise UnavailableError(f"etcd gave no answer in {self._timeout_seconds} s") from None
+        if transaction.puts:
+            self.is_out_of_space = False
         response = msgspec.json.decode(content, type=_TransactionResponse).responses[-1]
         return {
             item.key.decode().removeprefix(self._prefix): item.value
@@ -98,6 +102,7 @@ class EtcdStore:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"etcd at {endpoint}: {error}") from error
         if response.status != 200:
+            self.is_out_of_space |= b"database space exceeded" in content
             raise UnavailableError(f"etcd at {endpoint}: {content[:200]!r}")
         return index, content
 

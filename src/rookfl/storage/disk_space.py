@@ -1,0 +1,38 @@
+"""The free space of a node's disk, and the reserve that blobs and uploads leave to etcd."""
+
+import errno
+import shutil
+from pathlib import Path
+
+_RESERVE_FRACTION = 0.1
+# etcd allocates its log in segments of 64 MB, and a defragmentation copies its database.
+_MIN_DEFAULT_RESERVE_BYTES = 128 * 2**20
+_MAX_DEFAULT_RESERVE_BYTES = 2**30
+
+
+class DiskSpace:
+    def __init__(self, directory: Path, reserve_bytes: int | None) -> None:
+        self._directory = directory
+        if reserve_bytes is None:
+            share = int(_RESERVE_FRACTION * self.measure_total_bytes())
+            reserve_bytes = min(max(share, _MIN_DEFAULT_RESERVE_BYTES), _MAX_DEFAULT_RESERVE_BYTES)
+        self.reserve_bytes = reserve_bytes
+        # The size of the last refused write. The node is short of disk until that fits.
+        self.required_bytes = 0
+
+    def measure_total_bytes(self) -> int:
+        return shutil.disk_usage(self._directory).total
+
+    def measure_available_bytes(self) -> int:
+        """Return the free space above the reserve. It can be negative."""
+        return shutil.disk_usage(self._directory).free - self.reserve_bytes
+
+    def check_capacity(self, size: int) -> None:
+        """Raise `OSError` if `size` more bytes would use the reserve."""
+        if size > self.measure_available_bytes():
+            self.required_bytes = size
+            raise OSError(
+                errno.ENOSPC,
+                f"{size} more bytes would leave less than min_free_disk_bytes "
+                f"({self.reserve_bytes}) free in {self._directory}",
+            )
