@@ -9,8 +9,16 @@ import numpy as np
 import safetensors
 
 from rookfl.core.config import Encoding
-from rookfl.core.tensors import Schema, Tensors, encode_tensors, flatten_tensors, get_schema
-from rookfl.protocol.encodings import METADATA_KEY, decode_quantized, encode_quantized, get_header
+from rookfl.core.tensors import (
+    QUANTIZATION_KEY,
+    Schema,
+    Tensors,
+    encode_tensors,
+    flatten_tensors,
+    get_header,
+    get_schema,
+)
+from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
 from tests.robustness.history import Payload, Run
 
@@ -83,7 +91,7 @@ def decode_delta(body: bytes) -> np.ndarray:
 
 def describe_payload(body: bytes, schema: Schema) -> Payload:
     metadata = json.loads(get_header(body)).get("__metadata__", {})
-    description = json.loads(metadata.pop(METADATA_KEY, "{}"))
+    description = json.loads(metadata.pop(QUANTIZATION_KEY, "{}"))
     has_extra_data = bool(metadata or description.keys() - {"encoding", "shapes"})
     try:
         tensors = decode_quantized(body)

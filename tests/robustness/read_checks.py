@@ -6,7 +6,7 @@ import itertools
 import re
 from collections.abc import Iterable
 
-from rookfl.core.tensors import decode_tensors
+from rookfl.core.tensor_roles import decode_model
 from rookfl.protocol.encodings import encode_quantized, find_exact_tensors
 from tests.robustness.history import Exchange, LoadEnd, MemorySample, RoundKind
 from tests.robustness.index import HistoryIndex
@@ -76,8 +76,8 @@ def check_downloads(index: HistoryIndex) -> Violations:
         ):
             offered_digests[read.version].add(copy["digest"])
     for model, digests in zip(history.models, offered_digests, strict=True):
-        tensors = decode_tensors(model)
-        exact_tensors = find_exact_tensors(tensors, index.run.config.averaged_tensors)
+        tensors, roles = decode_model(index.run.config, model)
+        exact_tensors = find_exact_tensors(index.run.config, tensors, roles, is_download=True)
         for encoding in {config.download_encoding for config in configs}:
             copy = encode_quantized(tensors, encoding, exact_tensors)
             if (digest := _compute_digest(copy)) in digests:

@@ -5,8 +5,9 @@ import numpy as np
 from rookfl.core.accumulator import Accumulator
 from rookfl.core.manifest import LearningState, decode_manifest
 from rookfl.core.publication import derive_version
-from rookfl.core.tensor_scales import expand_tensor_scales
-from rookfl.core.tensors import decode_tensors, get_schema
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.tensor_scales import add_tensor_rules, expand_tensor_scales
+from rookfl.core.tensors import get_schema
 from rookfl.core.weighting import create_plan
 
 STRATUM = "en/0"
@@ -28,16 +29,18 @@ def add_update(accumulator, config, index, delta, example_count, plan=None):
     )
 
 
-def publish_updates(parent, updates):
+def publish_updates(parent, updates, config=None):
     """Return the publication after `parent` for a list of (flat delta, example count)."""
     manifest = decode_manifest(parent.blobs[parent.record.manifest_digest])
-    config = manifest.config
+    config = config or manifest.config
     plan = create_plan(config, manifest.learning_state, {STRATUM: config.cohort_size})
-    accumulator = Accumulator(len(updates[0][0]))
-    schema = get_schema(decode_tensors(parent.blobs[parent.record.model_digest]))
+    model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
+    plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
+    is_summed = expand_tensor_scales(dict.fromkeys(plan.frozen_tensors or (), 0), schema) > 0
+    accumulator = Accumulator(is_summed.sum())
     factors = expand_tensor_scales(plan.tensor_scales, schema)
     for index, (delta, example_count) in enumerate(updates):
-        add_update(accumulator, config, index, delta * factors, example_count, plan)
+        add_update(accumulator, config, index, (delta * factors)[is_summed], example_count, plan)
     return derive_version(
         parent.record,
         parent.blobs,

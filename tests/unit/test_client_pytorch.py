@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from rookfl.client.pytorch import add_proximal_gradient, create_result, load_module, save_module
-from rookfl.core.tensors import import_model
+from rookfl.core.model_import import import_model
 
 
 def create_module(dtype=torch.float32):

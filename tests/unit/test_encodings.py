@@ -12,11 +12,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from rookfl.core.config import JobConfig
 from rookfl.core.kernels import create_encoded_delta
 from rookfl.core.quantization import CODE_BITS, dequantize_values, quantize_values
-from rookfl.core.tensors import compute_digest, decode_tensors, flatten_tensors, get_schema
+from rookfl.core.tensor_roles import resolve_roles
+from rookfl.core.tensors import (
+    QUANTIZATION_KEY,
+    compute_digest,
+    decode_tensors,
+    flatten_tensors,
+    get_schema,
+)
 from rookfl.protocol.encodings import (
-    METADATA_KEY,
     decode_quantized,
     encode_quantized,
     find_exact_tensors,
@@ -48,7 +55,7 @@ def decode_body(body, schema=SCHEMA):
 
 
 def build_body(tensors, description):
-    return safetensors.numpy.save(tensors, {METADATA_KEY: json.dumps(description)})
+    return safetensors.numpy.save(tensors, {QUANTIZATION_KEY: json.dumps(description)})
 
 
 @given(VECTORS, ENCODINGS, st.booleans())
@@ -109,7 +116,9 @@ def test_block_written_from_the_protocol_document(encoding, code_bytes, expected
 
 @pytest.mark.parametrize("encoding", CODE_BITS)
 def test_small_and_averaged_tensors_stay_exact(encoding):
-    exact_tensors = find_exact_tensors(TENSORS, ["*running_var", "bias"])
+    config = JobConfig(averaged_tensors=("bias",))
+    roles = resolve_roles(config, TENSORS, {})
+    exact_tensors = find_exact_tensors(config, TENSORS, roles, is_download=False)
     body = encode_quantized(TENSORS, encoding, exact_tensors)
     decoded = decode_quantized(body)
     assert exact_tensors == ("norm.running_var",)

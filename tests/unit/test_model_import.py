@@ -5,7 +5,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra import numpy as numpy_strategies
 
-from rookfl.core.tensors import InvalidModelError, encode_tensors, import_model
+from rookfl.core.config import JobConfig
+from rookfl.core.model_import import import_model
+from rookfl.core.tensor_roles import check_roles
+from rookfl.core.tensors import InvalidModelError, encode_tensors
 
 SHAPES = numpy_strategies.array_shapes(min_dims=0, max_side=3)
 FLOAT_TENSORS = numpy_strategies.arrays(
@@ -33,6 +36,7 @@ def test_mutated_file_is_refused_or_gives_a_finite_model(model, offset, size, re
     content[offset : offset + size] = replacement
     try:
         imported = import_model(bytes(content))
+        check_roles(JobConfig(trained_tensors=tuple(imported)), imported, {})
     except InvalidModelError as error:
         assert str(error).startswith(("the model", "tensor"))
     else:

@@ -163,6 +163,7 @@ class CheckInService:
             quantized_model=quantized_model,
             upload_encoding=upload_encoding if upload_encoding in request.encodings else "float32",
             exact_tensors=context.exact_tensors,
+            frozen_tensors=context.plan.frozen_tensors or (),
             metrics=tuple(context.config.metrics),
         )
 

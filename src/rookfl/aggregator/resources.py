@@ -1,19 +1,21 @@
 """An aggregator's caches of immutable data: job keys, models, cohorts and manifests."""
 
 import asyncio
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from async_lru import alru_cache
 
 from rookfl.core import tensors
-from rookfl.core.config import Encoding, JobConfig
+from rookfl.core.config import JobConfig
 from rookfl.core.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
-from rookfl.protocol.encodings import encode_quantized, find_exact_tensors, select_quantized_tensors
+from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model
+from rookfl.core.tensor_scales import add_tensor_rules
+from rookfl.protocol.encodings import encode_model_copy, find_exact_tensors
 from rookfl.protocol.key_rings import KeyRing, derive_key
 from rookfl.protocol.updates import get_max_update_size
 from rookfl.storage.blobs import BlobId
 from rookfl.storage.peers import GetBlob, PeerTransport, fetch_content
-from rookfl.storage.records import Job
+from rookfl.storage.records import Invitation, Job
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
@@ -40,6 +42,14 @@ class QuantizedModel:
 
     digest: str
     content: bytes
+
+
+@dataclass(frozen=True)
+class _CopySettings:
+    """A cache key: the `values` of the settings in `config` that determine a quantized copy."""
+
+    values: tuple[object, ...]
+    config: JobConfig = field(compare=False)
 
 
 class JobResources:
@@ -79,21 +89,16 @@ class JobResources:
         config = self._view.snapshot.jobs[job_id].config
         if config.download_encoding == "float32":
             return None
-        return await self._load_copy(
-            job_id, record, config.download_encoding, config.averaged_tensors
-        )
+        return await self._load_copy(job_id, record, _get_copy_settings(config))
 
     async def _derive_quantized_model(
-        self, job_id: str, record: VersionRecord, encoding: Encoding, patterns: tuple[str, ...]
+        self, job_id: str, record: VersionRecord, settings: _CopySettings
     ) -> QuantizedModel | None:
-        model = tensors.decode_tensors(await self.load_model(job_id, record))
-        exact_tensors = find_exact_tensors(model, patterns)
-        if not select_quantized_tensors(tensors.get_schema(model), exact_tensors):
-            return None
+        model = await self.load_model(job_id, record)
 
-        def quantize_model() -> QuantizedModel:
-            content = encode_quantized(model, encoding, exact_tensors)
-            return QuantizedModel(tensors.compute_digest(content), content)
+        def quantize_model() -> QuantizedModel | None:
+            content = encode_model_copy(settings.config, model)
+            return QuantizedModel(tensors.compute_digest(content), content) if content else None
 
         return await asyncio.to_thread(quantize_model)
 
@@ -106,18 +111,7 @@ class JobResources:
         # The invitation exists only while the round is active, so `job.latest` is its base.
         invitation = await self._view.read_invitation(job_id, round_id)
         content = await self.load_model(job_id, job.latest)
-        model = tensors.decode_tensors(content)
-        # The delta of a narrow integer tensor is larger than the tensor.
-        extra_size = sum(tensor.size * max(0, 4 - tensor.itemsize) for tensor in model.values())
-        return RoundContext(
-            config=job.config,
-            base=job.latest,
-            plan=invitation.plan,
-            members=invitation.cohort.decode_members(),
-            schema=tensors.get_schema(model),
-            max_update_size=get_max_update_size(content) + extra_size,
-            exact_tensors=find_exact_tensors(model, job.config.averaged_tensors),
-        )
+        return await asyncio.to_thread(_create_context, job, invitation, content)
 
     async def _fetch_blob(self, blob_id: BlobId) -> bytes:
         coordinators = self._view.snapshot.get_coordinators()
@@ -130,12 +124,32 @@ class JobResources:
                 continue
             for round_ in job.ended_rounds:
                 self.load_round.cache_invalidate(job_id, round_.round_id)
-            copy_settings = previous.config.download_encoding, previous.config.averaged_tensors
+            copy_settings = _get_copy_settings(previous.config)
             for record in previous.recent_versions:
                 if record.version <= job.latest.version - _RETAINED_VERSION_COUNT:
                     self.load_model.cache_invalidate(job_id, record)
                     self.load_entries.cache_invalidate(job_id, record)
-                    self._load_copy.cache_invalidate(job_id, record, *copy_settings)
+                    self._load_copy.cache_invalidate(job_id, record, copy_settings)
+
+
+def _create_context(job: Job, invitation: Invitation, content: bytes) -> RoundContext:
+    model, roles = decode_model(job.config, content)
+    # The delta of a narrow integer tensor is larger than the tensor.
+    extra_size = sum(tensor.size * max(0, 4 - tensor.itemsize) for tensor in model.values())
+    return RoundContext(
+        config=job.config,
+        base=job.latest,
+        plan=add_tensor_rules(invitation.plan, job.config, model, roles),
+        members=invitation.cohort.decode_members(),
+        schema=tensors.get_schema(model),
+        max_update_size=get_max_update_size(content) + extra_size,
+        exact_tensors=find_exact_tensors(job.config, model, roles, is_download=False),
+    )
+
+
+def _get_copy_settings(config: JobConfig) -> _CopySettings:
+    keys = "format_version", "download_encoding", *ROLE_SETTINGS
+    return _CopySettings(tuple(getattr(config, key) for key in keys), config)
 
 
 def _derive_job_key(key: bytes, job: Job) -> bytes:

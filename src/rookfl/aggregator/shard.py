@@ -16,6 +16,7 @@ from rookfl.core.accumulator import Accumulator
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import Phase, is_accepting_updates
 from rookfl.core.selection import get_shard_index
+from rookfl.core.tensor_scales import get_sum_schema
 from rookfl.core.tensors import compute_digest, count_parameters
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.tickets import Ticket
@@ -170,7 +171,9 @@ class Shard:
     async def _load_state(self) -> None:
         head = self.head
         self.context = await self._resources.load_round(head.job_id, head.round_id)
-        self._parser = UpdateParser(self.context.schema, self.context.plan.tensor_scales)
+        schema, plan = self.context.schema, self.context.plan
+        self._parser = UpdateParser(schema, plan.tensor_scales, plan.frozen_tensors or ())
+        self._value_count = count_parameters(get_sum_schema(plan, schema))
         shard_count = len(self._view.snapshot.shard_heads[head.job_id])
         self._invited_count = sum(
             get_shard_index(member, shard_count) == head.index for member in self.context.members
@@ -178,7 +181,7 @@ class Shard:
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
         def create_accumulator() -> Accumulator:
-            accumulator = Accumulator(count_parameters(self.context.schema))
+            accumulator = Accumulator(self._value_count)
             # For a large model, these page faults would stall the event loop's heartbeats.
             accumulator.total.fill(0)
             if content:
@@ -215,7 +218,7 @@ class Shard:
             return due_at - self._loop.time() if self._has_leaving_replica() else None
         if self._accumulator.update_count + len(self._accumulator.aborted) == self._invited_count:
             return 0.0
-        byte_count = 8 * count_parameters(self.context.schema) * replica_count
+        byte_count = 8 * self._value_count * replica_count
         interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
         if self._replicated_size > _MAX_TRAFFIC_SHARE * self._uploaded_size:
             interval *= _BACKOFF_FACTOR

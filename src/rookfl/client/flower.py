@@ -1,7 +1,7 @@
 """Runs a Flower `NumPyClient` as a device's training function. It does not import Flower.
 
 Flower passes parameters as a list, so `names` gives each position's tensor name, for example
-`list(module.state_dict())`. The job finds normalization statistics by these names.
+`list(module.state_dict())`.
 """
 
 from collections.abc import Mapping, Sequence
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from rookfl.client.training import TrainingFunction, TrainingResult
 from rookfl.core.config import TrainingSettings
+from rookfl.core.role_inference import TensorRole, encode_roles
 from rookfl.core.tensors import Tensors, encode_tensors
 
 Arrays = list[NDArray[Any]]
@@ -27,9 +28,21 @@ class NumPyClient(Protocol):
     ) -> tuple[float, int, Mapping[str, Any]]: ...
 
 
-def save_parameters(client: NumPyClient, names: Sequence[str], path: str | Path) -> None:
-    """Write the client's parameters as a job's initial model."""
-    Path(path).write_bytes(encode_tensors(_name_arrays(names, client.get_parameters({}))))
+def save_parameters(
+    client: NumPyClient,
+    names: Sequence[str],
+    path: str | Path,
+    roles: Mapping[str, TensorRole] | None = None,
+) -> None:
+    """Write the client's parameters as a job's initial model.
+
+    A client does not expose its module, so `roles` gives the role of some or all of `names`, for
+    example `rookfl.client.pytorch.get_roles(module)`. The job infers the others.
+    """
+    arrays = _name_arrays(names, client.get_parameters({}))
+    if roles and (unknown_names := sorted(roles.keys() - arrays.keys())):
+        raise ValueError(f"roles has the tensors {unknown_names}, which names lacks")
+    Path(path).write_bytes(encode_tensors(arrays, encode_roles(roles) if roles else None))
 
 
 def adapt_client(client: NumPyClient, names: Sequence[str]) -> TrainingFunction:

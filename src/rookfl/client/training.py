@@ -4,9 +4,9 @@ import asyncio
 import inspect
 import math
 from collections.abc import Awaitable, Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from numbers import Integral
-from typing import Any, SupportsFloat
+from typing import Any, SupportsFloat, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -18,6 +18,7 @@ from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import Assignment
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 
+T = TypeVar("T")
 Metrics = Mapping[str, SupportsFloat]
 
 _INTEGER_KINDS = "biu"
@@ -39,9 +40,13 @@ class TrainingResult:
 
 
 class AssignedTraining(TrainingSettings):
-    """The `settings` of a training function. `controls` has the job's mean gradient, if any."""
+    """The `settings` of a training function. `controls` has the job's mean gradient, if any.
+
+    The round does not change `frozen_tensors`, and a `TrainingResult` may omit them.
+    """
 
     controls: Tensors
+    frozen_tensors: frozenset[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +80,7 @@ async def compute_update(
 def create_arguments(base: Tensors, assignment: Assignment) -> tuple[Tensors, AssignedTraining]:
     """Return a training function's arguments, which share their arrays with `base`."""
     settings = AssignedTraining(assignment.training)
+    settings.frozen_tensors = frozenset(assignment.frozen_tensors)
     model, settings.controls = split_controls(base)
     return model, settings
 
@@ -97,8 +103,8 @@ def create_update(
         raise ValueError(f"example_count is {example_count}; expected at least 0")
     if result.example_count == 0:
         return None
-    model, controls = split_controls(base)
-    delta = _compute_delta(result, model)
+    model, controls = split_controls(_omit_frozen(base, assignment))
+    delta = _compute_delta(replace(result, tensors=_omit_frozen(result.tensors, assignment)), model)
     # Without a gradient, the device leaves a control unchanged.
     gradients = {name: result.gradients.get(name, control) for name, control in controls.items()}
     for name, tensor in _compute_delta(TrainingResult(gradients, 0), controls).items():
@@ -109,7 +115,7 @@ def create_update(
 
 def encode_delta(delta: Tensors, assignment: Assignment, seed: int | None = None) -> bytes:
     """Return an upload's body. Devices that shared a `seed` would add up their rounding errors."""
-    generator = np.random.default_rng(seed)
+    delta, generator = _omit_frozen(delta, assignment), np.random.default_rng(seed)
     return encode_quantized(delta, assignment.upload_encoding, assignment.exact_tensors, generator)
 
 
@@ -142,7 +148,14 @@ def subtract_tensor(trained: NDArray[Any], base: NDArray[Any]) -> NDArray[np.flo
         )
         return delta
     dtype = np.result_type(trained.dtype, np.float32)
-    return np.asarray(np.subtract(trained, base, dtype=dtype), np.float32)
+    # A frozen mask may hold infinity.
+    with np.errstate(invalid="ignore"):
+        return np.asarray(np.subtract(trained, base, dtype=dtype), np.float32)
+
+
+def _omit_frozen(tensors: Mapping[str, T], assignment: Assignment) -> dict[str, T]:
+    frozen_names = set(assignment.frozen_tensors)
+    return {name: tensor for name, tensor in tensors.items() if name not in frozen_names}
 
 
 def _compute_delta(result: TrainingResult, base: Tensors) -> Tensors:

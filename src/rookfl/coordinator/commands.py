@@ -22,7 +22,16 @@ from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers import create_optimizer
 from rookfl.core.privacy.rules import find_forbidden_change
 from rookfl.core.publication import Publication, create_initial_version, derive_rollback
-from rookfl.core.tensors import InvalidModelError, Tensors
+from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
+from rookfl.core.tensors import (
+    InvalidModelError,
+    Metadata,
+    Tensors,
+    compute_digest,
+    decode_tensors,
+    encode_tensors,
+    get_metadata,
+)
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
@@ -52,7 +61,9 @@ class JobCommands:
         self._view = view
         self._replicator = replicator
 
-    async def create_job(self, job_id: str, config: JobConfig, model: Tensors) -> None:
+    async def create_job(
+        self, job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
+    ) -> None:
         """Publish version 0. Repeating the call with the same arguments succeeds."""
         # A plugin's import may take seconds, which must not delay heartbeats.
         await asyncio.to_thread(_check_config, config)
@@ -62,7 +73,9 @@ class JobCommands:
             except ValueError as error:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
         try:
-            publication = await asyncio.to_thread(create_initial_version, job_id, config, model)
+            publication = await asyncio.to_thread(
+                create_initial_version, job_id, config, model, metadata
+            )
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
         snapshot = await self._view.read()
@@ -84,8 +97,11 @@ class JobCommands:
             return
         # A manifest in an earlier format has another digest.
         content = await self._replicator.read_blob(BlobId(job_id, 0, record.manifest_digest))
-        stored = record.model_digest, upgrade_config(decode_manifest(content).config)
-        if stored != (publication.record.model_digest, upgrade_config(config)):
+        stored_config, digest = decode_manifest(content).config, publication.record.model_digest
+        if stored_config.format_version < 3:
+            # Its model has no metadata.
+            digest = compute_digest(encode_tensors(decode_tensors(publication.blobs[digest])))
+        if (record.model_digest, upgrade_config(stored_config)) != (digest, upgrade_config(config)):
             message = f"job {job_id!r} exists with another model or configuration"
             raise RefusalError(ErrorCode.JOB_EXISTS, message)
 
@@ -120,6 +136,10 @@ class JobCommands:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, message)
             return structs.replace(job, next_config=None if config == job.config else config)
 
+        if changes.keys() & ROLE_SETTINGS:
+            job = await self._view.read_job(job_id)
+            if key not in job.idempotency_keys:
+                await self._check_roles(change(job))
         await self._commit_change(job_id, key, "configuration updated", change)
 
     async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
@@ -166,6 +186,16 @@ class JobCommands:
 
         description = f"version {parent.version + 1} restores version {version}"
         await self._commit_change(job_id, key, description, change, publication)
+
+    async def _check_roles(self, job: Job) -> None:
+        blob_id = BlobId(job.job_id, job.latest.version, job.latest.model_digest)
+        config, content = job.next_config or job.config, await self._replicator.read_blob(blob_id)
+        try:
+            await asyncio.to_thread(
+                lambda: check_roles(config, decode_tensors(content), get_metadata(content))
+            )
+        except InvalidModelError as error:
+            raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
 
     def _abandon_active_round(self, job: Job, reason: str) -> Job:
         if job.active_round is None:

@@ -25,6 +25,8 @@ from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.publication import InvalidRoundError, Publication, derive_version
 from rookfl.core.rounds import Phase, Round
 from rookfl.core.selection import select_cohort
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.tensor_scales import add_tensor_rules, get_sum_schema, remove_tensor_rules
 from rookfl.core.weighting import create_plan
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import peers, records
@@ -146,6 +148,7 @@ class JobDriver:
         digest = job.latest.manifest_digest
         blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
         plan = create_plan(config, decode_manifest(blobs[digest]).learning_state, invited_counts)
+        plan = remove_tensor_rules(plan, config)
         aggregators = self._view.snapshot.get_ready_nodes("aggregator")
         domain_count = len({node.failure_domain for node in aggregators.values()})
         if domain_count <= config.checkpoint_replica_count:
@@ -299,7 +302,9 @@ class JobDriver:
         digests = [digest for digest in parent.digests if digest != parent.sum_digest]
         blobs = await self._replicator.read_blobs(job.job_id, parent, digests)
         invitation = await self._view.read_invitation(job.job_id, active.round_id)
-        schema = tensors.get_schema(tensors.decode_tensors(blobs[parent.model_digest]))
+        base, roles = await asyncio.to_thread(decode_model, job.config, blobs[parent.model_digest])
+        plan = add_tensor_rules(invitation.plan, job.config, base, roles)
+        schema = get_sum_schema(plan, tensors.get_schema(base))
         try:
             accumulator = await self._reducer.sum_shards(heads, tensors.count_parameters(schema))
         except UnavailableError as error:
@@ -315,7 +320,7 @@ class JobDriver:
             blobs,
             round_id=active.round_id,
             config=job.config,
-            plan=invitation.plan,
+            plan=plan,
             total=accumulator.total,
             entries=accumulator.entries.values(),
             noise_key=derive_noise_key(job.salt, active.round_id, input_digests),

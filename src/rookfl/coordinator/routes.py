@@ -15,7 +15,8 @@ from rookfl.coordinator.commands import MAX_CONFIG_SIZE
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.migrations import export_record
-from rookfl.core.tensors import MAX_MODEL_BYTES, InvalidModelError, import_model
+from rookfl.core.model_import import check_file_name, import_model
+from rookfl.core.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
 from rookfl.protocol import operator
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
@@ -96,7 +97,7 @@ class OperatorRoutes:
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
         self._check_readiness()
-        await self._commands.create_job(job_id, config, model)
+        await self._commands.create_job(job_id, config, model, get_metadata(parts["model"]))
         return await self._get_job(request)
 
     async def _patch_config(self, request: web.Request) -> web.Response:
@@ -187,7 +188,10 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
     try:
         async for part in await request.multipart():
             if isinstance(part, aiohttp.BodyPartReader) and part.name in ("config", "model"):
+                check_file_name(part.filename or "")
                 parts[part.name] = bytes(await part.read())
+    except InvalidModelError as error:
+        raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
     except ValueError as error:
         raise RefusalError(ErrorCode.INVALID_REQUEST, f"{expectation}: {error}") from error
     if len(parts) != 2:

@@ -83,12 +83,10 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = _DERIVED
     adaptive_clipping: bool = _DERIVED
     optimizer: OptimizerConfig = _DERIVED
-    averaged_tensors: tuple[str, ...] = (
-        "*running_mean",
-        "*running_var",
-        "*moving_mean",
-        "*moving_variance",
-    )
+    # Glob patterns that override the roles that the model records or implies (docs/models.md).
+    trained_tensors: tuple[str, ...] = ()
+    averaged_tensors: tuple[str, ...] = ()
+    frozen_tensors: tuple[str, ...] = ()
     training: TrainingSettings = msgspec.field(default_factory=dict)
     # Controls steer local steps toward the mean gradient. They double every transfer and gained no
     # accuracy (journal/drift.md). Try them if devices take many steps on very different data.

@@ -4,7 +4,7 @@ A device's delta for a control is its own gradient minus that control. Controls 
 optimizer, so each version's control is the mean gradient of the round that published it.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -23,14 +23,10 @@ def check_tensor_names(model: Tensors) -> None:
         raise InvalidModelError(f"tensor {name!r} has the reserved prefix {CONTROL_PREFIX!r}")
 
 
-def add_controls(model: Tensors, averaged_tensors: Sequence[str]) -> Tensors:
-    """Return `model` with a control of zeros for each tensor that has a gradient."""
-    extended = model | {
-        CONTROL_PREFIX + name: np.zeros_like(tensor)
-        for name, tensor in model.items()
-        if tensors.is_float_tensor(tensor)
-        and not tensors.matches_any_pattern(name, averaged_tensors)
-    }
+def add_controls(model: Tensors, trained_tensors: Iterable[str]) -> Tensors:
+    """Return `model` with a control of zeros for each of `trained_tensors`."""
+    controls = {CONTROL_PREFIX + name: np.zeros_like(model[name]) for name in trained_tensors}
+    extended = model | controls
     byte_count = 4 * tensors.count_parameters(tensors.get_schema(extended))
     if byte_count > tensors.MAX_MODEL_BYTES:
         raise InvalidModelError(

@@ -38,6 +38,8 @@ class RoundPlan(Struct, frozen=True):
     is_short: bool = False
     # Each listed tensor of a delta is multiplied by its factor before anything else.
     tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
+    # The sum and the norms leave these tensors out.
+    frozen_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class StratumHistory(Struct, frozen=True):

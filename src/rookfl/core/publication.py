@@ -3,11 +3,9 @@
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 from msgspec import structs
-from numpy.typing import NDArray
 
 from rookfl.core import control_variates, optimizers, tensors
 from rookfl.core.accumulator import is_checksum_valid
@@ -21,17 +19,18 @@ from rookfl.core.manifest import (
     decode_manifest,
     encode_manifest,
 )
-from rookfl.core.optimizer_interface import OptimizerError, Vector
+from rookfl.core.model_step import apply_mean_delta, convert_state, get_optimized_schema
+from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.privacy import accounting, mechanism, rules
-from rookfl.core.tensor_scales import expand_tensor_scales
-from rookfl.core.tensors import IntVector, Tensors, compute_digest
+from rookfl.core.role_inference import Roles
+from rookfl.core.tensor_roles import check_roles, resolve_roles, select_tensors
+from rookfl.core.tensor_scales import expand_tensor_scales, get_sum_schema
+from rookfl.core.tensors import IntVector, Metadata, Schema, Tensors, compute_digest, get_metadata
 from rookfl.core.weighting import advance_learning_state, create_learning_state
 
 SUM_TENSOR_NAME = "sum"
 # The key is stored with the sum, so that whoever may read one can verify it, and both expire.
 NOISE_KEY_TENSOR_NAME = "noise_key"
-
-_VARIANCE_SUFFIXES = ("running_var", "moving_variance")
 
 
 class InvalidRoundError(ValueError):
@@ -45,14 +44,19 @@ class Publication:
     blobs: dict[str, bytes]
 
 
-def create_initial_version(job_id: str, config: JobConfig, model: Tensors) -> Publication:
-    """Raises `InvalidModelError`."""
+def create_initial_version(
+    job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
+) -> Publication:
+    """Every version of the job keeps `metadata`. Raises `InvalidModelError`."""
     control_variates.check_tensor_names(model)
+    check_roles(config, model, metadata or {})
+    metadata = metadata if metadata and config.format_version >= 3 else {}
     if config.control_variates:
-        model = control_variates.add_controls(model, config.averaged_tensors)
+        trained_tensors = select_tensors(resolve_roles(config, model, metadata), "trained")
+        model = control_variates.add_controls(model, trained_tensors)
     if config.privacy:
-        rules.check_model(config, model)
-    content = tensors.encode_tensors(model)
+        rules.check_model(model)
+    content = tensors.encode_tensors(model, metadata)
     manifest = Manifest(
         job_id=job_id,
         version=0,
@@ -94,17 +98,11 @@ def derive_version(
 
     parent_manifest = decode_manifest(parent_blobs[parent.manifest_digest])
     model = tensors.decode_tensors(parent_blobs[parent.model_digest])
-    state: Tensors = {}
-    step_number = 1
-    # Another optimizer would misread the state, so it starts afresh.
-    previous = parent_manifest.config
-    if (
-        optimizers.is_state_compatible(config.optimizer, previous.optimizer)
-        and config.averaged_tensors == previous.averaged_tensors
-    ):
-        step_number += parent_manifest.optimizer_step_count
-        if parent.optimizer_digest is not None:
-            state = tensors.decode_tensors(parent_blobs[parent.optimizer_digest])
+    metadata = get_metadata(parent_blobs[parent.model_digest])
+    roles = resolve_roles(config, model, metadata)
+    state = _load_optimizer_state(config, parent_manifest, parent_blobs, model, roles)
+    step_number = 1 if state is None else parent_manifest.optimizer_step_count + 1
+    schema = get_sum_schema(plan, tensors.get_schema(model))
 
     sum_tensors: Tensors = {SUM_TENSOR_NAME: total}
     account, blobs = parent.privacy, {}
@@ -112,9 +110,12 @@ def derive_version(
         weights = [entry.weight for entry in updates]
         mean_delta = total / (sum(weights) * plan.unit_scale)
         if plan.tensor_scales:
-            mean_delta /= expand_tensor_scales(plan.tensor_scales, tensors.get_schema(model))
+            mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
         effective_count = optimizers.compute_effective_update_count(weights)
     else:
+        # The noise that rounds share covers frozen tensors too, so that roles can change.
+        total = _expand_sum(total, schema, tensors.get_schema(model))
+        schema = tensors.get_schema(model)
         content = parent_blobs[account.state_digest] if account.state_digest else None
         try:
             release = mechanism.release_sum(
@@ -134,11 +135,14 @@ def derive_version(
     # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
     with ThreadPoolExecutor(1) as executor:
         sum_blob = executor.submit(_encode_blob, sum_tensors)
-        model, state = _apply_mean_delta(
-            config, model, state, mean_delta, step_number, effective_count
-        )
+        try:
+            model, state = apply_mean_delta(
+                config, model, roles, state or {}, mean_delta, schema, step_number, effective_count
+            )
+        except OptimizerError as error:
+            raise InvalidRoundError(str(error)) from error
         state_blob = executor.submit(_encode_blob, state)
-        encoded = [_encode_blob(model), sum_blob.result(), state_blob.result()]
+        encoded = [_encode_blob(model, metadata), sum_blob.result(), state_blob.result()]
     model_digest, sum_digest, optimizer_digest = (digest for digest, _ in encoded)
     manifest = Manifest(
         job_id=parent_manifest.job_id,
@@ -198,74 +202,33 @@ def derive_rollback(
     return _create_publication(manifest, blobs)
 
 
-def _apply_mean_delta(
-    config: JobConfig,
-    model: Tensors,
-    state: Tensors,
-    mean_delta: Vector,
-    step_number: int,
-    effective_update_count: float,
-) -> tuple[Tensors, Tensors]:
-    """Return the next model and optimizer state."""
-    steps = tensors.split_vector(mean_delta, tensors.get_schema(model))
-    # An adaptive step on a normalization statistic can make a variance negative.
-    averaged = {n for n in model if tensors.matches_any_pattern(n, config.averaged_tensors)}
-    optimized = {
-        name: tensor
-        for name, tensor in model.items()
-        if tensors.is_float_tensor(tensor)
-        and not control_variates.is_control(name)
-        and (name not in averaged or optimizers.includes_averaged_tensors(config.optimizer))
-    }
-    if optimized:
-        schema = tensors.get_schema(optimized)
-        delta = mean_delta
-        if len(optimized) < len(model):
-            delta = np.concatenate([steps[name].ravel() for name in schema])
-        try:
-            step, state = optimizers.compute_step(
-                config.optimizer, state, optimized, delta, step_number, effective_update_count
-            )
-        except OptimizerError as error:
-            raise InvalidRoundError(str(error)) from error
-        for name, tensor in tensors.split_vector(step, schema).items():
-            if name not in averaged:
-                steps[name] = tensor
-    for name in averaged:
-        if name.endswith(_VARIANCE_SUFFIXES):
-            # Rounding, or a faulty device, can take a small variance below 0 and the output to NaN.
-            steps[name] = np.where(model[name] + steps[name] < 0, 0, steps[name])
-    if config.privacy:
-        # Noise would corrupt masks, indices and the layers that devices do not train.
-        for name in model:
-            is_frozen = tensors.matches_any_pattern(name, config.privacy.frozen_tensors)
-            if is_frozen or name not in optimized:
-                steps[name] = np.zeros_like(steps[name])
-    return {name: _add_step(name, tensor, steps[name]) for name, tensor in model.items()}, state
+def _load_optimizer_state(
+    config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
+) -> Tensors | None:
+    """Return None if the optimizer would misread the parent's state, and so starts afresh."""
+    previous = parent.config
+    if not optimizers.is_state_compatible(config.optimizer, previous.optimizer):
+        return None
+    digest = parent.optimizer_digest
+    state = tensors.decode_tensors(blobs[digest]) if digest else {}
+    if config.format_version < 3 or config == previous:
+        return state if config.averaged_tensors == previous.averaged_tensors else None
+    previous_roles = resolve_roles(previous, model, get_metadata(blobs[parent.model_digest]))
+    previous_schema = get_optimized_schema(previous, model, previous_roles)
+    return convert_state(config, state, previous_schema, get_optimized_schema(config, model, roles))
 
 
-def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
-    if tensors.is_float_tensor(tensor):
-        with np.errstate(over="ignore"):
-            values = np.empty(tensor.shape, np.float32)
-            np.add(tensor, step, out=values)
-        if not np.isfinite(values).all():
-            raise InvalidRoundError(
-                f"the optimizer step of tensor {name!r} overflows float32 or is NaN"
-            )
-        return values
-    limits = None if tensor.dtype == bool else np.iinfo(tensor.dtype)
-    minimum, maximum = (limits.min, limits.max) if limits else (0, 1)
-    increments, integers = np.rint(step).astype(np.int64).ravel(), tensor.flatten()
-    changed = increments != 0
-    # Python's integers neither wrap around nor round a large count.
-    totals = integers[changed].astype(object) + increments[changed].astype(object)
-    integers[changed] = np.clip(totals, minimum, maximum)
-    return integers.reshape(tensor.shape)
+def _expand_sum(total: IntVector, sum_schema: Schema, schema: Schema) -> IntVector:
+    """Return `total` with zeros for the tensors that only `schema` has."""
+    expanded = np.zeros(tensors.count_parameters(schema), np.int64)
+    views = tensors.split_vector(expanded, schema)
+    for name, tensor in tensors.split_vector(total, sum_schema).items():
+        views[name][...] = tensor
+    return expanded
 
 
-def _encode_blob(blob_tensors: Tensors) -> tuple[str, bytes]:
-    content = tensors.encode_tensors(blob_tensors)
+def _encode_blob(blob_tensors: Tensors, metadata: Metadata | None = None) -> tuple[str, bytes]:
+    content = tensors.encode_tensors(blob_tensors, metadata)
     return compute_digest(content), content
 
 

@@ -7,9 +7,14 @@ unscaled norm would either clip both a hundredfold, or leave the weights unbound
 import math
 
 import numpy as np
+from msgspec import UNSET, structs
 
 from rookfl.core import tensors
 from rookfl.core.config import JobConfig
+from rookfl.core.control_variates import is_control
+from rookfl.core.manifest import RoundPlan
+from rookfl.core.role_inference import Roles
+from rookfl.core.tensor_roles import select_tensors
 from rookfl.core.tensors import FloatVector, Schema, Tensors
 
 _MIN_INTEGER_SCALE = 2.0**-10
@@ -17,18 +22,37 @@ _MIN_INTEGER_SCALE = 2.0**-10
 _MIN_STATISTIC_SCALE = 2.0**-24
 
 
-def compute_tensor_scales(config: JobConfig, model: Tensors) -> dict[str, float]:
+def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: Roles) -> RoundPlan:
+    """Complete the plan of an invitation, which has no room for a value per tensor."""
+    if config.format_version < 3:
+        return plan
+    summed = {name: tensor for name, tensor in base.items() if roles[name] != "frozen"}
+    return structs.replace(
+        plan,
+        tensor_scales=compute_tensor_scales(config, summed, roles),
+        frozen_tensors=select_tensors(roles, "frozen") or UNSET,
+    )
+
+
+def remove_tensor_rules(plan: RoundPlan, config: JobConfig) -> RoundPlan:
+    """Return the plan that an invitation stores."""
+    if config.format_version < 3:
+        return plan
+    return structs.replace(plan, tensor_scales={}, frozen_tensors=UNSET)
+
+
+def get_sum_schema(plan: RoundPlan, schema: Schema) -> Schema:
+    """Return the tensors of `schema` that the round's sum holds."""
+    return {name: schema[name] for name in sorted(schema.keys() - set(plan.frozen_tensors or ()))}
+
+
+def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> dict[str, float]:
     """Return powers of two, so that scaling is exact. Other tensors have the factor 1.
 
-    In a private job, the tensors that keep their values get 0 and take no share of the norm.
+    In a private job, frozen tensors get 0 and take no share of the norm.
     """
     if config.privacy:
-        return {
-            name: 0.0
-            for name in sorted(model)
-            if not tensors.is_float_tensor(model[name])
-            or tensors.matches_any_pattern(name, config.privacy.frozen_tensors)
-        }
+        return {name: 0.0 for name in sorted(model) if roles[name] == "frozen"}
     # The fixed-point step must stay well below one count, whatever the clip norm.
     step = math.ldexp(config.clip_norm, -config.fixed_point_bits)
     integer_scale = max(_MIN_INTEGER_SCALE, _round_up_to_power_of_two(16 * step))
@@ -36,7 +60,7 @@ def compute_tensor_scales(config: JobConfig, model: Tensors) -> dict[str, float]
     names = [
         name
         for name in model.keys() - scales.keys()
-        if tensors.matches_any_pattern(name, config.averaged_tensors)
+        if roles[name] == "averaged" and not is_control(name)
     ]
     for name in names:
         # A new mean is 0, and will change by about 1 per value.

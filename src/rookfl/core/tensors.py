@@ -6,8 +6,8 @@ from collections.abc import Iterable, Iterator, Mapping
 from fnmatch import fnmatchcase
 from typing import Any
 
+import msgspec
 import numpy as np
-import safetensors
 import safetensors.numpy
 from numpy.typing import NDArray
 
@@ -18,20 +18,19 @@ IntVector = NDArray[np.int64]
 Tensors = dict[str, NDArray[Any]]
 # Tensor name to shape. A flat vector holds the tensors in ascending order of name.
 Schema = dict[str, tuple[int, ...]]
+# The `__metadata__` of a safetensors file.
+Metadata = Mapping[str, str]
 
 MAX_MODEL_BYTES = 256 * 2**20
+# A safetensors file starts with the size of its JSON header, in this many bytes.
+LENGTH_SIZE = 8
+METADATA_FIELD = "__metadata__"
+# The metadata key of a file with quantized tensors.
+QUANTIZATION_KEY = "rookfl.quantization.v1"
 
-_FLOAT_DTYPES: dict[str, Any] = {
-    "F64": np.float64,
-    "F32": np.float32,
-    "F16": np.float16,
-    "BF16": np.uint16,
-}
-_INTEGER_DTYPES: dict[str, Any] = {
-    "BOOL": np.bool_,
-    **{f"I{bit_count}": f"<i{bit_count // 8}" for bit_count in (8, 16, 32, 64)},
-    **{f"U{bit_count}": f"<u{bit_count // 8}" for bit_count in (8, 16, 32, 64)},
-}
+
+class _Header(msgspec.Struct, frozen=True):
+    metadata: dict[str, str] | None = msgspec.field(name=METADATA_FIELD, default=None)
 
 
 class InvalidModelError(ValueError):
@@ -77,45 +76,31 @@ def split_vector(vector: NDArray[Any], schema: Schema) -> Tensors:
     return {name: vector[span].reshape(schema[name]) for name, span in iterate_slices(schema)}
 
 
-def encode_tensors(tensors: Mapping[str, NDArray[Any]]) -> bytes:
+def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: Metadata | None = None) -> bytes:
     # safetensors writes an array's memory as it is, so a transposed view must be copied first.
-    return safetensors.numpy.save(
-        {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
-    )
+    arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+    content = safetensors.numpy.save(arrays, dict(metadata) if metadata else None)
+    if not metadata or len(metadata) == 1:
+        return content
+    # safetensors writes several metadata keys in a random order, which would change the digest.
+    header = get_header(content)
+    fields = msgspec.json.decode(header, type=dict[str, msgspec.Raw])
+    fields[METADATA_FIELD] = msgspec.Raw(msgspec.json.encode(dict(metadata), order="sorted"))
+    text = msgspec.json.encode(fields)
+    text += b" " * (-len(text) % LENGTH_SIZE)
+    data = memoryview(content)[LENGTH_SIZE + len(header) :]
+    return b"".join([len(text).to_bytes(LENGTH_SIZE, "little"), text, data])
 
 
 def decode_tensors(content: bytes) -> dict[str, NDArray[Any]]:
     return safetensors.numpy.load(content)
 
 
-def import_model(content: bytes) -> Tensors:
-    """Convert a user's safetensors model to the tensors that a job trains."""
-    try:
-        views = safetensors.deserialize(content)  # type: ignore[no-untyped-call]
-    except safetensors.SafetensorError as error:
-        raise InvalidModelError(f"the model is not a safetensors file: {error}") from error
-    tensors: Tensors = {}
-    for name, view in views:
-        if integer_dtype := _INTEGER_DTYPES.get(view["dtype"]):
-            tensors[name] = np.frombuffer(view["data"], integer_dtype).reshape(view["shape"])
-            continue
-        if view["dtype"] not in _FLOAT_DTYPES:
-            raise InvalidModelError(
-                f"tensor {name!r} has dtype {view['dtype']}; "
-                f"supported dtypes are {', '.join(_FLOAT_DTYPES | _INTEGER_DTYPES)}"
-            )
-        values = np.frombuffer(view["data"], _FLOAT_DTYPES[view["dtype"]])
-        if view["dtype"] == "BF16":
-            # bfloat16 is the upper half of a float32. Importing ml_dtypes for it takes a second.
-            values = (values.astype(np.uint32) << 16).view(np.float32)
-        with np.errstate(over="ignore"):
-            tensors[name] = values.astype(np.float32).reshape(view["shape"])
-        if not np.isfinite(tensors[name]).all():
-            raise InvalidModelError(f"tensor {name!r} has a value that is not finite in float32")
-    byte_count = 4 * count_parameters(get_schema(tensors))
-    if not 0 < byte_count <= MAX_MODEL_BYTES:
-        raise InvalidModelError(
-            f"the model has {byte_count} bytes of float32 parameters; "
-            f"the supported range is 4 to {MAX_MODEL_BYTES}"
-        )
-    return tensors
+def get_header(content: bytes) -> bytes:
+    """Return the JSON header of a safetensors file."""
+    return content[LENGTH_SIZE : LENGTH_SIZE + int.from_bytes(content[:LENGTH_SIZE], "little")]
+
+
+def get_metadata(content: bytes) -> dict[str, str]:
+    """Return the metadata of a valid safetensors file."""
+    return msgspec.json.decode(get_header(content), type=_Header).metadata or {}

@@ -14,6 +14,8 @@ from rookfl.core.publication import (
     InvalidRoundError,
     derive_version,
 )
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.tensor_scales import add_tensor_rules, remove_tensor_rules
 from rookfl.core.tensors import compute_digest, decode_tensors
 
 
@@ -100,6 +102,12 @@ def _verify_version(
         )
 
     plan = _verify_weights(manifest, parent_manifest)
+    if parent.model_digest in blobs:
+        base, roles = decode_model(manifest.config, blobs[parent.model_digest])
+        _require(
+            plan == add_tensor_rules(plan, manifest.config, base, roles),
+            "the plan's tensor scales or frozen tensors do not follow from the parent's model",
+        )
     if record.sum_digest is None:
         raise VerificationError("the manifest names no sum")
     inputs = {
@@ -171,8 +179,9 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         Counter(entry.stratum for entry in updates) <= invited_counts,
         "a stratum has more updates than invitations",
     )
+    expected_plan = weighting.create_plan(config, parent.learning_state, invited_counts)
     _require(
-        plan == weighting.create_plan(config, parent.learning_state, invited_counts),
+        remove_tensor_rules(plan, config) == remove_tensor_rules(expected_plan, config),
         "the plan does not follow from the parent's learning state",
     )
     for entry in updates:

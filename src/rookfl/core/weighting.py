@@ -12,6 +12,7 @@ from rookfl.core.manifest import LearningState, RoundPlan, StratumHistory, Strat
 from rookfl.core.optimizer_config import WhitenedConfig
 from rookfl.core.privacy.plan import bound_plan
 from rookfl.core.selection import MAX_STRATUM_COUNT, get_link_class, get_locale
+from rookfl.core.tensor_roles import resolve_roles
 from rookfl.core.tensor_scales import compute_tensor_scales
 from rookfl.core.tensors import Tensors
 from rookfl.core.whitened_optimizer import is_model_trained
@@ -35,7 +36,7 @@ def create_learning_state(config: JobConfig, initial_model: Tensors) -> Learning
     count = 0 if fine_tune else config.short_round_count
     if config.max_version is not None:
         count = min(count, config.max_version // 2)
-    scales = compute_tensor_scales(config, initial_model)
+    scales = compute_tensor_scales(config, initial_model, resolve_roles(config, initial_model, {}))
     return LearningState(config.clip_norm, remaining_short_round_count=count, tensor_scales=scales)
 
 

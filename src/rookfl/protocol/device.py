@@ -73,6 +73,8 @@ class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):
     exact_tensors: tuple[str, ...] = ()
     # The evaluation metrics of `model` that an upload may report.
     metrics: tuple[str, ...] = ()
+    # The round does not change these tensors, and an upload should omit them.
+    frozen_tensors: tuple[str, ...] = ()
 
     @property
     def download(self) -> ModelVersion:

@@ -1,58 +1,75 @@
 """safetensors files whose large tensors are quantized (docs/protocol.md, "Encodings")."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 import msgspec
 import numpy as np
-import safetensors.numpy
 from msgspec import Struct
 
-from rookfl.core.config import Encoding
+from rookfl.core.config import Encoding, JobConfig
+from rookfl.core.control_variates import is_control
 from rookfl.core.quantization import Blocks, dequantize_values, quantize_values
+from rookfl.core.role_inference import Roles
+from rookfl.core.tensor_roles import decode_model
 from rookfl.core.tensors import (
+    METADATA_FIELD,
+    QUANTIZATION_KEY,
     Schema,
     Tensors,
     decode_tensors,
     encode_tensors,
+    get_header,
     get_schema,
     is_float_tensor,
     matches_any_pattern,
 )
-
-# safetensors writes several metadata keys in a random order, which would change a file's digest.
-METADATA_KEY = "rookfl.quantization.v1"
-LENGTH_SIZE = 8
 
 # A smaller tensor, such as a bias or a normalization gain, would save too few bytes.
 _MIN_QUANTIZED_SIZE = 1024
 
 
 class Quantization(Struct, frozen=True):
-    """The JSON value of `METADATA_KEY`: the original shape of each quantized tensor."""
+    """The JSON value of `QUANTIZATION_KEY`: the original shape of each quantized tensor."""
 
     encoding: str
     shapes: Schema
 
 
 class _Header(Struct, frozen=True):
-    metadata: dict[str, object] | None = msgspec.field(name="__metadata__", default=None)
+    metadata: dict[str, object] | None = msgspec.field(name=METADATA_FIELD, default=None)
 
 
-def find_exact_tensors(model: Tensors, patterns: Sequence[str]) -> tuple[str, ...]:
-    """Return the large tensors that hold integers or match one of `patterns`."""
-    return tuple(
-        name
-        for name in select_quantized_tensors(get_schema(model), ())
-        if matches_any_pattern(name, patterns) or not is_float_tensor(model[name])
-    )
+def find_exact_tensors(
+    config: JobConfig, model: Tensors, roles: Roles, *, is_download: bool
+) -> tuple[str, ...]:
+    """Return the large tensors that a download or an upload does not quantize."""
+
+    def is_exact(name: str) -> bool:
+        if config.format_version < 3:
+            is_averaged = matches_any_pattern(name, config.averaged_tensors)
+            return is_averaged or not is_float_tensor(model[name])
+        # An earlier SDK uploads frozen tensors, which the server skips.
+        is_frozen = roles[name] == "frozen" and is_download
+        return (roles[name] == "averaged" or is_frozen) and not is_control(name)
+
+    return tuple(filter(is_exact, select_quantized_tensors(get_schema(model), ())))
+
+
+def encode_model_copy(config: JobConfig, content: bytes) -> bytes | None:
+    """Return the model `content` in `download_encoding`, or None if no tensor would change."""
+    model, roles = decode_model(config, content)
+    exact_tensors = find_exact_tensors(config, model, roles, is_download=True)
+    if not select_quantized_tensors(get_schema(model), exact_tensors):
+        return None
+    return encode_quantized(model, config.download_encoding, exact_tensors)
 
 
 def select_quantized_tensors(schema: Schema, exact_tensors: Collection[str]) -> Schema:
     return {
         name: schema[name]
-        for name in sorted(schema)
-        if math.prod(schema[name]) >= _MIN_QUANTIZED_SIZE and name not in exact_tensors
+        for name in sorted(schema.keys() - set(exact_tensors))
+        if math.prod(schema[name]) >= _MIN_QUANTIZED_SIZE
     }
 
 
@@ -67,7 +84,7 @@ def encode_quantized(
     shapes = select_quantized_tensors(schema, exact_tensors)
     if encoding == "float32" or not shapes:
         return encode_tensors(tensors)
-    stored_tensors = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
+    stored_tensors = dict(tensors)
     # Tied tensors have equal deltas, and stay equal only if those are rounded equally.
     blocks_by_content: dict[bytes, Blocks] = {}
     for name in shapes:
@@ -75,8 +92,8 @@ def encode_quantized(
         if content not in blocks_by_content:
             blocks_by_content[content] = quantize_values(tensors[name].ravel(), encoding, generator)
         stored_tensors[name] = blocks_by_content[content]
-    metadata = {METADATA_KEY: msgspec.json.encode(Quantization(encoding, shapes)).decode()}
-    return safetensors.numpy.save(stored_tensors, metadata)
+    metadata = {QUANTIZATION_KEY: msgspec.json.encode(Quantization(encoding, shapes)).decode()}
+    return encode_tensors(stored_tensors, metadata)
 
 
 def decode_quantized(content: bytes) -> Tensors:
@@ -89,14 +106,9 @@ def decode_quantized(content: bytes) -> Tensors:
     return tensors
 
 
-def get_header(content: bytes) -> bytes:
-    """Return the JSON header of a trusted safetensors file."""
-    return content[LENGTH_SIZE : LENGTH_SIZE + int.from_bytes(content[:LENGTH_SIZE], "little")]
-
-
 def parse_quantization(header: bytes | memoryview) -> Quantization | None:
     """Read a safetensors JSON header. Raises `msgspec.DecodeError`."""
     metadata = msgspec.json.decode(header, type=_Header).metadata or {}
-    if METADATA_KEY not in metadata:
+    if QUANTIZATION_KEY not in metadata:
         return None
-    return msgspec.json.decode(msgspec.convert(metadata[METADATA_KEY], str), type=Quantization)
+    return msgspec.json.decode(msgspec.convert(metadata[QUANTIZATION_KEY], str), type=Quantization)

@@ -7,7 +7,7 @@ buffer in place, and gives each fault its own error code.
 import functools
 import math
 import reprlib
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import msgspec
 import numpy as np
@@ -21,14 +21,8 @@ from rookfl.core.kernels import (
     find_invalid_scale,
 )
 from rookfl.core.quantization import CODE_BITS, get_blocks_shape, get_scales
-from rookfl.core.tensors import Schema
-from rookfl.protocol.encodings import (
-    LENGTH_SIZE,
-    METADATA_KEY,
-    Quantization,
-    get_header,
-    parse_quantization,
-)
+from rookfl.core.tensors import LENGTH_SIZE, METADATA_FIELD, QUANTIZATION_KEY, Schema, get_header
+from rookfl.protocol.encodings import Quantization, parse_quantization
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 _EXTRA_HEADER_BYTES = 64 * 1024
@@ -54,12 +48,18 @@ def get_max_update_size(model: bytes) -> int:
 class UpdateParser:
     """Caches recent headers, because devices with the same software send the same one."""
 
-    def __init__(self, schema: Schema, tensor_scales: Mapping[str, float] | None = None) -> None:
-        self._schema = schema
-        indices = {name: index for index, name in enumerate(sorted(schema))}
+    def __init__(
+        self,
+        schema: Schema,
+        tensor_scales: Mapping[str, float] | None = None,
+        frozen_tensors: Collection[str] = (),
+    ) -> None:
+        """A body may omit any of `frozen_tensors`. Their values are never read."""
+        self._names = sorted(schema.keys() - set(frozen_tensors))
+        indices = {name: index for index, name in enumerate(self._names)}
         self._factors = [(indices[name], factor) for name, factor in (tensor_scales or {}).items()]
         self._parse_header = functools.lru_cache(_CACHED_HEADER_COUNT)(
-            functools.partial(_parse_header, schema)
+            functools.partial(_parse_header, schema, self._names)
         )
 
     def parse_update(self, body: memoryview) -> EncodedDelta:
@@ -98,16 +98,17 @@ class UpdateParser:
             is_finite = math.isfinite(scale)
             raise RefusalError(
                 ErrorCode.INVALID_ENCODING if is_finite else ErrorCode.NON_FINITE_UPDATE,
-                f"block {block_index} of tensor {sorted(self._schema)[tensor_index]!r} has a "
+                f"block {block_index} of tensor {self._names[tensor_index]!r} has a "
                 f"{'negative' if is_finite else 'non-finite'} scale; "
                 "expected a finite value of at least 0",
             )
 
 
-def _parse_header(schema: Schema, header_text: bytes) -> tuple[Layout, int]:
-    """Return the layout, with one run per tensor, and the size of the data."""
+def _parse_header(schema: Schema, names: list[str], header_text: bytes) -> tuple[Layout, int]:
+    """Return the layout, with one run for each of `names`, and the size of the data."""
     headers = _parse_tensor_headers(header_text)
     quantization = _parse_quantization(header_text, schema)
+    _check_names(headers.keys(), schema, names)
     _check_schema(headers, schema, quantization)
     data_size = _check_offsets(headers)
     runs = [
@@ -116,9 +117,9 @@ def _parse_header(schema: Schema, header_text: bytes) -> tuple[Layout, int]:
             headers[name].data_offsets[0],
             CODE_BITS[quantization.encoding] if name in quantization.shapes else FLOAT32_BITS,
         )
-        for name in sorted(schema)
+        for name in names
     ]
-    return np.array(runs, np.int64), data_size
+    return np.array(runs, np.int64).reshape(-1, 3), data_size
 
 
 def _split_body(body: memoryview) -> tuple[memoryview, memoryview]:
@@ -136,7 +137,7 @@ def _split_body(body: memoryview) -> tuple[memoryview, memoryview]:
 def _parse_tensor_headers(header_text: bytes) -> dict[str, _TensorHeader]:
     try:
         fields = msgspec.json.decode(header_text, type=dict[str, msgspec.Raw])
-        fields.pop("__metadata__", None)
+        fields.pop(METADATA_FIELD, None)
         return {
             name: msgspec.json.decode(field, type=_TensorHeader) for name, field in fields.items()
         }
@@ -148,7 +149,7 @@ def _parse_quantization(header_text: bytes, schema: Schema) -> Quantization:
     try:
         quantization = parse_quantization(header_text)
     except _JSON_ERRORS as error:
-        message = f"__metadata__ or its key {METADATA_KEY} is invalid: {error}"
+        message = f"__metadata__ or its key {QUANTIZATION_KEY} is invalid: {error}"
         raise RefusalError(ErrorCode.INVALID_ENCODING, message) from error
     if quantization is None:
         return _NO_QUANTIZATION
@@ -161,20 +162,24 @@ def _parse_quantization(header_text: bytes, schema: Schema) -> Quantization:
     if unknown_names := quantization.shapes.keys() - schema.keys():
         raise RefusalError(
             ErrorCode.WRONG_TENSOR_NAMES,
-            f"{METADATA_KEY} lists unexpected tensors: {reprlib.repr(sorted(unknown_names))}",
+            f"{QUANTIZATION_KEY} lists unexpected tensors: {reprlib.repr(sorted(unknown_names))}",
         )
     return quantization
+
+
+def _check_names(names: Collection[str], schema: Schema, required_names: list[str]) -> None:
+    missing, unexpected = set(required_names).difference(names), set(names).difference(schema)
+    if missing or unexpected:
+        raise RefusalError(
+            ErrorCode.WRONG_TENSOR_NAMES,
+            f"missing tensors: {reprlib.repr(sorted(missing))}; "
+            f"unexpected tensors: {reprlib.repr(sorted(unexpected))}",
+        )
 
 
 def _check_schema(
     headers: dict[str, _TensorHeader], schema: Schema, quantization: Quantization
 ) -> None:
-    if headers.keys() != schema.keys():
-        raise RefusalError(
-            ErrorCode.WRONG_TENSOR_NAMES,
-            f"missing tensors: {reprlib.repr(sorted(schema.keys() - headers.keys()))}; "
-            f"unexpected tensors: {reprlib.repr(sorted(headers.keys() - schema.keys()))}",
-        )
     for name, header in headers.items():
         expected_dtype = "U8" if name in quantization.shapes else "F32"
         if header.dtype != expected_dtype:

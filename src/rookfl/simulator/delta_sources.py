@@ -105,16 +105,20 @@ class UserDeltaSource(TrainedDeltaSource):
 
 
 class SyntheticDeltaSource(DeltaSource):
-    _bodies: SyntheticBodies | None = None
+    _bodies: SyntheticBodies
+    _body_format: object = None
 
     async def create_update(
         self, model: Tensors, assignment: Assignment, phone: Phone, behavior: Behavior
     ) -> Update:
-        if self._bodies is None:
+        body_format = (
+            assignment.upload_encoding,
+            assignment.exact_tensors,
+            assignment.frozen_tensors,
+        )
+        if body_format != self._body_format:
             deltas = SyntheticDeltas(get_schema(model), self._population.scenario.seed)
-            self._bodies = SyntheticBodies(
-                deltas, assignment.upload_encoding, assignment.exact_tensors
-            )
+            self._bodies, self._body_format = SyntheticBodies(deltas, *body_format), body_format
         content = self._bodies.get_buffers(phone.device_id, assignment.round_id)
         return Update(content, phone.example_count)
 

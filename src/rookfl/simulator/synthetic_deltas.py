@@ -8,17 +8,18 @@ import numpy as np
 from rookfl.core.config import Encoding
 from rookfl.core.quantization import BLOCK_SIZE, get_blocks_shape, quantize_values
 from rookfl.core.tensors import (
+    LENGTH_SIZE,
     FloatVector,
     Schema,
     Tensors,
     count_parameters,
+    get_header,
+    get_schema,
     iterate_slices,
     split_vector,
 )
 from rookfl.protocol.encodings import (
-    LENGTH_SIZE,
     encode_quantized,
-    get_header,
     select_quantized_tensors,
 )
 
@@ -67,25 +68,32 @@ class SyntheticBodies:
     """
 
     def __init__(
-        self, deltas: SyntheticDeltas, encoding: Encoding, exact_tensors: Collection[str]
+        self,
+        deltas: SyntheticDeltas,
+        encoding: Encoding,
+        exact_tensors: Collection[str],
+        frozen_tensors: Collection[str] = (),
     ) -> None:
         self._deltas = deltas
         self._encoding = encoding
-        template = encode_quantized(deltas.create_tensors("", 0), encoding, exact_tensors)
+        self._spans, tensors = dict(iterate_slices(deltas.schema)), deltas.create_tensors("", 0)
+        for name in frozen_tensors:
+            del self._spans[name], tensors[name]
+        template = encode_quantized(tensors, encoding, exact_tensors)
         self._header = template[: LENGTH_SIZE + len(get_header(template))]
         self._shapes: Schema = {}
         if encoding != "float32":
-            self._shapes = select_quantized_tensors(deltas.schema, exact_tensors)
+            self._shapes = select_quantized_tensors(get_schema(tensors), exact_tensors)
             self._blocks = quantize_values(deltas.buffer, encoding, None)
 
     def get_buffers(self, device_id: str, round_id: int) -> list[bytes | memoryview]:
         """safetensors orders the data by descending item size, then by name."""
-        if not self._shapes:
+        if not self._shapes and len(self._spans) == len(self._deltas.schema):
             segments = self._deltas.get_segments(device_id, round_id)
             return [self._header, *(segment.data for segment in segments)]
         offset, first_offset, *_ = self._deltas.derive_offsets(device_id, round_id)
         float_buffers, block_buffers = [], []
-        for name, span in iterate_slices(self._deltas.schema):
+        for name, span in self._spans.items():
             if name in self._shapes:
                 block_count, _ = get_blocks_shape(span.stop - span.start, self._encoding)
                 start = (offset + span.start) // BLOCK_SIZE

@@ -31,7 +31,11 @@ async def create_job(
     client: "OperatorClient",
     model_file: Annotated[
         Path,
-        typer.Option("--model", exists=True, dir_okay=False, help="Initial safetensors model."),
+        typer.Option(
+            "--model",
+            exists=True,
+            help="A safetensors file, a shard index, a directory with either, or an .npz file.",
+        ),
     ],
     config_file: Annotated[
         Path | None, typer.Option("--config", help="TOML file. Every key has a default.")
@@ -42,16 +46,21 @@ async def create_job(
     as_json: JsonOption = False,
 ) -> None:
     """Start training a model. Repeating the command has no further effect."""
-    from rookfl.core.tensors import InvalidModelError, count_parameters, get_schema, import_model
+    from rookfl.client.model_files import read_model_file
+    from rookfl.core.model_import import import_model
+    from rookfl.core.tensor_roles import check_roles, list_role_warnings
+    from rookfl.core.tensors import InvalidModelError, count_parameters, get_metadata, get_schema
     from rookfl.protocol.job_config import convert_job_config
 
-    table, content = read_table(config_file) if config_file else {}, model_file.read_bytes()
+    config = convert_job_config(read_table(config_file) if config_file else {}, str(config_file))
     try:
-        model = import_model(content)
+        content = read_model_file(model_file)
+        model, metadata = import_model(content), get_metadata(content)
+        check_roles(config, model, metadata)
     except InvalidModelError as error:
         raise CommandError(f"{model_file}: {error}") from error
-    config = convert_job_config(table, str(config_file))
-    for warning in list_warnings(config, 4 * count_parameters(get_schema(model))):
+    warnings = list_warnings(config, 4 * count_parameters(get_schema(model)))
+    for warning in list_role_warnings(config, model, metadata) + warnings:
         typer.echo(f"warning: {warning}", err=True)
     job_id = _derive_job_id(model_file) if job_id is None else job_id
     print_job(await client.create_job(job_id, config, content), as_json)
@@ -160,7 +169,8 @@ def list_warnings(config: JobConfig, model_size: int) -> list[str]:
 
 
 def _derive_job_id(model_file: Path) -> str:
-    job_id = re.sub(r"[^a-z0-9_-]+", "-", model_file.stem.lower()).strip("_-")[:63]
+    stem = model_file.absolute().stem.removesuffix(".safetensors.index")
+    job_id = re.sub(r"[^a-z0-9_-]+", "-", stem.lower()).strip("_-")[:63]
     if not job_id:
         raise CommandError(f"no job ID can be derived from {model_file.name!r}; pass --job-id")
     return job_id

@@ -41,7 +41,7 @@ async def fetch_version(
 ) -> None:
     """Write the model or the manifest of a published version to a file."""
     from rookfl.core.control_variates import split_controls
-    from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors
+    from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors, get_metadata
 
     job = await client.get_job(await resolve_job_id(client, job_id))
     record = job.latest if version is None else await client.get_version(job.job_id, version)
@@ -53,7 +53,8 @@ async def fetch_version(
         else:
             content = await client.get_blob(job.job_id, record.version, digest, record.model_size)
             if job.config.control_variates:
-                content = encode_tensors(split_controls(decode_tensors(content))[0])
+                model, _ = split_controls(decode_tensors(content))
+                content = encode_tensors(model, get_metadata(content))
                 digest = compute_digest(content)
     extension = "json" if is_manifest else "safetensors"
     path = output_file or Path(f"{job.job_id}-v{record.version}.{extension}")

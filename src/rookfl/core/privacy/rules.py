@@ -8,20 +8,8 @@ from rookfl.core.tensors import InvalidModelError, Tensors
 _MAX_PARAMETER_COUNT = 48_000_000
 
 
-def check_model(config: JobConfig, model: Tensors) -> None:
+def check_model(model: Tensors) -> None:
     """Raises `InvalidModelError`."""
-    assert config.privacy is not None
-    for pattern in config.privacy.frozen_tensors:
-        if not any(tensors.matches_any_pattern(name, [pattern]) for name in model):
-            raise InvalidModelError(f"no tensor matches {pattern!r} of privacy.frozen_tensors")
-    for name in model:
-        is_frozen = tensors.matches_any_pattern(name, config.privacy.frozen_tensors)
-        if tensors.matches_any_pattern(name, config.averaged_tensors) and not is_frozen:
-            raise InvalidModelError(
-                f"tensor {name!r} matches averaged_tensors, and with privacy a clipped and noised "
-                "mean cannot track a statistic; use layer or group normalization, or list it in "
-                "privacy.frozen_tensors"
-            )
     if (count := tensors.count_parameters(tensors.get_schema(model))) > _MAX_PARAMETER_COUNT:
         raise InvalidModelError(
             f"the model has {count} values; the limit with privacy is {_MAX_PARAMETER_COUNT}"
