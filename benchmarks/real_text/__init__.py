@@ -1,0 +1,1 @@
+"""Rounds to a target accuracy on real text (docs/real-text.md)."""

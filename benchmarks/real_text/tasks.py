@@ -1,0 +1,73 @@
+"""One architecture on one corpus, as the population and the task of a `VirtualJob`."""
+
+import functools
+import itertools
+from collections import deque
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from rookfl.core.tensors import flatten_tensors
+from rookfl.simulator.model import parse_sgd_settings
+from rookfl.simulator.population import Population
+from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.text.corpus import BUILT_IN_CORPUS, count_targets, load_corpus
+from rookfl.simulator.text.models import ARCHITECTURES, draw_batches
+from rookfl.simulator.text.phones import WRITER_GROUP, draw_windows
+from testkit.virtual_job import LocalUpdate, VirtualJob
+
+_CHUNK_SIZE = 8
+
+
+class TextTask:
+    """The results do not depend on `thread_count`."""
+
+    def __init__(self, preset, seed=1, split="validation", corpus=BUILT_IN_CORPUS, thread_count=1):
+        self.architecture, self.seed = ARCHITECTURES[preset], seed
+        self.corpus = load_corpus(corpus, self.architecture.vocabulary_size)
+        self.population = Population(Scenario(seed=seed, groups=(WRITER_GROUP,)))
+        self._split, self._thread_count = split, thread_count
+
+    def create_job(self, config, job_type=VirtualJob):
+        return job_type(config, self.architecture.create_model(self.seed), self, self, self.seed)
+
+    def draw_invitations(self, round_id, count):
+        population, random = self.population, Random(f"invitations/{self.seed}/{round_id}")
+        indices = random.sample(range(population.scenario.population_size), count)
+        phones = map(population.derive_phone, indices)
+        return [(phone, population.draw_behavior(phone, round_id), None) for phone in phones]
+
+    def train_phones(self, base, training, invitations, round_id):
+        train = functools.partial(
+            self._train_phone, flatten_tensors(base), parse_sgd_settings(training)
+        )
+        arguments = list(enumerate(invitations))
+        if self._thread_count == 1:
+            return itertools.starmap(train, arguments)
+        return _map_in_threads(train, arguments, self._thread_count)
+
+    def compute_accuracies(self, model):
+        parameters = flatten_tensors(model)
+        return [
+            100 * self.architecture.compute_accuracy(parameters, windows)
+            for windows in self.corpus.held_out_sets[self._split].values()
+        ]
+
+    def _train_phone(self, base, settings, index, invitation):
+        phone, behavior, _ = invitation
+        windows = draw_windows(self.corpus, self.population, phone)
+        batches = draw_batches(windows, settings, behavior.training_seed)
+        delta = self.architecture.compute_delta(base, batches, settings)
+        return LocalUpdate(index, delta, count_targets(windows))
+
+
+def _map_in_threads(function, arguments, thread_count):
+    """Like `itertools.starmap`. `Executor.map` would hold a whole round's deltas in memory."""
+    with ThreadPoolExecutor(thread_count) as executor:
+        futures = deque()
+        for start in range(0, len(arguments), _CHUNK_SIZE):
+            chunk = itertools.starmap(function, arguments[start : start + _CHUNK_SIZE])
+            futures.append(executor.submit(list, chunk))
+            if len(futures) > 2 * thread_count:
+                yield from futures.popleft().result()
+        for future in futures:
+            yield from future.result()

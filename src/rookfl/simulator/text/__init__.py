@@ -1,0 +1,1 @@
+"""Keyboard models, and real text partitioned by author."""

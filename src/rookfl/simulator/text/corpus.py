@@ -1,0 +1,190 @@
+"""Tokenized text, split by author into training, validation and test sets."""
+
+import functools
+import hashlib
+import itertools
+import unicodedata
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from sys import intern
+
+import numpy as np
+import regex
+from numpy.typing import NDArray
+
+from rookfl.simulator.text.records import CorpusError, Record, read_records
+from rookfl.simulator.text.sources import read_packaged_records
+
+BUILT_IN_CORPUS = "built-in"
+WINDOW_SIZE = 16
+PADDING, BOUNDARY, UNKNOWN, FIRST_WORD = -1, 0, 1, 2
+
+_SPECIAL_WORDS = (".", "<unknown>")
+_MIN_AUTHOR_COUNT = 3
+_MAX_SOURCE_COUNT = 24
+# Without a limit, a few prolific authors would supply most phones.
+_MAX_AUTHOR_TOKEN_COUNT = 25_000
+_HELD_OUT_FRACTION = 0.1
+_HELD_OUT_WINDOW_COUNT = 4608
+_STYLE_WORD_COUNT = 128
+_STYLE_GROUP_COUNT = 3
+# Scripts without spaces have one token per character.
+_UNSPACED = r"\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}"
+_WORD = rf"[\p{{L}}\p{{M}}\p{{N}}--[{_UNSPACED}]]+"
+_TOKEN = regex.compile(rf"(?V1)({_WORD}(?:'{_WORD})*|[{_UNSPACED}])|\p{{Sentence_Terminal}}")
+
+Tokens = NDArray[np.int32]
+# One row per window: WINDOW_SIZE + 1 consecutive tokens, the last of which may be PADDING.
+Windows = NDArray[np.int32]
+
+
+@dataclass(frozen=True)
+class Corpus:
+    """`tokens` has the training authors' text, ordered by source and then by word use.
+
+    Author i has `tokens[author_bounds[i] : author_bounds[i + 1]]`. `held_out_sets` maps
+    "validation" and "test" to the windows of each source or, with one source, of each cluster.
+    """
+
+    vocabulary: list[str]
+    tokens: Tokens
+    author_bounds: NDArray[np.int64]
+    held_out_sets: dict[str, dict[str, Windows]]
+
+    def get_phone_windows(self, position: float, example_count: int) -> Windows:
+        """Return up to `example_count` predictions by the author at `position`, in [0, 1)."""
+        center = min(int(position * len(self.tokens)), len(self.tokens) - 1)
+        author = self.author_bounds.searchsorted(center, "right")
+        first, last = self.author_bounds[author - 1 : author + 1].tolist()
+        start = max(first, min(center - example_count // 2, last - example_count - 1))
+        return create_windows(self.tokens[start : min(last, start + example_count + 1)])
+
+
+def split_words(text: str) -> list[str]:
+    """Return the lower-case words of `text`, with "." for the end of a sentence."""
+    text = unicodedata.normalize("NFKC", text).lower().replace("\u2019", "'")
+    words: list[str] = []
+    for word in _TOKEN.findall(text):
+        if word or (words and words[-1] != "."):
+            words.append(intern(word or "."))
+    return words
+
+
+def encode_words(words: Iterable[str], word_indices: dict[str, int]) -> Tokens:
+    return np.fromiter(map(word_indices.get, words, itertools.repeat(UNKNOWN)), np.int32)
+
+
+def create_windows(tokens: Tokens) -> Windows:
+    """Make each token but the first a target once. Window lengths differ by at most 1."""
+    target_count = len(tokens) - 1
+    window_count = -(-target_count // WINDOW_SIZE)
+    windows = np.full((window_count, WINDOW_SIZE + 1), PADDING, np.int32)
+    for index in range(window_count):
+        start = index * target_count // window_count
+        stop = (index + 1) * target_count // window_count + 1
+        windows[index, : stop - start] = tokens[start:stop]
+    return windows
+
+
+def count_targets(windows: Windows) -> int:
+    return int(np.count_nonzero(windows != PADDING)) - len(windows)
+
+
+@functools.cache
+def load_corpus(name: str, vocabulary_size: int) -> Corpus:
+    """`name` is `BUILT_IN_CORPUS` or the path of a corpus file."""
+    records = read_packaged_records() if name == BUILT_IN_CORPUS else read_records(Path(name))
+    return create_corpus(records, vocabulary_size)
+
+
+def create_corpus(records: Iterable[Record], vocabulary_size: int) -> Corpus:
+    texts, sources = _collect_texts(records)
+    splits = _split_authors(sources)
+    counts = Counter(itertools.chain.from_iterable(texts[user] for user in splits["training"]))
+    del counts["."]
+    words = sorted(counts, key=lambda word: (-counts[word], word))
+    vocabulary = [*_SPECIAL_WORDS, *words][:vocabulary_size]
+    word_indices = {word: index for index, word in enumerate(vocabulary)}
+    tokens = {user: encode_words(text, word_indices) for user, text in sorted(texts.items())}
+
+    styles = dict(zip(tokens, _compute_styles(list(tokens.values())), strict=True))
+    for users in splits.values():
+        users.sort(key=lambda user: (sources[user], styles[user], user))
+    training = [tokens[user] for user in splits.pop("training")]
+    held_out_sets = {}
+    for split, users in splits.items():
+        groups = _group_authors(users, sources)
+        held_out_sets[split] = {
+            name: _sample_windows([tokens[user] for user in group], len(groups))
+            for name, group in groups.items()
+        }
+    bounds = np.cumsum([0, *map(len, training)])
+    return Corpus(vocabulary, np.concatenate(training), bounds, held_out_sets)
+
+
+def _collect_texts(records: Iterable[Record]) -> tuple[dict[str, list[str]], dict[str, str]]:
+    """Return each user's words and source, which is that of the user's first record."""
+    texts: dict[str, list[str]] = {}
+    sources: dict[str, str] = {}
+    for record in records:
+        if len(texts.get(record.user, ())) >= _MAX_AUTHOR_TOKEN_COUNT:
+            continue
+        if words := split_words(record.text + " ."):
+            sources.setdefault(record.user, record.source)
+            text = texts.setdefault(record.user, ["."])
+            text += words[: _MAX_AUTHOR_TOKEN_COUNT - len(text)]
+    return texts, sources
+
+
+def _split_authors(sources: dict[str, str]) -> dict[str, list[str]]:
+    users_by_source = defaultdict(list)
+    for user in sorted(sources, key=lambda user: hashlib.sha256(ascii(user).encode()).digest()):
+        users_by_source[sources[user]].append(user)
+    if not users_by_source:
+        raise CorpusError("the corpus has no words")
+    if len(users_by_source) > _MAX_SOURCE_COUNT:
+        raise CorpusError(
+            f"the corpus has {len(users_by_source)} sources; the limit is {_MAX_SOURCE_COUNT}"
+        )
+    splits: dict[str, list[str]] = {"training": [], "validation": [], "test": []}
+    for source, users in users_by_source.items():
+        if len(users) < _MIN_AUTHOR_COUNT:
+            raise CorpusError(
+                f"source {source!r} has text by {len(users)} users; {_MIN_AUTHOR_COUNT} are "
+                "required, so that the training, validation and test users differ"
+            )
+        count = max(1, round(_HELD_OUT_FRACTION * len(users)))
+        splits["test"] += users[:count]
+        splits["validation"] += users[count : 2 * count]
+        splits["training"] += users[2 * count :]
+    return splits
+
+
+def _compute_styles(texts: list[Tokens]) -> list[float]:
+    """Return each text's first principal component of the frequencies of common words."""
+    features = np.empty((len(texts), _STYLE_WORD_COUNT))
+    for row, text in zip(features, texts, strict=True):
+        counts = np.bincount(text, minlength=_STYLE_WORD_COUNT)
+        row[:] = counts[:_STYLE_WORD_COUNT] / len(text)
+    covariance = np.cov(features.T, fweights=list(map(len, texts)))
+    direction = np.linalg.eigh(covariance).eigenvectors[:, -1]
+    # The sign and the last bits of an eigenvector depend on the machine.
+    direction *= np.sign(direction[np.abs(direction).argmax()])
+    return list((features @ direction).round(6))
+
+
+def _group_authors(users: list[str], sources: dict[str, str]) -> dict[str, list[str]]:
+    has_sources = len(set(sources.values())) > 1
+    groups = defaultdict(list)
+    for index, user in enumerate(users):
+        cluster = f"cluster-{_STYLE_GROUP_COUNT * index // len(users)}"
+        groups[sources[user] if has_sources else cluster].append(user)
+    return groups
+
+
+def _sample_windows(texts: list[Tokens], group_count: int) -> Windows:
+    windows = np.concatenate(list(map(create_windows, texts)))
+    count = min(len(windows), _HELD_OUT_WINDOW_COUNT // group_count)
+    return windows[np.arange(count) * len(windows) // count]
