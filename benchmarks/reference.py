@@ -14,7 +14,7 @@ import numpy as np
 import safetensors.numpy
 
 from benchmarks.reference_optimizers import compute_reference_step
-from rookfl.core.config import JobConfig
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
 from rookfl.core.manifest import Manifest, RoundPlan, UpdateEntry
 
 _FLOAT32_EPSILON = 2.0**-23
@@ -209,7 +209,7 @@ class ReferenceModel:
             norm = math.sqrt(np.einsum("i,i->", delta, delta, dtype=np.float64))
             scale = plan.unit_scale * min(1.0, plan.clip_norm / norm)
             example_count = min(sent.example_count, self._config.max_example_count)
-            weight = plan.strata[entry.stratum].correction_weight * example_count
+            weight = _compute_correction_weight(plan, entry) * example_count
             if entry.weight != weight or weight <= 0:
                 errors.append(f"{entry.update_id} has weight {entry.weight}; expected {weight}")
             if not math.isclose(entry.scale, scale, rel_tol=_SCALE_TOLERANCE):
@@ -240,3 +240,10 @@ class ReferenceModel:
             count,
         )
         return np.where(self._get_trainable_mask(), step, 0), moments
+
+
+def _compute_correction_weight(plan: RoundPlan, entry: UpdateEntry) -> int:
+    stratum = plan.strata[entry.stratum]
+    arrival_class = sum(entry.arrival_seconds > bound for bound in plan.arrival_bounds)
+    weight = stratum.correction_weight * plan.arrival_factors[arrival_class]
+    return min(max(round(weight / stratum.mean_arrival_factor), 1), MAX_CORRECTION_WEIGHT)

@@ -143,7 +143,7 @@ def run_arm(text):
             delta *= weight * min(1, arm.clip_norm / (math.sqrt(delta @ delta) + 1e-30))
             total += delta
             entries.append(UpdateEntry("", "", stratum, 1, 1, 1.0, 1.0, 0))
-        learning_state = weighting.advance_learning_state(learning_state, plan, entries)
+        learning_state = weighting.advance_learning_state(config, learning_state, plan, entries)
         mean_delta = total.astype(float) / config.quorum
         step, optimizer_state = compute_step(
             create_optimizer(arm), optimizer_state, job.model, mean_delta, round_id

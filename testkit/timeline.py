@@ -51,5 +51,7 @@ def find_close_time(config, plan, invited_count, arrivals):
             counts[pending.pop()[1]] += 1
         history.add_sample(now, counts)
         progress = rounds.Progress(counts.total())
-        if rounds.is_round_due(round_, config, progress, now, history.get_tail_fraction()):
+        if rounds.is_round_due(
+            round_, config, progress, now, history.get_tail_fraction(), plan.min_open_seconds
+        ):
             return now

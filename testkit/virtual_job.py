@@ -99,7 +99,11 @@ class VirtualJob:
         close_time = timeline.find_close_time(config, plan, len(invitations), arrivals)
         counted = [index for index in finishers if transfers[index].arrival_time <= close_time]
         accumulator = self.sum_updates(
-            round_id, plan, [invitations[i] for i in counted], [strata[i] for i in counted]
+            round_id,
+            plan,
+            [invitations[i] for i in counted],
+            [strata[i] for i in counted],
+            [transfers[i].arrival_time for i in counted],
         )
 
         try:
@@ -134,7 +138,7 @@ class VirtualJob:
             codec.apply_encoding(update.delta)
             yield update
 
-    def sum_updates(self, round_id, plan, invitations, strata):
+    def sum_updates(self, round_id, plan, invitations, strata, arrival_times):
         schema = tensors.get_schema(self.model)
         accumulator = Accumulator(tensors.count_parameters(schema))
         factors = expand_tensor_scales(plan.tensor_scales, schema)
@@ -149,6 +153,7 @@ class VirtualJob:
                     stratum=strata[index],
                     example_count=example_count,
                     metrics=metrics,
+                    arrival_seconds=arrival_times[index],
                 )
             except NonFiniteUpdateError:
                 accumulator.add_abort(str(index))

@@ -57,10 +57,11 @@ export class DeviceClient {
   #profile;
 
   /** Save `client.state` for each job, and pass it as `state` after the app restarts. */
-  constructor({ entryUrls, jobId, token, locale, linkClass, encodings = ENCODINGS, state }) {
+  constructor({ entryUrls, jobId, token, state, ...profile }) {
+    const { locale, linkClass, attributes, encodings = ENCODINGS } = profile;
     this.#transport = new Transport(entryUrls, token);
     this.#jobPath = `/v1/jobs/${encodeURIComponent(jobId)}`;
-    this.#profile = { locale, link_class: linkClass, encodings };
+    this.#profile = { locale, link_class: linkClass, attributes, encodings };
     this.state = { highest_version: 0, completed_round_id: 0, ...state };
   }
 

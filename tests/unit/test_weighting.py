@@ -17,7 +17,9 @@ def run_round(state, invited_counts, completed_counts, norms=None):
         UpdateEntry("", "", stratum, 1, 1, norm, 1.0, 0)
         for stratum, norm in zip(strata, norms or [1.0] * len(strata), strict=True)
     ]
-    return advance_learning_state(state, create_plan(CONFIG, state, invited_counts), entries)
+    return advance_learning_state(
+        CONFIG, state, create_plan(CONFIG, state, invited_counts), entries
+    )
 
 
 def get_weight_ratio(state, invited_counts):
@@ -60,12 +62,13 @@ def test_small_locale_is_raised_toward_the_largest(max_boost, small_count, expec
         ({"max_version": 9}, False, 4),
     ],
 )
-def test_only_the_first_rounds_of_a_random_model_are_short(changes, is_trained, expected):
+def test_format_2_has_short_rounds_only_for_a_random_model(changes, is_trained, expected):
     matrix = np.random.default_rng(0).normal(size=(200, 20)).astype(np.float32)
     model = {"w": matrix + is_trained * matrix[:, :1]}
-    state, counts, flags = create_learning_state(JobConfig(**changes), model), {"a/3": 5}, []
+    config = JobConfig(**changes, format_version=2)
+    state, counts, flags = create_learning_state(config, model), {"a/3": 5}, []
     for _ in range(20):
-        flags.append(create_plan(CONFIG, state, counts).is_short)
+        flags.append(create_plan(config, state, counts).is_short)
         state = run_round(state, counts, counts)
     assert flags == [True] * expected + [False] * (20 - expected)
 

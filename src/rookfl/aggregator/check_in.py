@@ -107,7 +107,8 @@ class CheckInService:
         delay_seconds = self._get_candidate_delay(job, job_key, device_id, last_slot)
         if (pool := self._pools.get(job_id)) and delay_seconds is not None:
             pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
-            stratum = selection.format_stratum(request.locale, request.link_class)
+            values = map((request.attributes or {}).get, job.config.stratum_attributes)
+            stratum = selection.format_stratum(request.locale, request.link_class, values)
             poll_count = pool.poll_count
             if not await pool.wait_for_release(pseudonym, stratum, delay_seconds):
                 if pool.poll_count == poll_count and self._is_selection_overdue(job_id):

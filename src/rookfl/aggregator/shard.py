@@ -115,6 +115,8 @@ class Shard:
         body: memoryview,
     ) -> None:
         """`body` must not change while this shard holds a view of it."""
+        round_ = self._view.snapshot.jobs[self.head.job_id].active_round
+        assert round_ is not None
         self._accumulator.queue_update(
             self._parser.parse_update(body),
             self.context.config,
@@ -124,6 +126,7 @@ class Shard:
             stratum=ticket.stratum,
             example_count=example_count,
             metrics=metrics,
+            arrival_seconds=round(max(0.0, self._view.get_time() - round_.opened_at), 3),
         )
         self._uploaded_size += len(body)
         self._mark_uncommitted(ticket.pseudonym)

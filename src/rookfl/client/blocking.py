@@ -2,7 +2,7 @@
 
 import asyncio
 import inspect
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -28,6 +28,7 @@ class DeviceClient:
         ca_file: Path | None = None,
         locale: str = "und",
         link_class: int = 0,
+        attributes: Mapping[str, str | None] | None = None,
         highest_version: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
@@ -40,6 +41,7 @@ class DeviceClient:
             self._transport,
             locale=locale,
             link_class=link_class,
+            attributes=attributes,
             highest_version=highest_version,
             retry_timeout_seconds=retry_timeout_seconds,
         )

@@ -8,7 +8,7 @@ import math
 import random
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import cast
@@ -102,12 +102,14 @@ class AsyncDeviceClient:
         *,
         locale: str = "und",
         link_class: int = 0,
+        attributes: Mapping[str, str | None] | None = None,
         highest_version: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
         self.job_id = job_id
         self.locale = locale
         self.link_class = link_class
+        self.attributes = dict(attributes or {})
         self.highest_version = highest_version
         self.completed_round_id = 0
         # The longest delay after the next check-in that times out. A reply resets it.
@@ -171,6 +173,7 @@ class AsyncDeviceClient:
                 self.highest_version,
                 self.completed_round_id,
                 tuple(CODE_BITS),
+                attributes=self.attributes,
             )
         )
 

@@ -10,6 +10,8 @@ class ArrivalMonitor:
     """The samples are not stored. A new leader collects its own, which only delays the close."""
 
     def __init__(self, view: ClusterView, job_id: str) -> None:
+        # That of the round which was measured last.
+        self.min_open_seconds = 0.0
         self._view = view
         self._job_id = job_id
         self._history: ArrivalHistory | None = None
@@ -25,6 +27,7 @@ class ArrivalMonitor:
         if self._history is None or state != self._sampled_state:
             invitation = await self._view.read_invitation(self._job_id, active.round_id)
             self._history, self._sampled_state = ArrivalHistory(invitation.plan), state
+            self.min_open_seconds = invitation.plan.min_open_seconds
         update_counts = snapshot.get_stratum_update_counts(self._job_id)
         self._history.add_sample(now - active.opened_at, update_counts)
         return self._history.get_tail_fraction()

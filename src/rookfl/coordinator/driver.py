@@ -221,7 +221,7 @@ class JobDriver:
         progress = snapshot.get_progress(job.job_id)
         heads = snapshot.shard_heads[job.job_id]
         tail_fraction = await self._arrivals.measure_tail_fraction(snapshot, active, now)
-        state = active, job.config, progress, now, tail_fraction
+        state = active, job.config, progress, now, tail_fraction, self._arrivals.min_open_seconds
         if reason := self._find_lost_shard(snapshot, heads):
             await self._abandon_round(snapshot, job, active, reason)
         elif rounds.is_round_due(*state):

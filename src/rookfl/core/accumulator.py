@@ -82,6 +82,7 @@ class Accumulator:
         stratum: str,
         example_count: int,
         metrics: Mapping[str, float] | None = None,
+        arrival_seconds: float = 0.0,
     ) -> None:
         """Clip and weight `delta`. An exception leaves the accumulator unchanged.
 
@@ -90,14 +91,16 @@ class Accumulator:
         """
         self._check_unreported([pseudonym])
         self._check_size(delta.size)
-        weight = compute_weight(config, plan, stratum, example_count)
+        weight = compute_weight(config, plan, stratum, example_count, arrival_seconds)
         metric_sums = create_metric_sums(config, stratum, weight, metrics or {})
         norm = kernels.compute_norm(delta)
         if not math.isfinite(norm):
             raise NonFiniteUpdateError("the update holds NaN or infinity")
         scale = compute_scale(plan, norm)
         capped_count = min(example_count, config.max_example_count)
-        entry = UpdateEntry(pseudonym, update_id, stratum, capped_count, weight, norm, scale, 0)
+        entry = UpdateEntry(
+            pseudonym, update_id, stratum, capped_count, weight, norm, scale, 0, arrival_seconds
+        )
         self._queued[pseudonym] = entry, delta
         add_metric_sums(self.metric_sums, metric_sums)
         queued_size = sum(delta.content.size for _, delta in self._queued.values())

@@ -20,6 +20,7 @@ from rookfl.core.settings import LearningRate as LearningRate
 from rookfl.core.settings import PositiveInt as PositiveInt
 from rookfl.core.settings import Seconds as Seconds
 from rookfl.core.settings import Settings as Settings
+from rookfl.core.strata_config import PopulationShares, StratumAttributes, resolve_population_shares
 from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY, ExtensibleRecord
 
 # The version of manifests and job records, and of the rules by which a round is computed.
@@ -78,6 +79,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     selection_timeout_seconds: Seconds = 30.0
 
     correct_dropout: bool = True
+    stratum_attributes: StratumAttributes = ()
+    population_shares: PopulationShares = msgspec.field(default_factory=dict)
     max_locale_boost: Annotated[float, Meta(ge=1, le=4)] = 3.0
     max_example_count: PositiveInt = 8
     clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = _DERIVED
@@ -115,6 +118,10 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         self._resolve_defaults()
+        shares = resolve_population_shares(self.stratum_attributes, self.population_shares)
+        structs.force_setattr(self, "population_shares", shares)
+        if shares and not self.correct_dropout:
+            raise ValueError("population_shares requires correct_dropout = true")
         for key, value in self.training.items():
             if isinstance(value, float) and not math.isfinite(value):
                 raise ValueError(f"training.{key} is {value}; expected a finite number")

@@ -12,6 +12,8 @@ from rookfl.core.selection import get_link_class
 
 # The window is this fraction of the round's age, so the rule has no time constant to tune.
 _WINDOW_FRACTION = 0.2
+# A probe round thus lasts 8 times as long as most updates of its slowest stratum take.
+_PROBE_WINDOW_FRACTION = 0.875
 # Smaller strata are pooled by link class, because they often have no update by chance.
 _MIN_GROUP_SIZE = 100
 # A pool that is still smaller is waited for only if it has this share of the invitations.
@@ -34,12 +36,13 @@ class ArrivalHistory:
             {name: stratum.invited_count for name, stratum in plan.strata.items()}
         )
         self._factor = _SHORT_ROUND_FACTOR if plan.is_short else 1.0
+        self._window_fraction = _PROBE_WINDOW_FRACTION if plan.is_probe else _WINDOW_FRACTION
         self._samples: deque[tuple[float, Counter[str]]] = deque()
 
     def add_sample(self, round_age: float, update_counts: Mapping[str, int]) -> None:
         """Record the count per stratum, `round_age` seconds after the round opened."""
         self._samples.append((round_age, self._sum_groups(update_counts)))
-        while len(self._samples) > 1 and self._samples[1][0] <= _get_window_start(round_age):
+        while len(self._samples) > 1 and self._samples[1][0] <= self._get_window_start(round_age):
             self._samples.popleft()
 
     def get_tail_fraction(self) -> float:
@@ -50,7 +53,7 @@ class ArrivalHistory:
         round the fraction counts less.
         """
         (first_age, earlier_counts), (round_age, counts) = self._samples[0], self._samples[-1]
-        if first_age > _get_window_start(round_age) or not counts.total():
+        if first_age > self._get_window_start(round_age) or not counts.total():
             return 1.0
         min_size = min(_MIN_GROUP_SIZE, _MIN_GROUP_SHARE * self._invited_counts.total())
         tail_fraction = max(
@@ -68,6 +71,5 @@ class ArrivalHistory:
             totals[self._groups[name]] += count
         return totals
 
-
-def _get_window_start(round_age: float) -> float:
-    return (1 - _WINDOW_FRACTION) * round_age
+    def _get_window_start(self, round_age: float) -> float:
+        return (1 - self._window_fraction) * round_age

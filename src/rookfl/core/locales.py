@@ -3,9 +3,6 @@
 import functools
 import re
 
-from langcodes import Language
-from langcodes.tag_parser import LanguageTagError
-
 # The characters of BCP 47 tags and of Android, Java, ICU and POSIX locale identifiers.
 DECLARED_LOCALE_PATTERN = r"\A[A-Za-z0-9_.,;:@=#+/-]{0,255}\Z"
 UNDETERMINED_LOCALE = "und"
@@ -32,6 +29,10 @@ def normalize_locale(declared: str) -> str:
 
     A name that is no language tag, such as `region-3`, only loses its case and its suffixes.
     """
+    # Devices import this module for its pattern, and do not need the locale data.
+    from langcodes import Language
+    from langcodes.tag_parser import LanguageTagError
+
     text = declared.lower()
     tag = re.sub("[_+]", "-", _PLATFORM_SUFFIX.sub("", text).removeprefix("b+"))
     if tag.startswith("-"):

@@ -21,11 +21,15 @@ class UpdateEntry(Struct, frozen=True):
     norm: float
     scale: float
     checksum: int
+    # From the opening of the round until the shard's owner had the whole update.
+    arrival_seconds: float = 0.0
 
 
 class StratumPlan(Struct, frozen=True):
     invited_count: int
+    # The expected mean over the stratum's updates, whose arrival factors have the mean below.
     correction_weight: int
+    mean_arrival_factor: float = 1.0
 
 
 class RoundPlan(Struct, frozen=True):
@@ -40,6 +44,16 @@ class RoundPlan(Struct, frozen=True):
     tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
     # The sum and the norms leave these tensors out.
     frozen_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # An update that arrives after `i` of the bounds, in seconds, has the factor at index `i`.
+    arrival_bounds: tuple[float, ...] = ()
+    arrival_factors: tuple[float, ...] = (1.0,)
+    # A probe round waits long for slow devices, and sets `min_open_seconds` of the next rounds.
+    is_probe: bool = False
+    min_open_seconds: float = 0.0
+
+    @property
+    def invited_counts(self) -> dict[str, int]:
+        return {name: stratum.invited_count for name, stratum in self.strata.items()}
 
 
 class StratumHistory(Struct, frozen=True):
@@ -48,6 +62,15 @@ class StratumHistory(Struct, frozen=True):
     invited: float = 0.0
     completed: float = 0.0
     long_run_invited: float = 0.0
+    # The sum, over the `completed` updates, of their arrival class's lateness minus 1.
+    excess_lateness: float = 0.0
+
+
+class ArrivalState(Struct, frozen=True):
+    # Per recent round: the arrival times that separate the arrival classes, then the last one.
+    recent_quantiles: tuple[tuple[float, ...], ...] = ()
+    min_open_seconds: float = 0.0
+    rounds_until_probe: int = 0
 
 
 class LearningState(Struct, frozen=True):
@@ -57,6 +80,9 @@ class LearningState(Struct, frozen=True):
     strata: dict[str, StratumHistory] = msgspec.field(default_factory=dict)
     remaining_short_round_count: int = 0
     tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
+    arrivals: ArrivalState = ArrivalState()
+    # The mean loss that devices reported in the last two rounds, while rounds may be short.
+    recent_losses: tuple[float, ...] = ()
 
 
 class VersionRecord(ExtensibleRecord, frozen=True):

@@ -154,7 +154,9 @@ def derive_version(
         optimizer_digest=optimizer_digest,
         config=config,
         plan=plan,
-        learning_state=advance_learning_state(parent_manifest.learning_state, plan, updates),
+        learning_state=advance_learning_state(
+            config, parent_manifest.learning_state, plan, updates, evaluation
+        ),
         optimizer_step_count=step_number,
         privacy=account,
         evaluation=evaluation or {},

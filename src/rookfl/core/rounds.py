@@ -91,25 +91,38 @@ def is_accepting_updates(round_: Round, now: float) -> bool:
 
 
 def is_round_due(
-    round_: Round, config: JobConfig, progress: Progress, now: float, tail_fraction: float = 1.0
+    round_: Round,
+    config: JobConfig,
+    progress: Progress,
+    now: float,
+    tail_fraction: float = 1.0,
+    min_open_seconds: float = 0.0,
 ) -> bool:
     """Return whether the open round should close. `ArrivalHistory` gives `tail_fraction`."""
+    may_close = now >= round_.opened_at + min_open_seconds
     return (
         now >= round_.deadline
         or _get_closing_fraction(round_, config, progress) >= 1
-        or _has_coverage(config, progress, tail_fraction)
+        or (may_close and _has_coverage(config, progress, tail_fraction))
     )
 
 
 def is_selection_due(
-    round_: Round, config: JobConfig, progress: Progress, now: float, tail_fraction: float = 1.0
+    round_: Round,
+    config: JobConfig,
+    progress: Progress,
+    now: float,
+    tail_fraction: float = 1.0,
+    min_open_seconds: float = 0.0,
 ) -> bool:
     """Return whether `round_` is near enough to its end to gather the next round's candidates."""
+    end_time = now + _get_overlap_seconds(config)
+    has_coverage = _has_coverage(config, progress, tail_fraction / _SELECTION_START_TAIL_FACTOR)
     return (
         round_.phase is not Phase.OPEN
-        or now >= round_.deadline - _get_overlap_seconds(config)
+        or end_time >= round_.deadline
         or _get_closing_fraction(round_, config, progress) >= _SELECTION_START_FRACTION
-        or _has_coverage(config, progress, tail_fraction / _SELECTION_START_TAIL_FACTOR)
+        or (has_coverage and end_time >= round_.opened_at + min_open_seconds)
     )
 
 

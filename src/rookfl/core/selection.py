@@ -15,10 +15,13 @@ DEVICE_TAG_SIZE = 8
 MAX_STRATUM_COUNT = 256
 LINK_CLASS_COUNT = 4
 OTHER_LOCALE = "*"
+# A stratum's name has the values of these, then those of the job's `stratum_attributes`.
+BUILT_IN_ATTRIBUTES = ("locale", "link_class")
 
 AttributeName = Annotated[str, Meta(pattern=r"\A[a-z][a-z0-9_]{0,31}\Z")]
 # Every shard head in etcd lists the strata by name, so the values are short.
-AttributeValue = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9 _.,+()-]{0,24}\Z")]
+ATTRIBUTE_VALUE_PATTERN = r"\A[A-Za-z0-9 _.,+()-]{0,24}\Z"
+AttributeValue = Annotated[str, Meta(pattern=ATTRIBUTE_VALUE_PATTERN)]
 
 _MEMBER_SIZE = PSEUDONYM_SIZE + 1
 
@@ -45,12 +48,16 @@ def format_stratum(
     return "/".join((normalize_locale(locale), str(link_class), *values))
 
 
+def split_stratum(stratum: str) -> list[str]:
+    return stratum.split("/")
+
+
 def get_locale(stratum: str) -> str:
-    return stratum.partition("/")[0]
+    return split_stratum(stratum)[0]
 
 
 def get_link_class(stratum: str) -> int:
-    return int(stratum.split("/")[1])
+    return int(split_stratum(stratum)[1])
 
 
 def compute_pseudonym(

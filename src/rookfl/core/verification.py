@@ -171,7 +171,7 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         len(updates) >= config.quorum,
         f"{len(updates)} updates are listed; the quorum is {config.quorum}",
     )
-    invited_counts = Counter({name: stratum.invited_count for name, stratum in plan.strata.items()})
+    invited_counts = Counter(plan.invited_counts)
     _require(
         invited_counts.total() <= config.invitation_limit, "invitations exceed max_cohort_size"
     )
@@ -185,14 +185,18 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         "the plan does not follow from the parent's learning state",
     )
     for entry in updates:
-        weight = weighting.compute_weight(config, plan, entry.stratum, entry.example_count)
+        weight = weighting.compute_weight(
+            config, plan, entry.stratum, entry.example_count, entry.arrival_seconds
+        )
         _require(
             entry.weight == weight > 0 and entry.scale == weighting.compute_scale(plan, entry.norm),
             f"the weight or scale of update {entry.pseudonym} does not follow from the plan",
         )
     _require(
         manifest.learning_state
-        == weighting.advance_learning_state(parent.learning_state, plan, updates),
+        == weighting.advance_learning_state(
+            config, parent.learning_state, plan, updates, manifest.evaluation
+        ),
         "the learning state does not follow from the parent's and the listed updates",
     )
     return plan

@@ -44,6 +44,7 @@ class Target:
             transport,
             locale=phone.locale,
             link_class=phone.link_class,
+            attributes=dict(phone.attributes),
             retry_timeout_seconds=_CHECK_IN_RETRY_TIMEOUT_SECONDS,
         )
 

@@ -28,7 +28,7 @@ class DropoutPhase(enum.StrEnum):
 
 
 class Phone(Struct, frozen=True):
-    """Servers see `device_id`, `locale` and `link_class`, but not `dialect` or `quality`."""
+    """Servers see `locale`, `link_class` and `attributes`, but not `dialect` or `quality`."""
 
     device_id: str
     group_index: int
@@ -39,6 +39,7 @@ class Phone(Struct, frozen=True):
     example_count: int
     examples_per_second: float
     dropout_probability: float
+    attributes: tuple[tuple[str, str], ...] = ()
 
 
 class Dropout(Struct, frozen=True):
@@ -116,6 +117,7 @@ class Population:
             dropout_probability=_compute_dropout_probability(
                 group, self._dropout_intercepts[group_index], quality
             ),
+            attributes=group.attributes,
         )
 
     def generate_examples(self, phone: Phone) -> Examples:

@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from rookfl.core.config import Fraction, PositiveInt, Seconds, Settings
+from rookfl.core.selection import AttributeName, AttributeValue
 from rookfl.protocol.device import CheckIn
 
 MAX_EXAMPLE_COUNT = 100_000
@@ -100,6 +101,8 @@ class Group(Settings, frozen=True):
     locale_match_probability: Fraction = 0.8
     locale_variants: tuple[LocaleVariant, ...] = ()
     stale_link_class_probability: Fraction = 0.0
+    # Pairs of a name and a value, because a scenario must be hashable.
+    attributes: tuple[tuple[AttributeName, AttributeValue], ...] = ()
 
     quality_mean: Coefficient = 0.0
     quality_spread: Coefficient = 2.0

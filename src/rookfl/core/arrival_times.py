@@ -1,0 +1,63 @@
+"""What published rounds show of arrival times: who is late, and how long a round must wait.
+
+A round that closes early cannot show what it cut off. So the minimum open time comes from probe
+rounds, which wait far longer than the others (journal/close-rule.md).
+"""
+
+import math
+import statistics
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
+
+from rookfl.core.manifest import ArrivalState, RoundPlan
+
+# The quantiles of the arrival time that separate the arrival classes.
+_CLASS_LEVELS = (0.4, 0.65, 0.8, 0.88, 0.93, 0.96, 0.98, 0.99)
+# Bounds the lateness of the last class.
+_LEVEL_OFFSET = 0.02
+# The median of three rounds ignores one that a failover delayed.
+_HISTORY_LENGTH = 3
+_PROBE_INTERVAL = 50
+# With fewer updates, the quantiles are noise, and the weights do not depend on arrival times.
+_MIN_UPDATE_COUNT = 30
+
+
+def _compute_class_lateness() -> tuple[float, ...]:
+    """Return (1 - quantile + `_LEVEL_OFFSET`) ** -1.5 per class, scaled to a mean of 1."""
+    spans = list(pairwise((0.0, *_CLASS_LEVELS, 1.0)))
+    distances = [1 + _LEVEL_OFFSET - (low + high) / 2 for low, high in spans]
+    values = [1 / (distance * math.sqrt(distance)) for distance in distances]
+    mean = math.fsum(value * (high - low) for value, (low, high) in zip(values, spans, strict=True))
+    return tuple(value / mean for value in values)
+
+
+# By arrival class: the relative number of missing devices that one of its updates represents.
+CLASS_LATENESS = _compute_class_lateness()
+
+
+def compute_class_bounds(state: ArrivalState) -> tuple[float, ...]:
+    """Return the last arrival time of each class but the slowest, or () without a history."""
+    return tuple(map(statistics.median_low, zip(*state.recent_quantiles, strict=True)))[:-1]
+
+
+def find_arrival_class(class_bounds: Sequence[float], arrival_seconds: float) -> int:
+    return bisect_left(class_bounds, arrival_seconds)
+
+
+def advance_arrival_state(
+    state: ArrivalState, plan: RoundPlan, arrival_times: Iterable[float]
+) -> ArrivalState:
+    """Return `state` after a published round whose updates had `arrival_times`."""
+    if plan.is_short:
+        return state
+    rounds_until_probe = (state.rounds_until_probe - 1) % _PROBE_INTERVAL
+    times = sorted(arrival_times)
+    quantiles = (*(times[int(level * len(times))] for level in _CLASS_LEVELS), times[-1])
+    min_open_seconds = quantiles[-2] if plan.is_probe else state.min_open_seconds
+    if len(times) < _MIN_UPDATE_COUNT:
+        return ArrivalState((), min_open_seconds, rounds_until_probe)
+    recent = (*(() if plan.is_probe else state.recent_quantiles), quantiles)[-_HISTORY_LENGTH:]
+    # Otherwise a fault during the probe would delay every round until the next probe.
+    min_open_seconds = min(min_open_seconds, max(row[-1] for row in recent))
+    return ArrivalState(recent, min_open_seconds, rounds_until_probe)

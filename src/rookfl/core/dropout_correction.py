@@ -1,0 +1,173 @@
+"""Weights with which the updates that arrive also represent the invited devices that are missing.
+
+An update's weight has a factor for its declared stratum, and one for its observed arrival time:
+devices that drop out, or that the close cuts off, resemble the slowest ones that finish. The second
+factor moves weight only within a stratum (journal/dropout-correction.md).
+
+Only exactly rounded operations are used, so every machine derives the same plan from a manifest.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from msgspec import structs
+
+from rookfl.core import target_shares
+from rookfl.core.arrival_times import CLASS_LATENESS, compute_class_bounds, find_arrival_class
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
+from rookfl.core.manifest import LearningState, RoundPlan, StratumHistory, StratumPlan, UpdateEntry
+from rookfl.core.selection import MAX_STRATUM_COUNT, get_link_class, get_locale
+from rookfl.core.target_shares import Histories
+
+PRIOR_COMPLETION_RATE = 0.6
+MIN_COMPLETION_RATE = 0.05
+
+_COMPLETION_DECAY = 0.7
+_SHARE_DECAY = 0.999
+_PRIOR_INVITATION_COUNT = 2.0
+_PRIOR_UPDATE_COUNT = 10.0
+# In multiples of the mean weight: the limit for any update, and for the mean of a rare locale.
+_MAX_RELATIVE_WEIGHT = 12.0
+_MAX_RARE_RELATIVE_WEIGHT = 4.0
+# Between those two, a stratum's limit is its locale's share of the invitations times this.
+_RELATIVE_WEIGHT_PER_SHARE = 200.0
+# The weight of the prior slope of 1. Link classes that are drawn at random give about a tenth.
+_PRIOR_SLOPE_WEIGHT = 200.0
+
+
+def add_correction(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:
+    """Return `plan` with the weights of its strata and arrival classes."""
+    invited_counts = plan.invited_counts
+    rates = estimate_completion_rates(state.strata, invited_counts)
+    weights = _compute_stratum_weights(config, state.strata, invited_counts, rates)
+    # An arrival time depends on the device's data, so a private job must not weight by it.
+    class_bounds = () if config.privacy else compute_class_bounds(state.arrivals)
+    link_histories = _sum_by_link_class(state.strata)
+    late_share = _estimate_late_share(link_histories.values()) if class_bounds else 0.0
+    strata = {}
+    for name, invited_count in invited_counts.items():
+        link_excess = _estimate_excess_lateness(link_histories[get_link_class(name)], 0.0)
+        excess = _estimate_excess_lateness(state.strata.get(name, StratumHistory()), link_excess)
+        strata[name] = StratumPlan(invited_count, weights[name], 1 + late_share * excess)
+    factors = tuple(1 + late_share * (lateness - 1) for lateness in CLASS_LATENESS)
+    return structs.replace(
+        plan,
+        strata=strata,
+        arrival_bounds=class_bounds,
+        arrival_factors=factors[: len(class_bounds) + 1],
+    )
+
+
+def compute_correction_weight(plan: RoundPlan, stratum: str, arrival_seconds: float) -> int:
+    planned = plan.strata[stratum]
+    factor = plan.arrival_factors[find_arrival_class(plan.arrival_bounds, arrival_seconds)]
+    weight = round(planned.correction_weight * factor / planned.mean_arrival_factor)
+    return min(max(weight, 1), MAX_CORRECTION_WEIGHT)
+
+
+def advance_histories(
+    histories: Histories,
+    plan: RoundPlan,
+    entries: Iterable[UpdateEntry],
+    class_bounds: Sequence[float] = (),
+    restarts_long_run: bool = False,
+) -> dict[str, StratumHistory]:
+    """Return `histories` after a published round. `class_bounds` are those of the next plan."""
+    excesses = defaultdict(list)
+    for entry in entries:
+        lateness = CLASS_LATENESS[find_arrival_class(class_bounds, entry.arrival_seconds)]
+        excesses[entry.stratum].append(lateness - 1 if class_bounds else 0.0)
+    share_decay = 0.0 if restarts_long_run else _SHARE_DECAY
+    strata = {}
+    for name in histories.keys() | plan.strata.keys():
+        history = histories.get(name, StratumHistory())
+        invited_count = plan.strata[name].invited_count if name in plan.strata else 0
+        strata[name] = StratumHistory(
+            invited=_COMPLETION_DECAY * history.invited + invited_count,
+            completed=_COMPLETION_DECAY * history.completed + len(excesses[name]),
+            long_run_invited=share_decay * history.long_run_invited + invited_count,
+            excess_lateness=_COMPLETION_DECAY * history.excess_lateness + math.fsum(excesses[name]),
+        )
+    # Devices declare their locale, so the number of names is otherwise unbounded.
+    names = sorted(strata, key=lambda name: (-strata[name].long_run_invited, name))
+    return {name: strata[name] for name in sorted(names[:MAX_STRATUM_COUNT])}
+
+
+def estimate_completion_rates(histories: Histories, names: Iterable[str]) -> dict[str, float]:
+    """Shrink each stratum's rate toward its link class's, and that toward the overall rate."""
+    overall_rate = _shrink_rate(_sum_histories(histories.values()), PRIOR_COMPLETION_RATE)
+    link_histories = _sum_by_link_class(histories)
+    rates = {}
+    for name in names:
+        link_rate = _shrink_rate(link_histories[get_link_class(name)], overall_rate)
+        rate = _shrink_rate(histories.get(name, StratumHistory()), link_rate)
+        rates[name] = max(rate, MIN_COMPLETION_RATE)
+    return rates
+
+
+def _compute_stratum_weights(
+    config: JobConfig,
+    histories: Histories,
+    invited_counts: Mapping[str, int],
+    rates: Mapping[str, float],
+) -> dict[str, int]:
+    """Scale each stratum's expected updates to its target share."""
+    update_counts = {name: rates[name] * count for name, count in invited_counts.items()}
+    update_total, invited_total = math.fsum(update_counts.values()), sum(invited_counts.values())
+    locale_counts = target_shares.sum_by_key(invited_counts, get_locale)
+    targets = target_shares.compute_target_counts(config, histories, invited_counts)
+    mean_weight = math.fsum(targets.values()) / update_total
+    for name, update_count in update_counts.items():
+        # A few devices control both the boost and the completion rate of a rare locale.
+        limit = _RELATIVE_WEIGHT_PER_SHARE * locale_counts[get_locale(name)] / invited_total
+        max_weight = max(limit, _MAX_RARE_RELATIVE_WEIGHT) * mean_weight
+        targets[name] = min(targets[name], max_weight * update_count)
+    targets = target_shares.apply_population_shares(config, targets)
+    max_weight = _MAX_RELATIVE_WEIGHT * math.fsum(targets.values()) / update_total
+    return {
+        name: max(1, round(MAX_CORRECTION_WEIGHT * min(1, targets[name] / count / max_weight)))
+        for name, count in update_counts.items()
+    }
+
+
+def _estimate_late_share(link_histories: Collection[StratumHistory]) -> float:
+    """Return the share of the invited devices that are missing and resemble late arrivals.
+
+    If all missing devices do, a link class's odds of being missing are proportional to its mean
+    lateness. The slope between the two measures that, unless the link classes are equally late.
+    """
+    total = _sum_histories(link_histories)
+    missing_count = total.invited - total.completed
+    if missing_count <= 0 or total.completed <= 0:
+        return 0.0
+    mean_lateness = 1 + total.excess_lateness / total.completed
+    products, squares = [_PRIOR_SLOPE_WEIGHT], [_PRIOR_SLOPE_WEIGHT]
+    for history in link_histories:
+        deviation = (1 + _estimate_excess_lateness(history, mean_lateness - 1)) / mean_lateness - 1
+        scaled_missing = (history.invited - history.completed) * total.completed / missing_count
+        products.append(deviation * (scaled_missing - history.completed))
+        squares.append(deviation * deviation * history.completed)
+    slope = math.fsum(products) / math.fsum(squares)
+    return min(max(slope, 0.0), 1.0) * missing_count / total.invited
+
+
+def _estimate_excess_lateness(history: StratumHistory, prior: float) -> float:
+    total = history.excess_lateness + _PRIOR_UPDATE_COUNT * prior
+    return total / (history.completed + _PRIOR_UPDATE_COUNT)
+
+
+def _shrink_rate(history: StratumHistory, prior_rate: float) -> float:
+    completed = history.completed + _PRIOR_INVITATION_COUNT * prior_rate
+    return completed / (history.invited + _PRIOR_INVITATION_COUNT)
+
+
+def _sum_by_link_class(histories: Histories) -> defaultdict[int, StratumHistory]:
+    groups = defaultdict(list)
+    for name, history in histories.items():
+        groups[get_link_class(name)].append(history)
+    return defaultdict(StratumHistory, {key: _sum_histories(groups[key]) for key in groups})
+
+
+def _sum_histories(histories: Iterable[StratumHistory]) -> StratumHistory:
+    return StratumHistory(*map(math.fsum, zip(*map(structs.astuple, histories), strict=True)))
