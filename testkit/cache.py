@@ -9,6 +9,10 @@ import tempfile
 from pathlib import Path
 from unittest import mock
 
+from msgspec import Struct, structs
+
+from rookfl.simulator.scenario import Group, Scenario
+
 # An entry's key is the function's name and arguments. Empty the directory after a code change.
 CACHE_VARIABLE = "ROOKFL_BENCHMARK_CACHE"
 
@@ -23,6 +27,17 @@ def ensure_cache_directory():
         yield
 
 
+def format_key(value):
+    """Like `repr`, without a scenario's default values, so that a new setting changes no key."""
+    if isinstance(value, tuple):
+        return f"({', '.join(map(format_key, value))}{',' * (len(value) == 1)})"
+    if not isinstance(value, Struct):
+        return repr(value)
+    defaults = structs.asdict(type(value)()) if isinstance(value, Scenario | Group) else {}
+    fields = [item for item in structs.asdict(value).items() if item not in defaults.items()]
+    return f"{type(value).__name__}({', '.join(f'{n}={format_key(v)}' for n, v in fields)})"
+
+
 def cache_on_disk(function):
     """Store the results of `function` in the directory that `CACHE_VARIABLE` names, if any."""
 
@@ -31,7 +46,7 @@ def cache_on_disk(function):
         if CACHE_VARIABLE not in os.environ:
             return function(*arguments)
         directory = Path(os.environ[CACHE_VARIABLE]) / function.__name__
-        path = directory / hashlib.sha256(repr(arguments).encode()).hexdigest()
+        path = directory / hashlib.sha256(format_key(arguments).encode()).hexdigest()
         if path.exists():
             return pickle.loads(path.read_bytes())
         result = function(*arguments)
