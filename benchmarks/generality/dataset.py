@@ -17,7 +17,7 @@ class Dataset:
     """A phone behaves equally in every round, as a sample of a far larger population would."""
 
     def __init__(self, scenario):
-        self._population = population = Population(scenario)
+        population, self._seed = Population(scenario), scenario.seed
         self.phones = [population.derive_phone(index) for index in range(scenario.population_size)]
         self.behaviors = [population.draw_behavior(phone, 1) for phone in self.phones]
         texts = [population.generate_examples(phone).astype(np.int16) for phone in self.phones]
@@ -29,7 +29,11 @@ class Dataset:
         self._invitations = list(zip(self.phones, self.behaviors, starts, strict=True))
         self._group_indices = np.array([phone.group_index for phone in self.phones])
         _, first_indices = np.unique(self._group_indices, return_index=True)
-        self._group_members = [self.phones[index] for index in first_indices]
+        members = [self.phones[index] for index in first_indices]
+        times = np.linspace(0, _SECONDS_PER_DAY, ROUNDS_PER_DAY, endpoint=False)
+        self._availabilities = np.array(
+            [[population.get_availability(phone, time) for phone in members] for time in times]
+        )
         user_count = _HELD_OUT_USER_COUNT // scenario.language.dialect_count
         self.held_out_sets = {
             split: HeldOutSet(population.language.generate_held_out_set(split, user_count))
@@ -38,11 +42,8 @@ class Dataset:
 
     def draw_invitations(self, round_id, count):
         """A larger `count` extends a smaller one, so all recipes see the same phones."""
-        seconds = _SECONDS_PER_DAY * (round_id - 1) / ROUNDS_PER_DAY
-        rates = np.array(
-            [self._population.get_availability(p, seconds) for p in self._group_members]
-        )
-        generator = np.random.default_rng([self._population.scenario.seed, round_id])
+        rates = self._availabilities[(round_id - 1) % ROUNDS_PER_DAY]
+        generator = np.random.default_rng([self._seed, round_id])
         check_in_times = generator.exponential(1 / rates[self._group_indices])
         return [self._invitations[index] for index in np.argsort(check_in_times)[:count].tolist()]
 
@@ -71,6 +72,10 @@ def find_distinct_contexts(examples):
 
 
 @functools.lru_cache(maxsize=2)
-@cache_on_disk
 def get_dataset(scenario):
+    return _generate_dataset(scenario)
+
+
+@cache_on_disk
+def _generate_dataset(scenario):
     return Dataset(scenario)
