@@ -76,6 +76,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Job {{ $labels.job_id }} is running but publishes no version."
+      - alert: RookflJobBlocked
+        expr: max by (job_id) (max_over_time(rookfl_job_state{state="blocked"}[1m])) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Job {{ $labels.job_id }} is blocked. `rookfl job list` and the dashboard show why."
       - alert: RookflAttemptsAbandoned
         expr: max by (job_id) (increase(rookfl_rounds_total{outcome="abandoned"}[30m])) > 2.5
         labels: {severity: warning}

@@ -41,6 +41,7 @@ tests:
       - {series: 'rookfl_log_records_total{level="error"}', values: 0x40 1x20}
       - {series: 'rookfl_job_state{job_id="model",state="running"}', values: 1x60}
       - {series: 'rookfl_job_version{job_id="model"}', values: 7x60}
+      - {series: 'rookfl_job_state{job_id="other",state="blocked"}', values: 1x60}
       - {series: 'rookfl_rounds_total{job_id="model",outcome="abandoned"}', values: 0+1x60}
       - {series: rookfl_downloads_total, values: 0+2000x60}
       - {series: 'rookfl_request_errors_total{code="wrong_tensor_shape"}', values: 0+500x60}
@@ -48,4 +49,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 45m
         exp_samples:
-          - {labels: "{}", value: 14}
+          - {labels: "{}", value: 15}

@@ -3,6 +3,7 @@
 import asyncio
 import contextvars
 import itertools
+import logging
 from dataclasses import dataclass, field
 
 from rookfl.aggregator.buffers import UploadBuffers
@@ -75,6 +76,18 @@ class Connection:
         )
 
 
+class ExceptionRecorder(logging.Handler):
+    """Nodes log an unexpected exception and carry on, but it must still fail a test."""
+
+    def __init__(self, errors):
+        super().__init__()
+        self._errors = errors
+
+    def emit(self, record):
+        if record.exc_info:
+            self._errors.append(record.exc_info[1])
+
+
 class Environment:
     """Any message may be delayed, lost, repeated, or applied after its sender has given up."""
 
@@ -99,6 +112,8 @@ class Environment:
         self._instance_numbers = itertools.count()
         self._etcd = Process(ETCD)
         self._network_context = contextvars.Context()
+        self._recorder = ExceptionRecorder(self.errors)
+        logging.getLogger("rookfl").addHandler(self._recorder)
 
     def get_hosts(self, role):
         return [host for host in self.hosts.values() if host.role == role]
@@ -111,6 +126,7 @@ class Environment:
     async def shut_down(self):
         """End every other task, those of killed processes too. Raise the first node failure."""
         errors = list(self.errors)
+        logging.getLogger("rookfl").removeHandler(self._recorder)
         self.write_listeners.clear()
         for process in self.processes:
             process.kill()

@@ -61,7 +61,7 @@ class Observer:
             if previous_job.active_round:
                 assert job.config == previous_job.config, "an active round's settings changed"
             else:
-                assert previous_job.state == "running", "a paused job opened a round"
+                assert previous_job.is_running, "a paused job opened a round"
         old_heads, new_heads = old.shard_heads.get(JOB_ID), new.shard_heads.get(JOB_ID)
         if old_heads and new_heads:
             if old.jobs[JOB_ID].active_round.phase is Phase.SEALED:

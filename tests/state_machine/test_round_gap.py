@@ -41,7 +41,9 @@ def test_devices_that_arrive_after_a_publication_wait_for_no_heartbeat():
         await asyncio.gather(*(upload_update(environment, *i) for i in enumerate(assignments)))
         while aggregator.view.snapshot.jobs[JOB_ID].latest.version == 0:
             await aggregator.view.changed.wait()
-        aggregator.view.listeners.append(lambda _: aggregator.view.jobs_with_candidates.clear())
+        aggregator.view.events.listeners.append(
+            lambda _: aggregator.view.jobs_with_candidates.clear()
+        )
         await asyncio.sleep(0.5)
 
         assert {assignment.round_id for assignment in await open_round(environment)} == {2}

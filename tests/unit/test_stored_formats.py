@@ -14,7 +14,6 @@ from rookfl.core.tensors import count_parameters, decode_tensors, get_schema
 from rookfl.core.verification import verify_version
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.snapshot import decode_snapshot
 from tests.unit.builders import publish_updates
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "format_1"
@@ -22,7 +21,7 @@ JOB_RECORD = (FIXTURE_DIRECTORY / "job.msgpack").read_bytes()
 
 
 def decode_job(content):
-    return decode_snapshot({records.JOB_PREFIX + "job": content}).jobs["job"]
+    return records.decode_job(content)
 
 
 @pytest.fixture

@@ -47,7 +47,10 @@ class CheckInService:
         self._rounds: dict[str, tuple[int, RoundContext]] = {}
         self._check_in_counts: Counter[str] = Counter()
         self._counted_since = view.get_time()
-        view.listeners += [self._update_pools, self._adopt_thinning]
+        # The jobs whose pools may have candidates. It is a dictionary for its order.
+        self._waiting_job_ids: dict[str, None] = {}
+        view.events.job_listeners.append(self._update_pool)
+        view.events.listeners += [self._report_candidates, self._adopt_thinning]
 
     def get_candidates(self, job_id: str, round_id: int) -> dict[bytes, str]:
         pool = self._pools.get(job_id)
@@ -110,6 +113,7 @@ class CheckInService:
             values = map((request.attributes or {}).get, job.config.stratum_attributes)
             stratum = selection.format_stratum(request.locale, request.link_class, values)
             poll_count = pool.poll_count
+            self._waiting_job_ids[job_id] = None
             if not await pool.wait_for_release(pseudonym, stratum, delay_seconds):
                 if pool.poll_count == poll_count and self._is_selection_overdue(job_id):
                     # Candidates that the leader cannot reach would wait here forever.
@@ -226,20 +230,28 @@ class CheckInService:
         end_times = self._view.thinned_until
         end_times[job_id] = max(end_time, end_times.get(job_id, end_time))
 
-    def _update_pools(self, snapshot: Snapshot) -> None:
-        for job_id, job in snapshot.jobs.items():
-            if job.active_round is None:
-                self._rounds.pop(job_id, None)
-            round_id = job.next_round_id
-            if job_id in self._pools and self._pools[job_id].round_id != round_id:
-                self._pools.pop(job_id).release_all()
-            if job_id in self._pools:
-                self._pools[job_id].cohort_size = job.candidate_limit
-            elif round_id is not None:
-                return_seconds = _RETURN_FACTOR * self._view.timeout_seconds
-                self._pools[job_id] = CandidatePool(
-                    round_id, job.candidate_limit, device.CANDIDATE_HOLD_SECONDS, return_seconds
-                )
-        self._view.jobs_with_candidates = [
-            job_id for job_id, pool in self._pools.items() if pool.has_candidates()
-        ]
+    def _update_pool(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if job is None:
+            self._check_in_counts.pop(job_id, None)
+        if job is None or job.active_round is None:
+            self._rounds.pop(job_id, None)
+        round_id = job.next_round_id if job else None
+        if job_id in self._pools and self._pools[job_id].round_id != round_id:
+            self._pools.pop(job_id).release_all()
+        if job is None or round_id is None:
+            return
+        if job_id in self._pools:
+            self._pools[job_id].cohort_size = job.candidate_limit
+        else:
+            return_seconds = _RETURN_FACTOR * self._view.timeout_seconds
+            self._pools[job_id] = CandidatePool(
+                round_id, job.candidate_limit, device.CANDIDATE_HOLD_SECONDS, return_seconds
+            )
+
+    def _report_candidates(self, snapshot: Snapshot) -> None:
+        self._waiting_job_ids = {
+            job_id: None
+            for job_id in self._waiting_job_ids
+            if job_id in self._pools and self._pools[job_id].has_candidates()
+        }
+        self._view.jobs_with_candidates = list(self._waiting_job_ids)

@@ -31,7 +31,7 @@ class CheckpointStore:
         self._transport = transport
         self._arrays = arrays
         self._checkpoints: dict[tuple[object, ...], PutCheckpoint] = {}
-        view.listeners.append(self._drop_obsolete)
+        view.events.listeners.append(self._drop_obsolete)
 
     async def copy_checkpoint(self, parts: list[memoryview]) -> memoryview:
         """Join `parts` in a thread. Unlike `bytes.join`, NumPy releases the GIL."""
@@ -94,11 +94,11 @@ class CheckpointStore:
 
         try:
             async with asyncio.timeout(None) as interruption:
-                self._view.listeners.append(check_liveness)
+                self._view.events.listeners.append(check_liveness)
                 try:
                     return await self._transport.call(node.peer_url, checkpoint)
                 finally:
-                    self._view.listeners.remove(check_liveness)
+                    self._view.events.listeners.remove(check_liveness)
         except TimeoutError:
             raise UnavailableError(f"{node.name} is not live") from None
 

@@ -5,8 +5,8 @@ import contextlib
 
 from rookfl.aggregator.resources import JobResources
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.events import isolate_errors
 from rookfl.storage.records import Job
-from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
 
@@ -16,17 +16,13 @@ class ModelPrefetcher:
     ) -> None:
         self._resources = resources
         self._task_group = task_group
-        self._versions: dict[str, int] = {}
-        view.listeners.append(self._start_fetches)
+        view.events.job_listeners.append(self._start_fetch)
 
-    def _start_fetches(self, snapshot: Snapshot) -> None:
-        for job_id, job in snapshot.jobs.items():
-            version = job.latest.version
-            if job.selecting_round and version > self._versions.get(job_id, version):
-                self._task_group.create_task(self._load_model(job))
-            self._versions[job_id] = version
+    def _start_fetch(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if before and job and job.selecting_round and job.latest.version > before.latest.version:
+            self._task_group.create_task(self._load_model(job))
 
     async def _load_model(self, job: Job) -> None:
-        with contextlib.suppress(UnavailableError):
+        with isolate_errors(f"prefetching job {job.job_id}"), contextlib.suppress(UnavailableError):
             await self._resources.load_model(job.job_id, job.latest)
             await self._resources.load_quantized_model(job.job_id, job.latest)

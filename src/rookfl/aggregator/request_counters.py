@@ -28,7 +28,7 @@ class RequestCounters:
         self._rounds: dict[AttemptKey, RequestCounts] = {}
         self._changed_at: dict[AttemptKey, int] = {}
         self._sequence = 0
-        view.listeners.append(self._discard_old_rounds)
+        view.events.listeners.append(self._discard_old_rounds)
 
     def count_download(self, job_id: str) -> None:
         """Count a model whose last byte has been sent. A download names no round."""

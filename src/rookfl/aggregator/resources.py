@@ -16,10 +16,12 @@ from rookfl.protocol.updates import get_max_update_size
 from rookfl.storage.blobs import BlobId
 from rookfl.storage.peers import GetBlob, PeerTransport, fetch_content
 from rookfl.storage.records import Invitation, Job
-from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
+# For each kind of data: of one job that has rounds, or of all other jobs together.
 _CACHE_SIZE = 8
+# Frees the memory of a job whose devices have left.
+_CACHE_TTL_SECONDS = 600
 # Few devices ask for an older version, which is then fetched again.
 _RETAINED_VERSION_COUNT = 2
 
@@ -53,7 +55,10 @@ class _CopySettings:
 
 
 class JobResources:
-    """Concurrent callers of a `load_` method share one fetch."""
+    """Concurrent callers of a `load_` method share one fetch.
+
+    A job has its own cache from its first round on, so that no other job evicts its data.
+    """
 
     def __init__(
         self, view: ClusterView, transport: PeerTransport, cluster_key: bytes, ticket_keys: KeyRing
@@ -62,12 +67,9 @@ class JobResources:
         self._transport = transport
         self._cluster_key = cluster_key
         self._ticket_keys = ticket_keys
-        self.load_model = alru_cache(_CACHE_SIZE)(self._fetch_model)
-        self._load_copy = alru_cache(2 * _CACHE_SIZE)(self._derive_quantized_model)
-        self.load_entries = alru_cache(_CACHE_SIZE)(self._fetch_entries)
-        self.load_round = alru_cache(4 * _CACHE_SIZE)(self._fetch_round)
-        self._jobs = view.snapshot.jobs
-        view.listeners.append(self._evict_old_data)
+        self._job_caches: dict[str, _Cache] = {}
+        self._shared_cache = _Cache(view, transport)
+        view.events.job_listeners.append(self._update_cache)
 
     def get_job_key(self, job: Job) -> bytes:
         return _derive_job_key(self._cluster_key, job)
@@ -77,10 +79,8 @@ class JobResources:
         keys = self._ticket_keys.get_keys()
         return [derive_key(_derive_job_key(key, job), "ticket") for key in keys]
 
-    async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
-        sources = self._view.snapshot.get_model_sources(self._view.node)
-        request = GetBlob(BlobId(job_id, record.version, record.model_digest))
-        return await fetch_content(self._transport, sources, request, record.model_size)
+    async def load_model(self, job_id: str, record: VersionRecord) -> bytes:
+        return await self._get_cache(job_id).load_model(job_id, record)
 
     async def load_quantized_model(
         self, job_id: str, record: VersionRecord
@@ -89,7 +89,56 @@ class JobResources:
         config = self._view.snapshot.jobs[job_id].config
         if config.download_encoding == "float32":
             return None
-        return await self._load_copy(job_id, record, _get_copy_settings(config))
+        return await self._get_cache(job_id).load_copy(job_id, record, _get_copy_settings(config))
+
+    async def load_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
+        return await self._get_cache(job_id).load_entries(job_id, record)
+
+    async def load_round(self, job_id: str, round_id: int) -> RoundContext:
+        return await self._get_cache(job_id).load_round(job_id, round_id)
+
+    def _get_cache(self, job_id: str) -> "_Cache":
+        return self._job_caches.get(job_id, self._shared_cache)
+
+    def _update_cache(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if before and job:
+            self._get_cache(job_id).evict_old_data(before, job)
+        if job and job.active_round:
+            if job_id not in self._job_caches:
+                self._job_caches[job_id] = _Cache(self._view, self._transport)
+        elif not (job and job.is_running) and job_id in self._job_caches:
+            self._job_caches.pop(job_id).clear()
+
+
+class _Cache:
+    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+        self._view = view
+        self._transport = transport
+        self.load_model = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_model)
+        self.load_copy = alru_cache(2 * _CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(
+            self._derive_quantized_model
+        )
+        self.load_entries = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_entries)
+        self.load_round = alru_cache(_CACHE_SIZE)(self._fetch_round)
+
+    def clear(self) -> None:
+        for load in (self.load_model, self.load_copy, self.load_entries, self.load_round):
+            load.cache_clear()
+
+    def evict_old_data(self, previous: Job, job: Job) -> None:
+        for round_ in job.ended_rounds:
+            self.load_round.cache_invalidate(job.job_id, round_.round_id)
+        copy_settings = _get_copy_settings(previous.config)
+        for record in previous.recent_versions:
+            if record.version <= job.latest.version - _RETAINED_VERSION_COUNT:
+                self.load_model.cache_invalidate(job.job_id, record)
+                self.load_entries.cache_invalidate(job.job_id, record)
+                self.load_copy.cache_invalidate(job.job_id, record, copy_settings)
+
+    async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
+        sources = self._view.snapshot.get_model_sources(self._view.node)
+        request = GetBlob(BlobId(job_id, record.version, record.model_digest))
+        return await fetch_content(self._transport, sources, request, record.model_size)
 
     async def _derive_quantized_model(
         self, job_id: str, record: VersionRecord, settings: _CopySettings
@@ -116,20 +165,6 @@ class JobResources:
     async def _fetch_blob(self, blob_id: BlobId) -> bytes:
         coordinators = self._view.snapshot.get_coordinators()
         return await fetch_content(self._transport, coordinators, GetBlob(blob_id))
-
-    def _evict_old_data(self, snapshot: Snapshot) -> None:
-        previous_jobs, self._jobs = self._jobs, snapshot.jobs
-        for job_id, job in snapshot.jobs.items():
-            if (previous := previous_jobs.get(job_id, job)) is job:
-                continue
-            for round_ in job.ended_rounds:
-                self.load_round.cache_invalidate(job_id, round_.round_id)
-            copy_settings = _get_copy_settings(previous.config)
-            for record in previous.recent_versions:
-                if record.version <= job.latest.version - _RETAINED_VERSION_COUNT:
-                    self.load_model.cache_invalidate(job_id, record)
-                    self.load_entries.cache_invalidate(job_id, record)
-                    self._load_copy.cache_invalidate(job_id, record, copy_settings)
 
 
 def _create_context(job: Job, invitation: Invitation, content: bytes) -> RoundContext:

@@ -38,7 +38,7 @@ class Aggregator:
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self._prefetcher = ModelPrefetcher(view, resources, task_group)
-        self.shards = ShardManager(view, resources, self._checkpoints, task_group)
+        self.shards = ShardManager(view, transport, resources, self._checkpoints, task_group)
         self.counters = RequestCounters(view)
         self.models = ModelService(view, resources)
         self.check_ins = CheckInService(view, resources, self.models)

@@ -13,6 +13,7 @@ from msgspec import structs
 from rookfl.aggregator.checkpoints import CheckpointStore
 from rookfl.aggregator.resources import JobResources, RoundContext
 from rookfl.core.accumulator import Accumulator
+from rookfl.core.blocking import get_retry_seconds
 from rookfl.core.manifest import UpdateEntry
 from rookfl.core.rounds import Phase, is_accepting_updates
 from rookfl.core.selection import get_shard_index
@@ -24,7 +25,7 @@ from rookfl.protocol.updates import UpdateParser
 from rookfl.storage.peers import PutCheckpoint
 from rookfl.storage.records import ShardHead, decode_record, encode_record, format_gate_key
 from rookfl.storage.signals import Signal, wait_for_event
-from rookfl.storage.view import RETRY_SECONDS, ClusterView
+from rookfl.storage.view import ClusterView
 
 logger = logging.getLogger(__name__)
 
@@ -66,6 +67,7 @@ class Shard:
         self.is_loaded = False
         # The local time since which requests to live peers have failed.
         self.failing_since: float | None = None
+        self.last_error = ""
         # Fires when the shard loads, commits or stops, and when etcd becomes unreachable.
         self.changed = Signal()
         self._view = view
@@ -85,12 +87,10 @@ class Shard:
 
     @property
     def is_accepting(self) -> bool:
+        if self._is_stopped:
+            return False
         round_ = self._view.snapshot.jobs[self.head.job_id].active_round
-        return (
-            not self._is_stopped
-            and round_ is not None
-            and is_accepting_updates(round_, self._view.get_time())
-        )
+        return round_ is not None and is_accepting_updates(round_, self._view.get_time())
 
     @property
     def is_idle(self) -> bool:
@@ -196,10 +196,15 @@ class Shard:
         self.changed.notify()
 
     def _lacks_replica(self) -> bool:
-        holders = set(self.head.holders)
-        return self.head.digest is not None and not (
-            self._view.node.instance in holders and holders <= self._view.snapshot.live_nodes.keys()
-        )
+        if self.head.digest is None:
+            return False
+        holders, live_instances = set(self.head.holders), self._view.snapshot.live_nodes.keys()
+        if self._view.node.instance not in holders or not holders <= live_instances:
+            return True
+        # The checkpoint may be from a time when fewer failure domains were live.
+        replica_count = len(holders) - 1
+        is_degraded = replica_count < self.context.config.checkpoint_replica_count
+        return is_degraded and replica_count < len(self._checkpoints.get_replica_targets(self.head))
 
     def _has_leaving_replica(self) -> bool:
         """Return whether a holder takes no more work, and a ready node could replace it."""
@@ -281,10 +286,10 @@ class Shard:
         self._replicated_size += replica_count * len(content)
 
         async def replicate() -> list[str]:
-            while len(targets := self._checkpoints.get_replica_targets(head)) < replica_count:
-                self.failing_since = None
-                await self._view.changed.wait()
-            return await self._checkpoints.replicate_checkpoint(checkpoint, targets, replica_count)
+            # A domain that is down is one of the failures that the replicas exist to tolerate.
+            targets = self._checkpoints.get_replica_targets(head)
+            count = min(replica_count, len(targets))
+            return await self._checkpoints.replicate_checkpoint(checkpoint, targets, count)
 
         return structs.replace(head, digest=digest, holders=await self._retry_operation(replicate))
 
@@ -300,7 +305,9 @@ class Shard:
                 elif self.failing_since is None:
                     logger.warning("shard %s: %s", self.head.key, error)
                     self.failing_since = started_at
-                await asyncio.sleep(RETRY_SECONDS)
+                self.last_error = error.detail or error.message
+                failing_seconds = started_at - (self.failing_since or started_at)
+                await asyncio.sleep(get_retry_seconds(failing_seconds))
             else:
                 self.failing_since = None
                 return result

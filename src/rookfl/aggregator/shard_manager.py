@@ -7,9 +7,12 @@ import logging
 from rookfl.aggregator.checkpoints import CheckpointStore
 from rookfl.aggregator.resources import JobResources
 from rookfl.aggregator.shard import Shard
+from rookfl.core.blocking import format_reason
 from rookfl.core.rounds import Phase
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.tickets import Ticket
+from rookfl.storage.peers import PeerTransport
+from rookfl.storage.reachability import find_unreachable_peers, is_aggregator_partitioned
 from rookfl.storage.records import ShardHead
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
@@ -21,25 +24,34 @@ _MAX_FAILURE_FACTOR = 2
 _SUSPENSION_FACTOR = 5
 _HANDOVER_TIMEOUT_FACTOR = 2
 
+# A job ID, a round ID and a shard index.
+ShardKey = tuple[str, int, int]
+
 
 class ShardManager:
     def __init__(
         self,
         view: ClusterView,
+        transport: PeerTransport,
         resources: JobResources,
         checkpoints: CheckpointStore,
         task_group: asyncio.TaskGroup,
     ) -> None:
         self._view = view
+        self._transport = transport
         self._resources = resources
         self._checkpoints = checkpoints
         self._task_group = task_group
-        self._shards: dict[tuple[str, int, int], tuple[Shard, asyncio.Task[None]]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._shards: dict[ShardKey, tuple[Shard, asyncio.Task[None]]] = {}
+        # By job: the local time until which this node takes none of its shards, and the reason.
+        self._suspended_jobs: dict[str, tuple[float, str]] = {}
         self._suspended_until = 0.0
+        self._probe_task: asyncio.Task[None] | None = None
         self._is_leaving = False
-        view.listeners.append(self._reconcile_shards)
-        view.listeners.append(self._update_readiness)
-        view.disconnection_listeners.append(self._wake_requests)
+        view.events.listeners.append(self._reconcile_shards)
+        view.events.listeners.append(self._update_readiness)
+        view.events.disconnection_listeners.append(self._wake_requests)
 
     def get_shard(self, ticket: Ticket) -> Shard | None:
         owned = self._shards.get((ticket.job_id, ticket.round_id, ticket.shard_index))
@@ -83,7 +95,7 @@ class ShardManager:
             shard.changed.notify()
 
     def _reconcile_shards(self, snapshot: Snapshot) -> None:
-        owned: dict[tuple[str, int, int], tuple[ShardHead, Phase]] = {
+        owned: dict[ShardKey, tuple[ShardHead, Phase]] = {
             (job_id, head.round_id, head.index): (head, round_.phase)
             for job_id, heads in snapshot.shard_heads.items()
             if (round_ := snapshot.jobs[job_id].active_round) and round_.phase is not Phase.SEALED
@@ -98,20 +110,46 @@ class ShardManager:
         for key, (head, phase) in owned.items():
             if key not in self._shards:
                 shard = Shard(self._view, self._resources, self._checkpoints, head)
-                self._shards[key] = shard, self._task_group.create_task(shard.run())
+                self._shards[key] = shard, self._task_group.create_task(self._run_shard(key, shard))
             self._shards[key][0].observe_phase(phase)
 
-    def _update_readiness(self, snapshot: Snapshot) -> None:
-        """Give up the shards if etcd is reachable but the peers are not.
+    async def _run_shard(self, key: ShardKey, shard: Shard) -> None:
+        try:
+            await shard.run()
+        except Exception as error:
+            logger.exception("shard %s failed", shard.head.key)
+            self._suspend_job(shard, repr(error))
+            shard.stop()
+        # Unless the shard moves meanwhile, the next snapshot restarts it from its checkpoint.
+        await asyncio.sleep(self._view.timeout_seconds)
+        del self._shards[key]
+        shard.changed.notify()
 
-        The heartbeat alone would keep such a node the owner of shards that it cannot commit.
-        """
-        now = asyncio.get_running_loop().time()
-        timeout_seconds = self._view.timeout_seconds
+    def _suspend_job(self, shard: Shard, cause: str) -> None:
+        until = self._loop.time() + _SUSPENSION_FACTOR * self._view.timeout_seconds
+        self._suspended_jobs[shard.head.job_id] = until, format_reason(f"a shard failed: {cause}")
+
+    async def _suspend_if_partitioned(self) -> None:
+        """Give up the shards of every job if etcd is reachable but the peers are not."""
+        view = self._view
+        unreachable = await find_unreachable_peers(view, self._transport)
+        if is_aggregator_partitioned(view.snapshot, unreachable, view.node.failure_domain):
+            logger.warning("giving up all shards: peers are unreachable")
+            self._suspended_until = self._loop.time() + _SUSPENSION_FACTOR * view.timeout_seconds
+
+    def _update_readiness(self, snapshot: Snapshot) -> None:
+        """The heartbeat alone would keep this node the owner of shards that it cannot commit."""
+        now, timeout_seconds = self._loop.time(), self._view.timeout_seconds
         for shard, _ in self._shards.values():
             failing_since = shard.failing_since
             if failing_since and now - failing_since > _MAX_FAILURE_FACTOR * timeout_seconds:
-                logger.warning("giving up shard %s: peers are unreachable", shard.head.key)
+                logger.warning("giving up shard %s: %s", shard.head.key, shard.last_error)
                 shard.failing_since = None
-                self._suspended_until = now + _SUSPENSION_FACTOR * timeout_seconds
+                self._suspend_job(shard, shard.last_error)
+                if self._probe_task is None or self._probe_task.done():
+                    self._probe_task = self._task_group.create_task(self._suspend_if_partitioned())
+        self._suspended_jobs = {
+            k: item for k, item in self._suspended_jobs.items() if now < item[0]
+        }
+        self._view.job_failures = {key: item[1] for key, item in self._suspended_jobs.items()}
         self._view.accepts_work = now >= self._suspended_until and not self._is_leaving

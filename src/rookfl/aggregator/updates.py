@@ -59,7 +59,7 @@ class UpdateService:
         self._buffers = buffers
         self._transfers: dict[Shard, dict[str, Transfer]] = {}
         self._hold_limit = create_hold_limit()
-        view.listeners.append(self._close_late_transfers)
+        view.events.listeners.append(self._close_late_transfers)
 
     async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
         ticket = await self.verify_device_ticket(job_id, device_id, text)

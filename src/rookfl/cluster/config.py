@@ -11,6 +11,8 @@ from msgspec.structs import astuple
 from rookfl.core.config import Settings
 from rookfl.protocol.config_files import ConfigError
 
+PLUGIN_TIMEOUT_SECONDS = 60.0
+
 NodeName = Annotated[str, Meta(pattern=r"\A[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
 Url = Annotated[str, Meta(pattern=r"\Ahttps?://[^/\s]+\Z")]
 
@@ -134,6 +136,7 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     coordinators: dict[NodeName, Url]
     # Unset when `etcd_endpoints` names an etcd cluster that is managed elsewhere.
     etcd_member: EtcdMemberConfig | None = None
+    plugin_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = PLUGIN_TIMEOUT_SECONDS
 
     def __post_init__(self) -> None:
         super().__post_init__()

@@ -5,21 +5,24 @@ the two cannot overwrite each other.
 """
 
 import asyncio
+import contextlib
 import logging
 import secrets
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any, Literal
 
 import msgspec
 from msgspec import structs
 
 from rookfl.coordinator import transitions
+from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication import BlobReplicator
-from rookfl.core.config import JobConfig
+from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.manifest import decode_manifest
 from rookfl.core.migrations import check_config_format, downgrade_config, upgrade_config
 from rookfl.core.optimizer_interface import OptimizerError
-from rookfl.core.optimizers import create_optimizer
+from rookfl.core.optimizer_plugins import check_plugin
 from rookfl.core.privacy.rules import find_forbidden_change
 from rookfl.core.publication import Publication, create_initial_version, derive_rollback
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
@@ -57,16 +60,19 @@ _MAX_ATTEMPT_COUNT = 10
 class JobCommands:
     """Each method returns once its change is committed. `key` is the idempotency key."""
 
-    def __init__(self, view: ClusterView, replicator: BlobReplicator) -> None:
+    def __init__(
+        self, view: ClusterView, replicator: BlobReplicator, plugin_timeout_seconds: float
+    ) -> None:
         self._view = view
         self._replicator = replicator
+        self._plugin_timeout_seconds = plugin_timeout_seconds
 
     async def create_job(
         self, job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
     ) -> None:
         """Publish version 0. Repeating the call with the same arguments succeeds."""
-        # A plugin's import may take seconds, which must not delay heartbeats.
-        await asyncio.to_thread(_check_config, config)
+        _check_config(config)
+        await self._check_plugin(config)
         if (await self._view.read()).format_version < config.format_version:
             try:
                 config = downgrade_config(config)
@@ -79,6 +85,8 @@ class JobCommands:
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
         snapshot = await self._view.read()
+        if reason := snapshot.unreadable_jobs.get(job_id):
+            raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
         if job_id not in snapshot.jobs:
             check_job_capacity(snapshot)
             expected = await self._replicator.store_publication(job_id, publication)
@@ -136,9 +144,10 @@ class JobCommands:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, message)
             return structs.replace(job, next_config=None if config == job.config else config)
 
-        if changes.keys() & ROLE_SETTINGS:
-            job = await self._view.read_job(job_id)
-            if key not in job.idempotency_keys:
+        job = await self._view.read_job(job_id)
+        if not await self._is_applied(job, key):
+            await self._check_plugin(change(job).next_config or job.config)
+            if changes.keys() & ROLE_SETTINGS:
                 await self._check_roles(change(job))
         await self._commit_change(job_id, key, "configuration updated", change)
 
@@ -159,7 +168,7 @@ class JobCommands:
     async def roll_back(self, job_id: str, key: str, version: int) -> None:
         """Publish the model of `version` as the next version, and abandon the active round."""
         job = await self._view.read_job(job_id)
-        if key in job.idempotency_keys:
+        if await self._is_applied(job, key):
             return
         restored = await self._view.read_version(job, version)
         if restored.is_lost:
@@ -197,6 +206,18 @@ class JobCommands:
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
 
+    async def _is_applied(self, job: Job, key: str) -> bool:
+        command_key = records.format_command_key(job.job_id, key)
+        return key in job.idempotency_keys or bool(await self._view.read_value(command_key))
+
+    async def _check_plugin(self, config: JobConfig) -> None:
+        if isinstance(optimizer := config.optimizer, PluginConfig):
+            with contextlib.closing(PluginProcess(self._plugin_timeout_seconds)) as process:
+                try:
+                    await process.run_function(optimizer, partial(check_plugin, optimizer))
+                except OptimizerError as error:
+                    raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
+
     def _abandon_active_round(self, job: Job, reason: str) -> Job:
         if job.active_round is None:
             return job
@@ -213,23 +234,28 @@ class JobCommands:
         publication: Publication | None = None,
     ) -> None:
         job_key = records.JOB_PREFIX + job_id
-        expected: dict[str, bytes] = {}
+        expected: dict[str, bytes | None] = {records.format_command_key(job_id, key): None}
         puts: dict[str, object] = {}
         if publication:
-            expected = await self._replicator.store_publication(job_id, publication)
+            expected |= await self._replicator.store_publication(job_id, publication)
             record = publication.record
             puts[records.format_version_key(job_id, record.version)] = record
         await self._view.read_job(job_id)
         for _ in range(_MAX_ATTEMPT_COUNT):
-            snapshot = self._view.snapshot
-            job = snapshot.jobs[job_id]
-            if key in job.idempotency_keys:
+            is_applied = await self._is_applied(await self._view.get_job(job_id), key)
+            job, snapshot = await self._view.get_job(job_id), self._view.snapshot
+            if is_applied or key in job.idempotency_keys:
                 logger.info("job %s: %s", job_id, description)
                 return
             changed = structs.replace(
                 transitions.apply_requests(change(job), self._view.get_time()),
                 idempotency_keys=(*job.idempotency_keys, key)[-_IDEMPOTENCY_KEY_COUNT:],
+                # The command may remove the cause, so the leader retries at once.
+                blocked_reason=None,
             )
+            # A coordinator of format 2 stores its keys only in the job record.
+            for applied_key in (*job.idempotency_keys[:1], key):
+                puts[records.format_command_key(job_id, applied_key)] = True
             prefixes = []
             if job.active_round and not changed.active_round:
                 prefixes = records.format_round_prefixes(job_id, job.active_round.round_id)
@@ -254,7 +280,3 @@ def _check_config(config: JobConfig) -> None:
     if (size := len(msgspec.json.encode(config))) > MAX_CONFIG_SIZE:
         message = f"config has {size} bytes; the limit is {MAX_CONFIG_SIZE}"
         raise RefusalError(ErrorCode.OVERSIZED_BODY, message)
-    try:
-        create_optimizer(config.optimizer)
-    except OptimizerError as error:
-        raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error

@@ -1,4 +1,4 @@
-"""The leader's control loop for one job.
+"""The leader's steps for one job. `JobSupervisor` schedules them.
 
 Each step reads a snapshot and makes at most one fenced transaction, so a new leader carries on
 from the stored state and a write with an unknown outcome needs no special case.
@@ -10,17 +10,21 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 import msgspec
 
 from rookfl.coordinator import transitions
 from rookfl.coordinator.arrivals import ArrivalMonitor
 from rookfl.coordinator.eligibility import EligibilityFilter
+from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.reduction import ShardReducer
 from rookfl.coordinator.replication import BlobReplicator
-from rookfl.core import rounds, tensors
+from rookfl.core import opening, rounds, tensors
+from rookfl.core.blocking import JobBlockedError, format_reason
 from rookfl.core.evaluation import summarize_metrics
 from rookfl.core.manifest import decode_manifest
+from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.publication import InvalidRoundError, Publication, derive_version
 from rookfl.core.rounds import Phase, Round
@@ -31,7 +35,6 @@ from rookfl.core.weighting import create_plan
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import peers, records
 from rookfl.storage.records import Invitation, Job, Node, ShardHead
-from rookfl.storage.signals import wait_for_event
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
@@ -41,7 +44,6 @@ _FAST_POLL_SECONDS = 0.05
 _DRAIN_POLL_SECONDS = 0.015
 # The leader notices that an open round is due within this fraction of the round's age.
 _POLL_FRACTION = 0.1
-_WAIT_REPORT_SECONDS = 3.0
 # In multiples of node_timeout_seconds.
 _CANDIDATE_TIMEOUT_FACTOR = 0.5
 _DRAIN_TIMEOUT_FACTOR = 2
@@ -55,11 +57,10 @@ class JobDriver:
         view: ClusterView,
         transport: peers.PeerTransport,
         replicator: BlobReplicator,
+        plugin_timeout_seconds: float,
         task_group: asyncio.TaskGroup,
         job_id: str,
     ) -> None:
-        # The local time since which every step has failed although etcd was reachable.
-        self.failing_since: float | None = None
         self._view = view
         self._transport = transport
         self._replicator = replicator
@@ -69,36 +70,29 @@ class JobDriver:
         self._arrivals = ArrivalMonitor(view, job_id)
         self._eligibility = EligibilityFilter(replicator)
         self._reducer = ShardReducer(view, transport)
+        self._plugin_process = PluginProcess(plugin_timeout_seconds)
         self._wait_reported_at = 0.0
         self._quorum_reached_at: float | None = None
         self._holders_missing_since: float | None = None
 
-    async def run(self) -> None:
-        while True:
-            snapshot, started_at = self._view.snapshot, self._loop.time()
-            job = snapshot.jobs[self._job_id]
-            try:
-                self._view.check_connection()
-                await self._run_step(snapshot, job)
-                self.failing_since = None
-            except UnavailableError as error:
-                self._arrivals.discard_samples()
-                if not self._view.is_ready:
-                    self.failing_since = self._holders_missing_since = None
-                elif self.failing_since is None:
-                    logger.warning("job %s: %s", self._job_id, error)
-                    self.failing_since = started_at
-            if self._view.snapshot.jobs[self._job_id] == job:
-                await self._wait_for_change(snapshot, job)
+    def close(self) -> None:
+        """End the plugin's process. A later step starts another."""
+        self._plugin_process.close()
 
-    async def _wait_for_change(self, snapshot: Snapshot, job: Job) -> None:
-        poll_seconds = self._get_poll_seconds(snapshot, job)
-        if poll_seconds < self._view.poll_seconds:
-            await asyncio.sleep(poll_seconds)
-            self._view.request_read()
-        await wait_for_event(self._view.changed, self._view.timeout_seconds)
+    def discard_observations(self) -> None:
+        """Call after a failed step, which leaves a gap in the observations."""
+        self._arrivals.discard_samples()
+        if not self._view.is_connected:
+            self._holders_missing_since = None
 
-    def _get_poll_seconds(self, snapshot: Snapshot, job: Job) -> float:
+    def is_idle(self, job: Job) -> bool:
+        """Return whether only a candidate, a command or a node's change needs another step."""
+        if job.active_round or job.blocked_reason:
+            return False
+        idle_reason = rounds.format_candidate_shortage(job.config, 0)
+        return job.selecting_round is None or job.selecting_round.wait_reason == idle_reason
+
+    def get_poll_seconds(self, snapshot: Snapshot, job: Job) -> float:
         active = job.active_round
         if active is None:
             return _FAST_POLL_SECONDS if self._expects_candidates(snapshot, job) else math.inf
@@ -107,13 +101,13 @@ class JobDriver:
             return max(_FAST_POLL_SECONDS, _POLL_FRACTION * age_seconds)
         return _DRAIN_POLL_SECONDS if active.phase is Phase.DRAINING else _FAST_POLL_SECONDS
 
-    async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
+    async def run_step(self, snapshot: Snapshot, job: Job) -> None:
         active = job.active_round
         if snapshot.leader.instance != self._view.node.instance:
             return
         if active is None:
             if job.format_version < snapshot.format_version:
-                await self._commit_job(snapshot, transitions.upgrade_job(job))
+                await self.commit_job(snapshot, transitions.upgrade_job(job))
             elif job.selecting_round is None:
                 self._quorum_reached_at = None
             else:
@@ -127,20 +121,16 @@ class JobDriver:
 
     async def _open_round(self, snapshot: Snapshot, job: Job, selecting: Round) -> None:
         config = job.config
-        if self._view.get_time() < selecting.phase_started_at + config.selection_window_seconds:
+        opens_at = opening.get_opening_time(config, selecting, job.ended_rounds, job.blocked_reason)
+        if self._view.get_time() < opens_at:
             return None
         candidates = await self._gather_candidates(snapshot, selecting.round_id)
         candidates = await self._eligibility.filter_candidates(job, candidates)
-        if len(candidates) < config.quorum:
-            self._quorum_reached_at = None
-            reason = rounds.format_candidate_shortage(config, len(candidates))
-            return await self._report_wait(snapshot, job, selecting, reason)
-        self._quorum_reached_at = self._quorum_reached_at or self._loop.time()
-        quorum_seconds = self._loop.time() - self._quorum_reached_at
-        if not rounds.is_selection_complete(
-            config, len(candidates), quorum_seconds, job.cohort_size
-        ):
-            reason = f"{len(candidates)} of {job.cohort_size} devices are waiting"
+        count, now = len(candidates), self._loop.time()
+        reached_at = opening.update_quorum_time(config, count, self._quorum_reached_at, now)
+        self._quorum_reached_at = reached_at
+        reason = opening.find_candidate_shortage(config, job.cohort_size, count, reached_at, now)
+        if reason:
             return await self._report_wait(snapshot, job, selecting, reason)
 
         cohort = select_cohort(candidates, job.cohort_size)
@@ -149,14 +139,14 @@ class JobDriver:
         blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
         plan = create_plan(config, decode_manifest(blobs[digest]).learning_state, invited_counts)
         plan = remove_tensor_rules(plan, config)
-        aggregators = self._view.snapshot.get_ready_nodes("aggregator")
-        domain_count = len({node.failure_domain for node in aggregators.values()})
-        if domain_count <= config.checkpoint_replica_count:
-            reason = (
-                f"{domain_count} failure domains have a ready aggregator; "
-                f"checkpoint_replica_count requires {config.checkpoint_replica_count + 1}"
-            )
-            return await self._report_wait(snapshot, job, selecting, reason)
+        aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
+        domain_counts = map(records.count_domains, (snapshot.nodes.values(), aggregators.values()))
+        if reason := opening.find_domain_shortage(config, *domain_counts):
+            await self._report_wait(snapshot, job, selecting, reason)
+            # The aggregators' own errors name the cause, and `JobSupervisor` stores those.
+            if not snapshot.get_job_failures(job.job_id):
+                raise JobBlockedError(reason)
+            return None
         opened, heads = transitions.open_round(
             job, selecting, invited_counts.total(), aggregators, self._view.get_time()
         )
@@ -166,21 +156,16 @@ class JobDriver:
             **{head.key: head for head in heads},
         }
         self._quorum_reached_at = None
-        return await self._commit_job(snapshot, opened, puts)
+        return await self.commit_job(snapshot, opened, puts)
 
     async def _report_wait(
         self, snapshot: Snapshot, job: Job, selecting: Round, reason: str
     ) -> None:
-        """Store `reason` for operators, at most once in `_WAIT_REPORT_SECONDS`."""
         now = self._view.get_time()
-        due_at = selecting.phase_started_at + job.config.selection_window_seconds
-        is_due = now > max(due_at, self._wait_reported_at) + _WAIT_REPORT_SECONDS
-        if is_due and reason != selecting.wait_reason:
+        if opening.is_wait_report_due(job.config, selecting, reason, self._wait_reported_at, now):
             self._wait_reported_at = now
             selecting = msgspec.structs.replace(selecting, wait_reason=reason)
-            await self._commit_job(
-                snapshot, msgspec.structs.replace(job, selecting_round=selecting)
-            )
+            await self.commit_job(snapshot, msgspec.structs.replace(job, selecting_round=selecting))
 
     def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
         if job.selecting_round is None:
@@ -226,14 +211,14 @@ class JobDriver:
             await self._abandon_round(snapshot, job, active, reason)
         elif rounds.is_round_due(*state):
             draining = transitions.advance_active_round(job, active, Phase.DRAINING, now)
-            await self._commit_job(snapshot, draining)
+            await self.commit_job(snapshot, draining)
         elif job.next_round_id and not job.selecting_round and rounds.is_selection_due(*state):
-            await self._commit_job(snapshot, transitions.update_selection(job, now))
+            await self.commit_job(snapshot, transitions.update_selection(job, now))
         else:
             await self._reassign_shards(snapshot, job, heads)
 
     async def _reassign_shards(self, snapshot: Snapshot, job: Job, heads: list[ShardHead]) -> None:
-        aggregators = snapshot.get_ready_nodes("aggregator")
+        aggregators = snapshot.get_job_aggregators(job.job_id)
         heads, moved = list(heads), {}
         for head in heads:
             if aggregators and head.owner not in aggregators and _has_live_holder(snapshot, head):
@@ -242,7 +227,7 @@ class JobDriver:
                 logger.info("moving %s from %s to %s", head.key, head.owner, moved[head.key].owner)
         if moved:
             # The old owner may have committed since the snapshot, so its head must be unchanged.
-            await self._commit_job(snapshot, job, moved, snapshot.get_expected(*moved))
+            await self.commit_job(snapshot, job, moved, snapshot.get_expected(*moved))
 
     def _find_lost_shard(self, snapshot: Snapshot, heads: Sequence[ShardHead]) -> str | None:
         """Return why the round cannot go on, if a checkpoint has no holder left."""
@@ -261,14 +246,14 @@ class JobDriver:
 
     async def _seal_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         now = self._view.get_time()
-        aggregators = snapshot.get_ready_nodes("aggregator")
+        aggregators = snapshot.get_job_aggregators(job.job_id)
         heads = snapshot.shard_heads[job.job_id]
         is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
         if is_drained or now >= active.phase_started_at + drain_seconds:
             sealed = transitions.advance_active_round(job, active, Phase.SEALED, now)
             gate_key = records.format_gate_key(job.job_id)
-            await self._commit_job(snapshot, sealed, delete_prefixes=[gate_key])
+            await self.commit_job(snapshot, sealed, delete_prefixes=[gate_key])
 
     async def _publish_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         heads = [head for head in snapshot.shard_heads[job.job_id] if head.update_count]
@@ -282,12 +267,12 @@ class JobDriver:
             return None
         try:
             publication = await self._derive_version(job, active, heads)
-        except InvalidRoundError as error:
-            return await self._abandon_round(snapshot, job, active, str(error))
+        except (InvalidRoundError, OptimizerError) as error:
+            return await self.fail_round(snapshot, job, active, format_reason(str(error)))
 
         expected = await self._replicator.store_publication(job.job_id, publication)
         record, now = publication.record, self._view.get_time()
-        return await self._commit_job(
+        return await self.commit_job(
             snapshot,
             transitions.publish_round(job, active, record, update_count, now),
             {records.format_version_key(job.job_id, record.version): record},
@@ -314,7 +299,7 @@ class JobDriver:
                 raise
             raise InvalidRoundError("the holders of a checkpoint are unreachable") from error
         input_digests = [parent.manifest_digest, *(str(head.digest) for head in heads)]
-        return await asyncio.to_thread(
+        derive = partial(
             derive_version,
             parent,
             blobs,
@@ -322,10 +307,16 @@ class JobDriver:
             config=job.config,
             plan=plan,
             total=accumulator.total,
-            entries=accumulator.entries.values(),
+            entries=list(accumulator.entries.values()),
             noise_key=derive_noise_key(job.salt, active.round_id, input_digests),
             evaluation=summarize_metrics(job.config, accumulator.metric_sums),
         )
+        return await self._plugin_process.run_function(job.config.optimizer, derive)
+
+    async def fail_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
+        """Abandon the round, and block the job until a later round ends differently."""
+        blocked = msgspec.structs.replace(job, blocked_reason=reason)
+        await self._abandon_round(snapshot, blocked, active, reason)
 
     async def _abandon_round(
         self, snapshot: Snapshot, job: Job, active: Round, reason: str
@@ -333,9 +324,9 @@ class JobDriver:
         update_count = snapshot.get_progress(job.job_id).update_count
         ended = transitions.abandon_round(job, active, reason, update_count, self._view.get_time())
         prefixes = records.format_round_prefixes(job.job_id, active.round_id)
-        await self._commit_job(snapshot, ended, delete_prefixes=prefixes)
+        await self.commit_job(snapshot, ended, delete_prefixes=prefixes)
 
-    async def _commit_job(
+    async def commit_job(
         self,
         snapshot: Snapshot,
         job: Job,
@@ -350,7 +341,8 @@ class JobDriver:
             {job_key: job, **(puts or {})},
             delete_prefixes,
         )
-        _log_transition(snapshot.jobs[job.job_id], result.jobs[job.job_id])
+        if stored := result.jobs.get(job.job_id):
+            _log_transition(snapshot.jobs[job.job_id], stored)
         self._task_group.create_task(self._call_aggregators(peers.ReadState()))
 
 

@@ -72,6 +72,7 @@ class CoordinatorCollector(Collector):
     def _collect_job_metrics(self, snapshot: Snapshot) -> Iterator[Metric]:
         jobs = snapshot.jobs.items()
         states = {(i, state): job.state == state for i, job in jobs for state in get_args(JobState)}
+        states |= {(job_id, "blocked"): True for job_id in snapshot.unreadable_jobs}
         yield create_metric("job_state", "1 for the job's state.", states, ["job_id", "state"])
         yield create_metric(
             "job_evaluation",

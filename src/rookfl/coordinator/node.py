@@ -32,7 +32,13 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
     async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
         operator_token = runtime.key_rings[Secret.OPERATOR_TOKEN]
         store = BlobStore(config.data_directory / "blobs")
-        coordinator = Coordinator(runtime.view, runtime.transport, store, config.coordinators)
+        coordinator = Coordinator(
+            runtime.view,
+            runtime.transport,
+            store,
+            config.coordinators,
+            config.plugin_timeout_seconds,
+        )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
         monitoring = Monitoring(runtime, store, DiskCollector(member.space if member else None))
         is_compiled = asyncio.Event()

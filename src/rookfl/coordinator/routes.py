@@ -74,7 +74,8 @@ class OperatorRoutes:
         leader = snapshot.leader
         is_alive = leader.instance in snapshot.live_nodes
         leader_name = get_node_name(leader.instance) if leader.instance and is_alive else None
-        return create_json_response(ClusterStatus(leader_name, leader.term, nodes))
+        status = ClusterStatus(leader_name, leader.term, nodes, dict(snapshot.unreadable_jobs))
+        return create_json_response(status)
 
     async def _get_jobs(self, request: web.Request) -> web.Response:
         snapshot = await self._read_snapshot()
@@ -212,5 +213,6 @@ def _get_status(snapshot: Snapshot, job: Job) -> dict[str, Any]:
         progress=snapshot.get_progress(job.job_id),
         selecting_round=job.selecting_round,
         ended_rounds=job.ended_rounds,
+        blocked_reason=job.blocked_reason,
     )
     return export_record(status)

@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Mapping
+from functools import partial
 
+from rookfl.cluster.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.coordinator.commands import JobCommands
 from rookfl.coordinator.driver import JobDriver
+from rookfl.coordinator.leadership import LeaderTerm
 from rookfl.coordinator.recovery import BlobRecovery
 from rookfl.coordinator.replication import BlobReplicator
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
@@ -18,7 +21,6 @@ from rookfl.storage.view import ClusterView
 logger = logging.getLogger(__name__)
 
 # In multiples of node_timeout_seconds.
-_MAX_FAILURE_FACTOR = 2
 _ELECTION_PAUSE_FACTOR = 1
 
 
@@ -29,11 +31,16 @@ class Coordinator:
         transport: peers.PeerTransport,
         store: BlobStore,
         coordinator_urls: Mapping[str, str],
+        plugin_timeout_seconds: float = PLUGIN_TIMEOUT_SECONDS,
     ) -> None:
         self.view = view
         self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
-        self.commands = JobCommands(view, self.replicator)
+        self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
         self._transport = transport
+        self._coordinator_count = len(coordinator_urls)
+        self._create_driver = partial(
+            JobDriver, view, transport, self.replicator, plugin_timeout_seconds
+        )
         self._recovery = BlobRecovery(view, store, self.replicator)
 
     async def run(self) -> None:
@@ -68,24 +75,10 @@ class Coordinator:
                     await self._drive_jobs(snapshot.leader)
 
     async def _drive_jobs(self, leader: Leader) -> None:
-        """Drive every job until this node is deposed, or resigns because it makes no progress."""
-        view, loop = self.view, asyncio.get_running_loop()
+        view = self.view
         logger.info("leading term %d", leader.term)
-        drivers: dict[str, JobDriver] = {}
-        max_failure_seconds = _MAX_FAILURE_FACTOR * view.timeout_seconds
-        async with asyncio.TaskGroup() as task_group:
-            tasks = []
-            while view.snapshot.leader == leader and not any(
-                driver.failing_since and loop.time() - driver.failing_since > max_failure_seconds
-                for driver in drivers.values()
-            ):
-                for job_id in [job_id for job_id in view.snapshot.jobs if job_id not in drivers]:
-                    driver = JobDriver(view, self._transport, self.replicator, task_group, job_id)
-                    drivers[job_id] = driver
-                    tasks.append(task_group.create_task(driver.run()))
-                await view.changed.wait()
-            for task in tasks:
-                task.cancel()
+        term = LeaderTerm(view, self._transport, self._coordinator_count, self._create_driver)
+        await term.run(leader)
         logger.info("stopped leading term %d", leader.term)
         if view.snapshot.leader == leader:
             # This node reaches etcd but not its peers. Another coordinator may reach both.

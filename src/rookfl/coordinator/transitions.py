@@ -37,7 +37,7 @@ def update_selection(job: Job, now: float) -> Job:
 def apply_requests(job: Job, now: float) -> Job:
     """Act on `requested_state` and `next_config`. An active round keeps its configuration."""
     if job.active_round is not None:
-        return job if job.state == "running" else update_selection(job, now)
+        return job if job.is_running else update_selection(job, now)
     if config := job.next_config:
         is_resized = config.cohort_size != job.config.cohort_size
         size = config.cohort_size if is_resized else min(job.cohort_size, config.invitation_limit)
@@ -122,7 +122,12 @@ def _end_round(job: Job, active: Round, ended: Round) -> Job:
         cohort_size = get_next_cohort_size(job.config, ended.invited_count, ended.update_count)
         job = structs.replace(job, cohort_size=cohort_size)
     ended_rounds = [*job.ended_rounds, ended][-_ENDED_ROUND_COUNT:]
-    job = structs.replace(job, active_round=None, ended_rounds=ended_rounds)
+    job = structs.replace(
+        job,
+        active_round=None,
+        ended_rounds=ended_rounds,
+        blocked_reason=job.blocked_reason if job.blocked_reason == ended.abandon_reason else None,
+    )
     return apply_requests(job, ended.phase_started_at)
 
 

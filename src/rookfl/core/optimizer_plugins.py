@@ -12,8 +12,13 @@ from rookfl.core.tensors import Tensors, decode_tensors, encode_tensors
 
 ENTRY_POINT_GROUP = "rookfl.optimizers"
 
-# An error's text becomes an abandon reason, which every node reads with each heartbeat.
+# An error's text becomes an abandon reason, which the job record stores.
 _MAX_ERROR_LENGTH = 300
+
+
+def check_plugin(config: PluginConfig) -> None:
+    """Raise `OptimizerError` unless the plugin loads and accepts its options."""
+    PluginOptimizer(config)
 
 
 class PluginOptimizer:
@@ -53,7 +58,7 @@ class PluginOptimizer:
     def _convert_errors(self, description: str) -> Iterator[None]:
         try:
             yield
-        # sys.exit() in a plugin would otherwise end each coordinator that becomes the leader.
+        # sys.exit() in a plugin would otherwise end `rookfl verify` without a verdict.
         except (Exception, SystemExit) as error:
             cause = ascii(error)[:_MAX_ERROR_LENGTH]
             raise OptimizerError(

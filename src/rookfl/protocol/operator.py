@@ -27,13 +27,13 @@ PRUNE_PATH = "/v1/jobs/{job_id}/prune"
 VERSION_PATH = "/v1/jobs/{job_id}/versions/{version}"
 BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
 
-# A command that repeats one of a job's recent keys has no effect.
+# A command that repeats a key of an earlier command on the job has no effect.
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
 
 JOB_ID_PATTERN = r"[a-z0-9][a-z0-9_-]{0,62}"
 
 Role = Literal["coordinator", "aggregator"]
-JobState = Literal["running", "paused", "stopped", "finished"]
+JobState = Literal["running", "blocked", "paused", "stopped", "finished"]
 
 
 class Rollback(Settings, frozen=True):
@@ -61,6 +61,8 @@ class JobStatus(Struct, frozen=True):
     selecting_round: Round | None
     # The most recent published and abandoned rounds, oldest first.
     ended_rounds: list[Round]
+    # Why the job cannot proceed. The cluster retries with backoff.
+    blocked_reason: str | None = None
 
 
 class NodeStatus(Struct, frozen=True):
@@ -77,6 +79,8 @@ class ClusterStatus(Struct, frozen=True):
     leader: str | None
     term: int
     nodes: list[NodeStatus]
+    # By job ID: why the answering coordinator cannot decode the job's records.
+    unreadable_jobs: dict[str, str] = {}
 
 
 def parse_job_id(text: str) -> str:

@@ -56,6 +56,8 @@ class Heartbeat(Struct, frozen=True):
     upload_url: str | None = None
     # The highest format that the node reads and writes.
     format_version: int = MIN_NODE_FORMAT_VERSION
+    # By job: why this aggregator takes none of its shards.
+    job_failures: dict[str, str] = {}
 
 
 class Job(ExtensibleRecord, frozen=True, kw_only=True):
@@ -78,8 +80,9 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     # Earlier versions have no model, or no sum and optimizer state. Neither number decreases.
     first_model_version: int = 0
     first_sum_version: int = 0
-    # Those of the most recent operator commands, oldest first.
+    # Those of the most recent operator commands, oldest first. `format_command_key` has all.
     idempotency_keys: tuple[str, ...] = ()
+    blocked_reason: str | None = None
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "format_version", self.config.format_version)
@@ -97,7 +100,14 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
         )
         if self.requested_state != "stopped" and is_complete:
             return "finished"
+        if self.requested_state == "running" and self.blocked_reason:
+            return "blocked"
         return self.requested_state
+
+    @property
+    def is_running(self) -> bool:
+        """Whether the job starts further rounds. A blocked job keeps trying to."""
+        return self.state in ("running", "blocked")
 
     @property
     def is_private(self) -> bool:
@@ -122,7 +132,7 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def next_round_id(self) -> int | None:
         """The round that opens next, even if its selection has not started."""
-        return self.last_round_id + 1 if self.state == "running" else None
+        return self.last_round_id + 1 if self.is_running else None
 
     def compute_pseudonym(self, job_key: bytes, round_id: int, device_id: str) -> bytes:
         """A private job's pseudonyms have the device tag that its participation limit needs."""
@@ -165,7 +175,7 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
 
     @property
     def key(self) -> str:
-        return f"{format_shard_prefix(self.job_id)}{self.index:02}"
+        return format_shard_key(self.job_id, self.index)
 
 
 def encode_record(record: object) -> bytes:
@@ -204,6 +214,10 @@ def format_shard_prefix(job_id: str) -> str:
     return f"{SHARD_PREFIX}{job_id}/"
 
 
+def format_shard_key(job_id: str, index: int) -> str:
+    return f"{format_shard_prefix(job_id)}{index:02}"
+
+
 def format_gate_key(job_id: str) -> str:
     """This key holds the active round's ID until the seal. Every shard commit compares it."""
     return f"gates/{job_id}/"
@@ -221,12 +235,25 @@ def format_version_key(job_id: str, version: int) -> str:
     return f"{format_version_prefix(job_id)}{version:016}"
 
 
+def format_command_prefix(job_id: str) -> str:
+    return f"commands/{job_id}/"
+
+
+def format_command_key(job_id: str, idempotency_key: str) -> str:
+    """This key exists once the command has taken effect. No such key is a prefix of another."""
+    return f"{format_command_prefix(job_id)}{idempotency_key.encode().hex()}/"
+
+
 def create_instance(node_name: str, nonce: str) -> str:
     return f"{node_name}:{nonce}"
 
 
 def get_node_name(instance: str) -> str:
     return instance.partition(":")[0]
+
+
+def count_domains(nodes: Iterable[Node]) -> int:
+    return len({node.failure_domain for node in nodes if node.role == "aggregator"})
 
 
 def get_domain_ranks(nodes: Iterable[Node]) -> dict[str, int]:

@@ -1,11 +1,12 @@
 """One consistent read of the cluster's state."""
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
-from typing import TypeVar
+from typing import TypeVar, cast
 
+from rookfl.core.blocking import format_reason
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.rounds import Progress
 from rookfl.protocol.operator import Role
@@ -27,6 +28,10 @@ class Snapshot:
     shard_heads: Mapping[str, list[ShardHead]] = field(default_factory=dict)
     # The nodes whose heartbeat has changed recently, by instance.
     live_nodes: Mapping[str, Node] = field(default_factory=dict)
+    # By job ID: why this node cannot decode the job's records. Such a job is not in `jobs`.
+    unreadable_jobs: Mapping[str, str] = field(default_factory=dict)
+    # The jobs whose record or shard heads differ from those of the previous snapshot.
+    changed_job_ids: Sequence[str] = ()
 
     @property
     def format_version(self) -> int:
@@ -40,6 +45,22 @@ class Snapshot:
             instance: node
             for instance, node in self.live_nodes.items()
             if role in (None, node.role) and self.heartbeats[node.name].is_ready
+        }
+
+    def get_job_aggregators(self, job_id: str) -> dict[str, Node]:
+        """Return the ready aggregators that accept shards of this job, by instance."""
+        return {
+            instance: node
+            for instance, node in self.get_ready_nodes("aggregator").items()
+            if job_id not in self.heartbeats[node.name].job_failures
+        }
+
+    def get_job_failures(self, job_id: str) -> dict[str, str]:
+        """Return the job's errors on the other ready aggregators, by node name."""
+        return {
+            node.name: reason
+            for node in self.get_ready_nodes("aggregator").values()
+            if (reason := self.heartbeats[node.name].job_failures.get(job_id))
         }
 
     def get_progress(self, job_id: str) -> Progress:
@@ -88,25 +109,78 @@ class Snapshot:
 
 def decode_snapshot(values: Mapping[str, bytes]) -> Snapshot:
     """Decode the values under `STATE_PREFIX`. `live_nodes` is left empty."""
+    return update_snapshot(Snapshot(), values)
 
-    def decode_prefix(prefix: str, record_type: type[Record]) -> dict[str, Record]:
+
+def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> Snapshot:
+    """Decode only `changes`, in which None is a deleted key. `live_nodes` is left empty."""
+
+    def decode_changes(prefix: str, record_type: type[Record]) -> dict[str, Record | None]:
         return {
-            key.removeprefix(prefix): _decode_record(value, record_type)  # type: ignore[arg-type]
-            for key, value in values.items()
+            key.removeprefix(prefix): None if value is None else _decode_record(value, record_type)
+            for key, value in changes.items()
             if key.startswith(prefix)
         }
 
-    shard_heads: dict[str, list[ShardHead]] = {}
-    for head in decode_prefix(records.SHARD_PREFIX, ShardHead).values():
-        shard_heads.setdefault(head.job_id, []).append(head)
+    values = _merge_changes(previous.values, changes)
+    job_prefixes = records.JOB_PREFIX, records.SHARD_PREFIX
+    job_ids = sorted({key.split("/")[2] for key in changes if key.startswith(job_prefixes)})
+    jobs: dict[str, Job | None] = dict.fromkeys(job_ids)
+    heads: dict[str, list[ShardHead] | None] = dict.fromkeys(job_ids)
+    errors: dict[str, str | None] = dict.fromkeys(job_ids)
+    for job_id in job_ids:
+        if (key := records.JOB_PREFIX + job_id) in values:
+            try:
+                job = None if key in changes else previous.jobs.get(job_id)
+                job = job or _decode_record(values[key], Job)
+                jobs[job_id], heads[job_id] = job, _decode_heads(values, job_id, job) or None
+            except Exception as error:
+                errors[job_id] = format_reason(f"its records cannot be decoded: {error!r}")
     return Snapshot(
         values=values,
-        leader=decode_prefix(records.LEADER_KEY, Leader).get("", Leader()),
-        nodes=decode_prefix(records.NODE_PREFIX, Node),
-        heartbeats=decode_prefix(records.HEARTBEAT_PREFIX, Heartbeat),
-        jobs=decode_prefix(records.JOB_PREFIX, Job),
-        shard_heads=shard_heads,
+        leader=decode_changes(records.LEADER_KEY, Leader).get("", previous.leader) or Leader(),
+        nodes=_merge_changes(previous.nodes, decode_changes(records.NODE_PREFIX, Node)),
+        heartbeats=_merge_changes(
+            previous.heartbeats, decode_changes(records.HEARTBEAT_PREFIX, Heartbeat)
+        ),
+        jobs=_merge_changes(previous.jobs, jobs),
+        shard_heads=_merge_changes(previous.shard_heads, heads),
+        unreadable_jobs=_merge_changes(previous.unreadable_jobs, errors),
+        changed_job_ids=job_ids,
     )
 
 
-_decode_record = lru_cache(maxsize=1024)(records.decode_record)
+def _decode_heads(values: Mapping[str, bytes], job_id: str, job: Job) -> list[ShardHead]:
+    """Also check the invariants on which every reader of a job relies."""
+    if job.job_id != job_id or not job.recent_versions:
+        raise ValueError("job_id differs from the key, or recent_versions is empty")
+    indices = range(job.active_round.shard_count if job.active_round else 0)
+    keys = (records.format_shard_key(job_id, index) for index in indices)
+    return [_decode_record(values[key], ShardHead) for key in keys]
+
+
+def _merge_changes(
+    items: Mapping[str, Record], changes: Mapping[str, Record | None]
+) -> Mapping[str, Record]:
+    """Return `items` with `changes`, in order of key. Without changes, snapshots share `items`."""
+    merged, has_new_key = None, False
+    for key, item in changes.items():
+        if items.get(key) is item:
+            continue
+        if merged is None:
+            merged = dict(items)
+        if item is None:
+            del merged[key]
+        else:
+            has_new_key |= key not in merged
+            merged[key] = item
+    if merged is None:
+        return items
+    return {key: merged[key] for key in sorted(merged)} if has_new_key else merged
+
+
+def _decode_record(content: bytes, record_type: type[Record]) -> Record:
+    return cast(Record, _decode_cached_record(content, cast(type, record_type)))
+
+
+_decode_cached_record = lru_cache(maxsize=256)(records.decode_record)

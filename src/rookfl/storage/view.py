@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -12,10 +12,11 @@ from rookfl.core.manifest import VersionRecord
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import records
 from rookfl.storage.etcd import MetadataStore, Transaction
+from rookfl.storage.events import SnapshotEvents
 from rookfl.storage.liveness import ClusterClock, FailureDetector
 from rookfl.storage.records import Heartbeat, Invitation, Job, Node, encode_record
-from rookfl.storage.signals import Signal, wait_for_event
-from rookfl.storage.snapshot import Snapshot, decode_snapshot
+from rookfl.storage.signals import wait_for_event
+from rookfl.storage.snapshot import Snapshot, update_snapshot
 
 logger = logging.getLogger(__name__)
 
@@ -34,15 +35,14 @@ class ClusterView:
         self.timeout_seconds = timeout_seconds
         self.poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
         self.snapshot = Snapshot()
-        self.changed = Signal()
-        # Called synchronously with each new snapshot, before any waiter resumes.
-        self.listeners: list[Callable[[Snapshot], None]] = []
-        self.disconnection_listeners: list[Callable[[], None]] = []
+        self.events = SnapshotEvents()
+        self.changed = self.events.changed
         # The node sets these, and the next heartbeat reports them.
         self.accepts_work = False
         self.jobs_with_candidates: list[str] = []
         self.thinned_until: dict[str, float] = {}
         self.upload_url: str | None = None
+        self.job_failures: dict[str, str] = {}
 
         self._store = store
         self._loop = asyncio.get_running_loop()
@@ -95,8 +95,10 @@ class ClusterView:
 
     async def read_job(self, job_id: str) -> Job:
         """Return the job, linearizably."""
-        job = (await self.read()).jobs.get(job_id)
-        if job is None:
+        snapshot = await self.read()
+        if reason := snapshot.unreadable_jobs.get(job_id):
+            raise UnavailableError(f"job {job_id!r} is blocked on {self.node.name}: {reason}")
+        if (job := snapshot.jobs.get(job_id)) is None:
             raise RefusalError(ErrorCode.UNKNOWN_JOB, f"there is no job {job_id!r}")
         return job
 
@@ -120,8 +122,7 @@ class ClusterView:
             except UnavailableError as error:
                 if self._error is None:
                     logger.warning("lost the connection to etcd: %s", error)
-                    for listener in self.disconnection_listeners:
-                        listener()
+                    self.events.publish_disconnection()
                 self._error = error
                 self.changed.notify()
                 raise
@@ -144,12 +145,15 @@ class ClusterView:
         latest_version = self.snapshot.jobs[job_id].latest.version
         return await read_versions(self._store, job_id, latest_version)
 
+    async def read_value(self, key: str) -> bytes | None:
+        """Read a key outside `STATE_PREFIX`, linearizably."""
+        return (await self._store.transact(Transaction(key))).get(key)
+
     async def read_invitation(self, job_id: str, round_id: int) -> Invitation:
-        key = records.format_invitation_key(job_id, round_id)
-        values = await self._store.transact(Transaction(key))
-        if key not in values:
+        content = await self.read_value(records.format_invitation_key(job_id, round_id))
+        if content is None:
             raise UnavailableError(f"round {round_id} of job {job_id!r} has ended")
-        return msgspec.msgpack.decode(values[key], type=Invitation)
+        return msgspec.msgpack.decode(content, type=Invitation)
 
     def _create_heartbeat(self) -> dict[str, object]:
         # Before the first read the cluster time is unknown, and writing it would overwrite this
@@ -166,6 +170,7 @@ class ClusterView:
             self.thinned_until,
             self.upload_url,
             FORMAT_VERSION,
+            self.job_failures,
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
@@ -176,7 +181,13 @@ class ClusterView:
         if self._error is not None:
             logger.info("connected to etcd")
             self._error = None
-        snapshot = decode_snapshot(values)
+        previous = self.snapshot
+        keys = {**previous.values, **values}
+        snapshot = update_snapshot(
+            previous, {k: values.get(k) for k in keys if values.get(k) != previous.values.get(k)}
+        )
+        for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
+            logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
         self._clock.observe_heartbeats(snapshot.heartbeats.values(), self._loop.time())
         self._detector.observe_heartbeats(snapshot.heartbeats, self._loop.time())
         live_instances = self._detector.get_live_instances()
@@ -185,9 +196,7 @@ class ClusterView:
         }
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
         self._snapshot_number = self._started_count
-        for listener in self.listeners:
-            listener(self.snapshot)
-        self.changed.notify()
+        self.events.publish_snapshot(previous, self.snapshot)
 
 
 async def read_versions(

@@ -28,10 +28,13 @@ async def list_jobs(client: "OperatorClient", as_json: JsonOption = False) -> No
     if as_json:
         print_json(jobs)
         return
-    width = max([len("JOB"), *(len(job.job_id) for job in jobs)])
+    unreadable_jobs = (await client.get_cluster()).unreadable_jobs
+    width = max(map(len, ["JOB", *unreadable_jobs, *(job.job_id for job in jobs)]))
     print(f"{'JOB':<{width}}  VERSION  STATE")
     for job in jobs:
         print(f"{job.job_id:<{width}}  {job.latest.version:>7}  {_format_state(job)}")
+    for job_id, reason in unreadable_jobs.items():
+        print(f"{job_id:<{width}}  unknown  blocked: {reason}")
 
 
 @operator_command
@@ -107,6 +110,8 @@ def print_job(job: JobStatus, as_json: bool) -> None:
 
 
 def _format_state(job: JobStatus) -> str:
+    if job.blocked_reason:
+        return f"{'paused; ' if job.state == 'paused' else ''}blocked: {job.blocked_reason}"
     if round_ := job.active_round:
         return (
             f"{'pausing; ' if job.state == 'paused' else ''}"

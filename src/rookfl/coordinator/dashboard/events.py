@@ -23,8 +23,9 @@ def find_changes(before: Snapshot, after: Snapshot, known_keys: Container[str]) 
     if leader != before.leader and leader.instance:
         message = f"{get_node_name(leader.instance)} became the leader in term {leader.term}"
         yield Change(f"leader/{leader.term}/{leader.instance}", "leader_elected", message)
-    for job_id in before.jobs.keys() & after.jobs.keys():
-        yield from _find_job_changes(before, after, job_id)
+    for job_id in after.changed_job_ids:
+        if job_id in before.jobs and job_id in after.jobs:
+            yield from _find_job_changes(before, after, job_id)
 
 
 def _find_node_changes(
@@ -49,6 +50,8 @@ def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterato
     if job.state != before.jobs[job_id].state:
         key = f"job/{job_id}/{job.state}/{job.last_round_id}"
         message = f"job {job_id} is {job.state} at version {job.latest.version}"
+        if job.blocked_reason:
+            message += f": {job.blocked_reason}"
         yield Change(key, "job_state_changed", message, job_id)
     old_heads, new_heads = (state.shard_heads.get(job_id, []) for state in (before, after))
     for old, new in zip(old_heads, new_heads, strict=False):

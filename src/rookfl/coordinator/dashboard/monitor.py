@@ -45,7 +45,7 @@ class ActivityMonitor:
         self._snapshot = view.snapshot
         self._sequences: dict[str, int] = {}
         self._load_records()
-        view.listeners.append(self._observe_snapshot)
+        view.events.listeners.append(self._observe_snapshot)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as task_group:
