@@ -12,6 +12,9 @@ from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import PluginConfig
 
 PLUGIN_SOURCE = """
+import itertools
+import os
+import signal
 import sys
 
 import numpy as np
@@ -22,6 +25,7 @@ class SignMomentum:
         self.rate = float(rate)
 
     def compute_step(self, inputs):
+        print("output of the plugin")
         velocity = inputs.get_moment("velocity") + inputs.mean_delta
         return self.rate * np.sign(velocity), {"velocity": velocity.astype(np.float32)}
 
@@ -29,12 +33,18 @@ class SignMomentum:
 class Faulty:
     def __init__(self, fault):
         self.fault = fault
+        if fault == "crash_on_load":
+            os._exit(7)
 
     def compute_step(self, inputs):
         if self.fault == "raise":
             raise KeyError("x" * 100_000)
         if self.fault == "exit":
             sys.exit(3)
+        if self.fault == "hang":
+            sum(itertools.repeat(0))  # This never releases the GIL.
+        if self.fault == "crash":
+            os.kill(os.getpid(), signal.SIGKILL)
         if self.fault == "write":
             inputs.model["a"][0] = 0
         return {
@@ -98,6 +108,7 @@ async def test_plugin_keeps_its_state_and_its_versions_verify(create_job):
         ("sign", {"rat": 1}, "refuses optimizer.options.*'rat'"),
         ("sign", {"rate": "fast"}, "refuses optimizer.options.*'fast'"),
         ("missing-module", {}, "cannot be loaded.*no_such_module"),
+        ("faulty", {"fault": "crash_on_load"}, "crashed: the exit status is 7"),
     ],
 )
 async def test_invalid_plugin_is_refused_at_creation(create_job, name, options, message):
@@ -110,6 +121,8 @@ async def test_invalid_plugin_is_refused_at_creation(create_job, name, options, 
     [
         ("raise", "KeyError"),
         ("exit", "SystemExit"),
+        ("hang", "exceeded plugin_timeout_seconds (15)"),
+        ("crash", "crashed: the exit status is -9"),
         ("write", "read-only"),
         ("shape", "expected (3,)"),
         ("nan", "NaN"),
@@ -126,6 +139,7 @@ async def test_failing_plugin_only_abandons_the_round(create_job, fault, reason)
     assert status.latest.version == 0
     assert reason in ended_round.abandon_reason
     assert len(ended_round.abandon_reason) < 500
+    assert (status.state, status.blocked_reason) == ("blocked", ended_round.abandon_reason)
     assert (await job.operator.get_cluster()).leader == leader
 
     await job.operator.update_config(job.job_id, {"optimizer": {"options": {"fault": "none"}}})

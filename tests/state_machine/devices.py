@@ -30,6 +30,7 @@ class SentUpdate:
 
 @dataclass
 class History:
+    job_id: str = JOB_ID
     updates: dict = field(default_factory=dict)
     # (the latest version when the read began, the version read, its digest)
     reads: list = field(default_factory=list)
@@ -55,6 +56,7 @@ class Device:
         self._environment = environment
         self._rng = environment.rng
         self._history = history
+        self._job_id = history.job_id
         self._device_id = device_id
 
     async def run(self):
@@ -64,7 +66,7 @@ class Device:
                 link_class=int(self._device_id) % 4, completed_round_id=completed_round_id
             )
             reply = await self._read_version(
-                lambda s, c=check_in: s.check_ins.check_in(JOB_ID, self._device_id, c)
+                lambda s, c=check_in: s.check_ins.check_in(self._job_id, self._device_id, c)
             )
             if isinstance(reply, Assignment):
                 completed_round_id = reply.round_id
@@ -74,10 +76,12 @@ class Device:
 
     async def _participate(self, assignment):
         await asyncio.sleep(self._rng.uniform(0, 2))
-        latest = await self._read_version(lambda s: s.models.read_latest_version(JOB_ID, 0))
+        latest = await self._read_version(lambda s: s.models.read_latest_version(self._job_id, 0))
         with contextlib.suppress(RetryableError, RefusalError):
             digest = (latest or assignment.model).digest
-            model = await self._call(None, lambda s: s.models.load_published_model(JOB_ID, digest))
+            model = await self._call(
+                None, lambda s: s.models.load_published_model(self._job_id, digest)
+            )
             assert compute_digest(model) == digest
         behavior = self._rng.choices(
             ["upload", "duplicate", "second_payload", "abort_race", "vanish"], [20, 3, 3, 3, 1]
@@ -150,7 +154,7 @@ class Device:
 
     async def _check_ticket(self, service, assignment):
         return await service.updates.check_ticket(
-            JOB_ID, assignment.round_id, self._device_id, assignment.ticket
+            self._job_id, assignment.round_id, self._device_id, assignment.ticket
         )
 
     async def _read_version(self, operation):

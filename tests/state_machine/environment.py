@@ -26,9 +26,10 @@ class MemoryDisk:
     def __init__(self):
         self.blobs = {}
         self.is_full = False
+        self.failing_job_id = None
 
     def write_blob(self, blob_id, content):
-        if self.is_full:
+        if self.is_full or blob_id.job_id == self.failing_job_id:
             raise OSError("No space left on device")
         self.blobs[blob_id] = bytes(content)
 
@@ -117,6 +118,10 @@ class Environment:
 
     def get_hosts(self, role):
         return [host for host in self.hosts.values() if host.role == role]
+
+    def fail_blob_writes(self, job_id):
+        for host in self.get_hosts("coordinator"):
+            host.disk.failing_job_id = job_id
 
     def start_host(self, host):
         host.process, host.service = Process(host.name), None

@@ -35,6 +35,8 @@ CONFIG = JobConfig(
     selection_timeout_seconds=1,
     clip_norm=2.0,
 )
+PACED_CONFIG = msgspec.structs.replace(CONFIG, check_in_period_seconds=1.0)
+BLOCKED_JOB_ID = "blocked"
 
 
 class Observer:
@@ -43,6 +45,7 @@ class Observer:
     def __init__(self, environment, history):
         self.environment = environment
         self.history = history
+        self.job_id = history.job_id
         self.rounds = {}
         self.versions = []
         self.blobs = {}
@@ -51,20 +54,20 @@ class Observer:
     def check_write(self, before, after):
         old, new = decode_snapshot(before), decode_snapshot(after)
         assert new.leader.term >= old.leader.term
-        if (job := new.jobs.get(JOB_ID)) is None:
+        if (job := new.jobs.get(self.job_id)) is None:
             return
         for round_ in filter(None, [*job.ended_rounds, job.active_round, job.selecting_round]):
             previous = self.rounds.get(round_.round_id, round_).phase
             assert round_.phase is previous or round_.phase in NEXT_PHASES[previous]
             self.rounds[round_.round_id] = round_
-        if (previous_job := old.jobs.get(JOB_ID)) and job.active_round:
+        if (previous_job := old.jobs.get(self.job_id)) and job.active_round:
             if previous_job.active_round:
                 assert job.config == previous_job.config, "an active round's settings changed"
             else:
                 assert previous_job.is_running, "a paused job opened a round"
-        old_heads, new_heads = old.shard_heads.get(JOB_ID), new.shard_heads.get(JOB_ID)
+        old_heads, new_heads = old.shard_heads.get(self.job_id), new.shard_heads.get(self.job_id)
         if old_heads and new_heads:
-            if old.jobs[JOB_ID].active_round.phase is Phase.SEALED:
+            if old.jobs[self.job_id].active_round.phase is Phase.SEALED:
                 assert old_heads == new_heads, "a shard changed after the seal"
             for old_head, new_head in zip(old_heads, new_heads, strict=True):
                 assert new_head.epoch >= old_head.epoch
@@ -79,7 +82,7 @@ class Observer:
         self.history.latest_version = record.version
         hosts = self.environment.get_hosts("coordinator")
         for digest in record.digests:
-            blob_id = BlobId(JOB_ID, record.version, digest)
+            blob_id = BlobId(self.job_id, record.version, digest)
             # A host that is restarting may have lost its disk, and fetches this version at start.
             holders = [h for h in hosts if blob_id in h.disk.blobs or not _is_registered(self, h)]
             assert len(holders) > len(hosts) // 2, "a version was published on a minority"
@@ -88,7 +91,7 @@ class Observer:
     def check_history(self, is_tolerable):
         listed, rollbacks = {}, []
         for parent, record in zip(self.versions, self.versions[1:], strict=False):
-            key = records.format_version_key(JOB_ID, record.version)
+            key = records.format_version_key(self.job_id, record.version)
             assert (
                 msgspec.msgpack.decode(self.environment.values[key], type=VersionRecord) == record
             )
@@ -135,24 +138,28 @@ class Observer:
 
     def has_all_blobs(self, versions):
         return all(
-            BlobId(JOB_ID, record.version, digest) in host.disk.blobs
+            BlobId(self.job_id, record.version, digest) in host.disk.blobs
             for host in self.environment.get_hosts("coordinator")
             for record in versions
             for digest in record.digests
         )
 
 
-def run_schedule(seed, has_operator=False):
-    """Return the observer of a schedule that kept every invariant."""
+def run_schedule(seed, has_operator=False, job_configs=None):
+    """Return the first job's observer, after a schedule that kept every invariant.
+
+    `job_configs` is by job ID. No coordinator can store a new blob of `BLOCKED_JOB_ID` until
+    the other jobs have recovered from the faults.
+    """
     rng = random.Random(seed)
     with (
         mock.patch("secrets.token_hex", lambda size: f"{seed}"),
         asyncio.Runner(loop_factory=lambda: VirtualLoop(rng)) as runner,
     ):
-        return runner.run(_run_cluster(rng, has_operator))
+        return runner.run(_run_cluster(rng, has_operator, job_configs or {JOB_ID: CONFIG}))
 
 
-async def _run_cluster(rng, has_operator):
+async def _run_cluster(rng, has_operator, job_configs):
     is_tolerable = rng.random() < 0.5
     environment = Environment(
         rng,
@@ -160,34 +167,43 @@ async def _run_cluster(rng, has_operator):
         aggregator_count=rng.choice([3, 4]),
         anomaly_rate=0 if is_tolerable else rng.choice([0.003, 0.02]),
     )
-    history = History()
-    observer = Observer(environment, history)
+    observers = [Observer(environment, History(job_id)) for job_id in job_configs]
     for host in environment.hosts.values():
         environment.start_host(host)
     try:
         async with asyncio.timeout(FAULT_SECONDS + 3 * RECOVERY_SECONDS):
-            await create_job(environment)
+            for job_id, config in job_configs.items():
+                await create_job(environment, job_id, config)
+            environment.fail_blob_writes(BLOCKED_JOB_ID)
             async with asyncio.TaskGroup() as task_group:
-                devices = [Device(environment, history, str(i)) for i in range(DEVICE_COUNT)]
-                device_tasks = [task_group.create_task(device.run()) for device in devices]
-                operator = Operator(environment, history) if has_operator else None
+                device_tasks = [
+                    task_group.create_task(Device(environment, observer.history, str(index)).run())
+                    for observer in observers
+                    for index in range(DEVICE_COUNT)
+                ]
+                operator = Operator(environment, observers[0].history) if has_operator else None
                 await _run_faults(environment, is_tolerable, operator)
-                await _wait_for_recovery(environment, observer)
+                healthy = [observer for observer in observers if observer.job_id != BLOCKED_JOB_ID]
+                await asyncio.gather(*(_wait_for_recovery(environment, o) for o in healthy))
+                environment.fail_blob_writes(None)
+                for observer in observers[len(healthy) :]:
+                    await _wait_for_recovery(environment, observer)
                 for task in device_tasks:
                     task.cancel()
     finally:
         await environment.shut_down()
-    observer.check_history(is_tolerable)
-    return observer
+    for observer in observers:
+        observer.check_history(is_tolerable)
+    return observers[0]
 
 
-async def create_job(environment):
+async def create_job(environment, job_id=JOB_ID, config=None):
     model = {"weights": np.zeros(PARAMETER_COUNT, np.float32)}
     while True:
         await asyncio.sleep(0.5)
         with contextlib.suppress(UnavailableError):
             coordinator = environment.get_hosts("coordinator")[0].service
-            return await coordinator.commands.create_job(JOB_ID, CONFIG, model)
+            return await coordinator.commands.create_job(job_id, config or CONFIG, model)
 
 
 async def _run_faults(environment, is_tolerable, operator):
