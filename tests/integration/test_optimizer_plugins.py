@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from rookfl.client import RefusalError
+from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import PluginConfig
 
@@ -74,7 +75,11 @@ def cluster(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.syspath_prepend(site_directory)
         patch.setenv("PYTHONPATH", str(site_directory), prepend=os.pathsep)
-        with LocalCluster.create(tmp_path_factory.mktemp("cluster")) as plugin_cluster:
+        plugin_cluster = LocalCluster.create(tmp_path_factory.mktemp("cluster"))
+        for name in plugin_cluster.coordinator_names:
+            path = plugin_cluster.directory / name / NODE_FILE
+            path.write_text("plugin_timeout_seconds = 15\n" + path.read_text())
+        with plugin_cluster:
             yield plugin_cluster
 
 

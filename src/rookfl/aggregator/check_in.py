@@ -63,7 +63,7 @@ class CheckInService:
         now = self._view.get_time()
         for job_id, count in self._check_in_counts.items():
             if count >= _MIN_THINNED_RATE * (now - self._counted_since):
-                period_seconds = self._view.snapshot.jobs[job_id].config.check_in_period_seconds
+                period_seconds = self._view.snapshot.get_job(job_id).config.check_in_period_seconds
                 self._extend_thinning(job_id, now + SLOT_STRIDE * period_seconds)
         self._check_in_counts, self._counted_since = Counter(), now
 
@@ -104,7 +104,7 @@ class CheckInService:
         if assignment := await self._find_assignment(job, device_id, request):
             return assignment
 
-        job = self._view.snapshot.jobs[job_id]
+        job = self._view.snapshot.get_job(job_id)
         job_key = self._resources.get_job_key(job)
         last_slot, _ = self._get_slots(job, job_key, device_id)
         delay_seconds = self._get_candidate_delay(job, job_key, device_id, last_slot)
@@ -119,7 +119,7 @@ class CheckInService:
                     # Candidates that the leader cannot reach would wait here forever.
                     raise UnavailableError("the leader does not reach this aggregator")
                 return Pending()
-            job = self._view.snapshot.jobs[job_id]
+            job = self._view.snapshot.get_job(job_id)
             if assignment := await self._find_assignment(job, device_id, request):
                 return assignment
         return Rejection(self._get_retry_window(job, self._get_slots(job, job_key, device_id)[1]))
@@ -144,7 +144,7 @@ class CheckInService:
 
         # An assignment names the latest version, so the round must be open in a fresh read.
         snapshot = await self._view.read()
-        if self._get_open_round(snapshot.jobs[job.job_id]) != round_:
+        if self._get_open_round(snapshot.get_job(job.job_id)) != round_:
             return None
         ticket = Ticket(
             job_id=job.job_id,
@@ -177,7 +177,7 @@ class CheckInService:
         return round_ if round_ and is_accepting_updates(round_, self._view.get_time()) else None
 
     def _is_selection_overdue(self, job_id: str) -> bool:
-        job = self._view.snapshot.jobs[job_id]
+        job = self._view.snapshot.get_job(job_id)
         if job.active_round is not None or job.selecting_round is None:
             return False
         due_at = job.selecting_round.phase_started_at + job.config.selection_window_seconds

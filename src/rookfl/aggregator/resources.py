@@ -86,7 +86,7 @@ class JobResources:
         self, job_id: str, record: VersionRecord
     ) -> QuantizedModel | None:
         """Return None if the copy would equal the model."""
-        config = self._view.snapshot.jobs[job_id].config
+        config = self._view.snapshot.get_job(job_id).config
         if config.download_encoding == "float32":
             return None
         return await self._get_cache(job_id).load_copy(job_id, record, _get_copy_settings(config))
@@ -156,7 +156,7 @@ class _Cache:
         return {entry.pseudonym: entry for entry in decode_manifest(content).updates}
 
     async def _fetch_round(self, job_id: str, round_id: int) -> RoundContext:
-        job = self._view.snapshot.jobs[job_id]
+        job = self._view.snapshot.get_job(job_id)
         # The invitation exists only while the round is active, so `job.latest` is its base.
         invitation = await self._view.read_invitation(job_id, round_id)
         content = await self.load_model(job_id, job.latest)

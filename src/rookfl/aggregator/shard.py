@@ -89,7 +89,7 @@ class Shard:
     def is_accepting(self) -> bool:
         if self._is_stopped:
             return False
-        round_ = self._view.snapshot.jobs[self.head.job_id].active_round
+        round_ = self._view.snapshot.get_job(self.head.job_id).active_round
         return round_ is not None and is_accepting_updates(round_, self._view.get_time())
 
     @property

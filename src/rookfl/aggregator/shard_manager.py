@@ -98,7 +98,8 @@ class ShardManager:
         owned: dict[ShardKey, tuple[ShardHead, Phase]] = {
             (job_id, head.round_id, head.index): (head, round_.phase)
             for job_id, heads in snapshot.shard_heads.items()
-            if (round_ := snapshot.jobs[job_id].active_round) and round_.phase is not Phase.SEALED
+            if (round_ := snapshot.get_job(job_id).active_round)
+            and round_.phase is not Phase.SEALED
             for head in heads
             if head.owner == self._view.node.instance
         }

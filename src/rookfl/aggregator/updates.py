@@ -96,7 +96,7 @@ class UpdateService:
         Return the receipt instead if one is counted.
         """
         if error.code in CONCLUSIVE_CODES:
-            if not self._view.snapshot.jobs[ticket.job_id].has_round_ended(ticket.round_id):
+            if not self._view.snapshot.get_job(ticket.job_id).has_round_ended(ticket.round_id):
                 # This node may have lost the shard since its last read.
                 await self._view.read()
             with contextlib.suppress(RefusalError):
@@ -113,7 +113,7 @@ class UpdateService:
         outcome = await self._resolve_ticket(ticket)
         if not isinstance(outcome, Shard):
             return outcome
-        round_ = self._view.snapshot.jobs[ticket.job_id].active_round
+        round_ = self._view.snapshot.get_job(ticket.job_id).active_round
         assert round_ is not None
         remaining_seconds = max(0.0, round_.deadline - self._view.get_time())
         if transfer := self._get_transfer(outcome, ticket):
@@ -133,7 +133,7 @@ class UpdateService:
         with self._hold_limit:
             has_read = False
             while True:
-                job = self._view.snapshot.jobs[ticket.job_id]
+                job = self._view.snapshot.get_job(ticket.job_id)
                 if job.has_round_ended(ticket.round_id):
                     return await self._find_published_update(job, ticket)
                 shard = self._shards.get_shard(ticket)

@@ -58,6 +58,7 @@ class Heartbeat(Struct, frozen=True):
     format_version: int = MIN_NODE_FORMAT_VERSION
     # By job: why this aggregator takes none of its shards.
     job_failures: dict[str, str] = {}
+    available_disk_bytes: int | None = None
 
 
 class Job(ExtensibleRecord, frozen=True, kw_only=True):

@@ -9,6 +9,7 @@ from typing import TypeVar, cast
 from rookfl.core.blocking import format_reason
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.rounds import Progress
+from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import Role
 from rookfl.storage import records
 from rookfl.storage.records import Heartbeat, Job, Leader, Node, ShardHead
@@ -46,6 +47,12 @@ class Snapshot:
             for instance, node in self.live_nodes.items()
             if role in (None, node.role) and self.heartbeats[node.name].is_ready
         }
+
+    def get_job(self, job_id: str) -> Job:
+        """Return a job that an earlier snapshot had. A retry learns why it is absent."""
+        if (job := self.jobs.get(job_id)) is None:
+            raise UnavailableError(f"job {job_id!r} was deleted or cannot be decoded")
+        return job
 
     def get_job_aggregators(self, job_id: str) -> dict[str, Node]:
         """Return the ready aggregators that accept shards of this job, by instance."""

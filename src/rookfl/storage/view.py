@@ -43,8 +43,11 @@ class ClusterView:
         self.thinned_until: dict[str, float] = {}
         self.upload_url: str | None = None
         self.job_failures: dict[str, str] = {}
+        self.available_disk_bytes: int | None = None
+        # Such a node reports that it is not ready, but it may still lead.
+        self.is_disk_low = False
 
-        self._store = store
+        self.store = store
         self._loop = asyncio.get_running_loop()
         self._clock = ClusterClock(self._loop.time())
         self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
@@ -118,7 +121,7 @@ class ClusterView:
         async with self._lock:
             self._started_count += 1
             try:
-                values = await self._store.transact(transaction)
+                values = await self.store.transact(transaction)
             except UnavailableError as error:
                 if self._error is None:
                     logger.warning("lost the connection to etcd: %s", error)
@@ -138,16 +141,16 @@ class ClusterView:
         if version >= job.recent_versions[0].version:
             return job.recent_versions[version - job.recent_versions[0].version]
         key = records.format_version_key(job.job_id, version)
-        values = await self._store.transact(Transaction(key))
+        values = await self.store.transact(Transaction(key))
         return msgspec.msgpack.decode(values[key], type=VersionRecord)
 
     async def read_all_versions(self, job_id: str) -> list[VersionRecord]:
         latest_version = self.snapshot.jobs[job_id].latest.version
-        return await read_versions(self._store, job_id, latest_version)
+        return await read_versions(self.store, job_id, latest_version)
 
     async def read_value(self, key: str) -> bytes | None:
         """Read a key outside `STATE_PREFIX`, linearizably."""
-        return (await self._store.transact(Transaction(key))).get(key)
+        return (await self.store.transact(Transaction(key))).get(key)
 
     async def read_invitation(self, job_id: str, round_id: int) -> Invitation:
         content = await self.read_value(records.format_invitation_key(job_id, round_id))
@@ -165,12 +168,13 @@ class ClusterView:
         heartbeat = Heartbeat(
             node.instance,
             self.get_time(),
-            self.is_ready,
+            self.is_ready and not self.is_disk_low,
             self.jobs_with_candidates,
             self.thinned_until,
             self.upload_url,
             FORMAT_VERSION,
             self.job_failures,
+            self.available_disk_bytes,
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
