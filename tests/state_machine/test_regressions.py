@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest import mock
 
 import pytest
 
@@ -33,7 +34,11 @@ def run_scenario(check_cluster):
             await environment.shut_down()
 
     rng = random.Random(0)
-    with asyncio.Runner(loop_factory=lambda: VirtualLoop(rng)) as runner:
+    with (
+        # The job's salt determines the pseudonyms and the check-in slots.
+        mock.patch("secrets.token_hex", lambda size: rng.randbytes(size).hex()),
+        asyncio.Runner(loop_factory=lambda: VirtualLoop(rng)) as runner,
+    ):
         runner.run(run_cluster())
 
 

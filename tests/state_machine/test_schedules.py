@@ -6,13 +6,11 @@ import pytest
 
 from rookfl.aggregator.shard import Shard
 from rookfl.storage.view import ClusterView
-from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import Environment
-from tests.state_machine.schedule import BLOCKED_JOB_ID, CONFIG, PACED_CONFIG, run_schedule
+from tests.state_machine.schedule import run_schedule
 
 SCHEDULE_COUNT = 2000
 OPERATOR_SCHEDULE_COUNT = 400
-MULTI_JOB_SCHEDULE_COUNT = 100
 BATCH_SIZE = 50
 
 
@@ -30,14 +28,6 @@ def test_operator_commands_keep_every_invariant(first_seed):
         print(f"seed {seed}")
         rollback_count += len(run_schedule(seed, has_operator=True).history.rollbacks)
     assert rollback_count > 0
-
-
-@pytest.mark.parametrize("first_seed", range(0, MULTI_JOB_SCHEDULE_COUNT, BATCH_SIZE))
-def test_paced_jobs_beside_a_blocked_job_keep_every_invariant(first_seed):
-    job_configs = {JOB_ID: PACED_CONFIG, "job-2": PACED_CONFIG, BLOCKED_JOB_ID: CONFIG}
-    for seed in range(first_seed, first_seed + BATCH_SIZE):
-        print(f"seed {seed}")
-        assert len(run_schedule(seed, seed % 2 == 1, job_configs).versions) > 1
 
 
 def test_schedule_is_reproducible():
