@@ -118,6 +118,27 @@ async def test_each_fault_occurs_and_versions_verify(operator, job_id, create_jo
     assert counters["accepted_count"] == await verify_versions(operator, job_id, 2)
 
 
+async def test_attributes_get_their_known_shares(operator, job_id, create_job, start_simulator):
+    strata = {"stratum_attributes": ("tier",), "population_shares": {"tier": {"low": 0.8}}}
+    await create_job(
+        FOREIGN_MODEL, cohort_size=10, quorum=10, max_version=1, max_example_count=1, **strata
+    )
+    scenario_text = """
+        available_count = 10
+        population_size = 10
+        deltas = "synthetic"
+        groups = [
+            { dropout = { rate = 0 }, attributes = [["tier", "low"], ["vendor", "a"]] },
+            { dropout = { rate = 0 } },
+        ]
+        """
+    read_counters(start_simulator(scenario_text))
+    assert await verify_versions(operator, job_id, 1) == 10
+    updates = (await operator.get_manifest(job_id, 1)).updates
+    low_weight = sum(entry.weight for entry in updates if entry.stratum.endswith("/low"))
+    assert low_weight / sum(entry.weight for entry in updates) == pytest.approx(0.8, abs=0.005)
+
+
 async def test_process_ranges_share_one_population(operator, job_id, create_job, start_simulator):
     await create_job(
         FOREIGN_MODEL,

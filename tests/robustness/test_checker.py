@@ -349,6 +349,15 @@ def test_wrong_evaluation_is_caught(history):
     assert "E1" in get_broken_promises(broken)
 
 
+@pytest.mark.parametrize("error_seconds", [-1000, 1000])
+def test_wrong_arrival_time_is_caught(history, error_seconds):
+    # The first round has no arrival classes, so the weight stays valid.
+    entry, *others = decode_manifest(history.manifests[1]).updates
+    entry = replace(entry, arrival_seconds=entry.arrival_seconds + error_seconds)
+
+    assert "P2" in get_broken_promises(change_manifest(history, 1, updates=[entry, *others]))
+
+
 def test_round_during_a_pause_is_caught(history):
     [run] = history.select_events(Run)
     pause = Command(name="pause", start=run.start, end=run.start)

@@ -70,8 +70,26 @@ def check_manifests(index: HistoryIndex) -> Violations:
             expected = (f"{request['locale']}/{request['link_class']}", example_count)
             if (entry.stratum, entry.example_count) != expected:
                 yield "P2", f"{subject} should have the stratum and capped count {expected}"
+            earliest, latest = _find_arrival_range(index, manifest, entry, uploads)
+            if manifest.format_version >= 3 and not earliest <= entry.arrival_seconds <= latest:
+                yield "P2", f"{subject} should have arrival_seconds from {earliest} to {latest}"
         if len(clients) < index.run.config.quorum:
             yield "P9", f"version {manifest.version} has valid updates of {len(clients)} phones"
+
+
+def _find_arrival_range(
+    index: HistoryIndex, manifest: Manifest, entry: UpdateEntry, uploads: list[Upload]
+) -> tuple[float, float]:
+    """An update arrives after its first upload starts, and before its first receipt."""
+    attempt, duration = index.attempts[manifest.round_id], manifest.config.deadline_seconds
+    exchanges = [upload.exchange for upload in index.uploads_by_id[entry.update_id]]
+    receipt_times = [e.end for e in exchanges if (e.reply or {}).get("status") == "accepted"]
+    start = min(upload.exchange.start for upload in uploads)
+    end = min([index.get_publication_time(manifest.version), *receipt_times])
+    return (
+        start - (attempt.latest_deadline - duration) - _CLOCK_ERROR_SECONDS,
+        end - (attempt.earliest_deadline - duration) + _CLOCK_ERROR_SECONDS,
+    )
 
 
 def _find_intact_uploads(index: HistoryIndex, update_id: str) -> list[int]:

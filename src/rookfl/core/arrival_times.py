@@ -19,6 +19,8 @@ _LEVEL_OFFSET = 0.02
 # The median of three rounds ignores one that a failover delayed.
 _HISTORY_LENGTH = 3
 _PROBE_INTERVAL = 50
+# The last arrival precedes the close, so without a margin every round would lower the minimum.
+_LAST_ARRIVAL_MARGIN = 1.25
 # With fewer updates, the quantiles are noise, and the weights do not depend on arrival times.
 _MIN_UPDATE_COUNT = 30
 
@@ -41,6 +43,11 @@ def compute_class_bounds(state: ArrivalState) -> tuple[float, ...]:
     return tuple(map(statistics.median_low, zip(*state.recent_quantiles, strict=True)))[:-1]
 
 
+def get_last_class_bounds(state: ArrivalState) -> tuple[float, ...]:
+    """Return the bounds by the last full round alone. A delay of that round moves them too."""
+    return state.recent_quantiles[-1][:-1] if state.recent_quantiles else ()
+
+
 def find_arrival_class(class_bounds: Sequence[float], arrival_seconds: float) -> int:
     return bisect_left(class_bounds, arrival_seconds)
 
@@ -59,5 +66,5 @@ def advance_arrival_state(
         return ArrivalState((), min_open_seconds, rounds_until_probe)
     recent = (*(() if plan.is_probe else state.recent_quantiles), quantiles)[-_HISTORY_LENGTH:]
     # Otherwise a fault during the probe would delay every round until the next probe.
-    min_open_seconds = min(min_open_seconds, max(row[-1] for row in recent))
+    min_open_seconds = min(min_open_seconds, _LAST_ARRIVAL_MARGIN * max(row[-1] for row in recent))
     return ArrivalState(recent, min_open_seconds, rounds_until_probe)

@@ -12,8 +12,8 @@ from rookfl.core.selection import get_link_class
 
 # The window is this fraction of the round's age, so the rule has no time constant to tune.
 _WINDOW_FRACTION = 0.2
-# A probe round thus lasts 8 times as long as most updates of its slowest stratum take.
-_PROBE_WINDOW_FRACTION = 0.875
+# A probe round thus lasts 20 times as long as most updates of its slowest stratum take.
+_PROBE_WINDOW_FRACTION = 0.95
 # Smaller strata are pooled by link class, because they often have no update by chance.
 _MIN_GROUP_SIZE = 100
 # A pool that is still smaller is waited for only if it has this share of the invitations.

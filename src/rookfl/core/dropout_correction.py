@@ -73,7 +73,7 @@ def advance_histories(
     class_bounds: Sequence[float] = (),
     restarts_long_run: bool = False,
 ) -> dict[str, StratumHistory]:
-    """Return `histories` after a published round. `class_bounds` are those of the next plan."""
+    """Return `histories` after a published round, whose arrival classes have `class_bounds`."""
     excesses = defaultdict(list)
     for entry in entries:
         lateness = CLASS_LATENESS[find_arrival_class(class_bounds, entry.arrival_seconds)]

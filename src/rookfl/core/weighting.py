@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from msgspec import structs
 
 from rookfl.core import format_2_weighting
-from rookfl.core.arrival_times import advance_arrival_state, compute_class_bounds
+from rookfl.core.arrival_times import advance_arrival_state, get_last_class_bounds
 from rookfl.core.config import JobConfig
 from rookfl.core.dropout_correction import (
     add_correction,
@@ -120,7 +120,7 @@ def _advance_participation(
     arrivals = advance_arrival_state(state.arrivals, plan, (e.arrival_seconds for e in entries))
     has_changed = has_population_changed(state.strata, plan.invited_counts)
     strata = advance_histories(
-        state.strata, plan, entries, compute_class_bounds(arrivals), has_changed
+        state.strata, plan, entries, get_last_class_bounds(arrivals), has_changed
     )
     loss = evaluation.get("loss")
     losses = (*state.recent_losses[-1:], loss.mean) if loss and remaining_count else ()

@@ -1,0 +1,53 @@
+"""Advances a learning state through rounds that have arrivals but no deltas."""
+
+from collections import Counter
+
+import numpy as np
+
+from rookfl.core import weighting
+from rookfl.core.config import JobConfig
+from rookfl.core.evaluation import MetricSummary
+from rookfl.core.manifest import UpdateEntry
+
+
+class RoundSequence:
+    def __init__(self, **settings):
+        self.config = JobConfig(**settings)
+        self.state = weighting.create_learning_state(self.config, {"w": np.ones(1, np.float32)})
+
+    def create_plan(self, invited_counts):
+        return weighting.create_plan(self.config, self.state, invited_counts)
+
+    def compute_weights(self, invited_counts, arrivals):
+        """`arrivals` has a (seconds, stratum) pair per update."""
+        plan = self.create_plan(invited_counts)
+        return np.array(
+            [weighting.compute_weight(self.config, plan, name, 1, time) for time, name in arrivals]
+        )
+
+    def compute_shares(self, invited_counts, update_counts=None):
+        """Return each stratum's share of the total weight."""
+        arrivals, shares = list_arrivals(update_counts or invited_counts), Counter()
+        weights = self.compute_weights(invited_counts, arrivals)
+        for (_, name), share in zip(arrivals, weights / weights.sum(), strict=True):
+            shares[name] += share
+        return dict(shares)
+
+    def publish_rounds(self, invited_counts, arrivals=None, round_count=1, loss=None):
+        entries = [
+            UpdateEntry("", "", name, 1, 1, 1.0, 1.0, 0, arrival_seconds=float(seconds))
+            for seconds, name in arrivals or list_arrivals(invited_counts)
+        ]
+        evaluation = {} if loss is None else {"loss": MetricSummary(loss, len(entries), {})}
+        for _ in range(round_count):
+            self.state = weighting.advance_learning_state(
+                self.config, self.state, self.create_plan(invited_counts), entries, evaluation
+            )
+
+
+def list_arrivals(update_counts):
+    return [(1.0, name) for name in Counter(update_counts).elements()]
+
+
+def spread_arrivals(stratum, count, first_seconds, last_seconds):
+    return [(seconds, stratum) for seconds in np.linspace(first_seconds, last_seconds, count)]

@@ -1,0 +1,100 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from rookfl.core.config import MAX_CORRECTION_WEIGHT
+from rookfl.core.privacy.config import PrivacyConfig
+from tests.unit.round_sequence import RoundSequence, list_arrivals, spread_arrivals
+
+# Of 1,000 fast and 500 slow devices that declare the same stratum, 900 and 100 finish.
+INVITED_COUNTS = {"en/0": 1500}
+ARRIVALS = spread_arrivals("en/0", 900, 1, 5) + spread_arrivals("en/0", 100, 20, 40)
+
+
+def test_slow_devices_regain_their_share_without_a_declaration():
+    job = RoundSequence()
+    job.publish_rounds(INVITED_COUNTS, ARRIVALS)
+    weights = job.compute_weights(INVITED_COUNTS, ARRIVALS)
+    assert weights[900:].sum() / weights.sum() == pytest.approx(500 / 1500, abs=0.06)
+    assert np.all(np.diff(weights) >= 0)
+
+
+@pytest.mark.parametrize(
+    ("job_settings", "invited_count", "arrivals"),
+    [
+        ({}, 1000, ARRIVALS),
+        ({}, 50, ARRIVALS[::40]),
+        ({"privacy": PrivacyConfig(epsilon=5, delta=1e-8)}, 1500, ARRIVALS),
+        ({"correct_dropout": False}, 1500, ARRIVALS),
+        ({"format_version": 2}, 1500, ARRIVALS),
+    ],
+    ids=["no dropout", "few updates", "privacy", "no correction", "format 2"],
+)
+def test_arrival_time_is_ignored(job_settings, invited_count, arrivals):
+    job = RoundSequence(**job_settings)
+    job.publish_rounds({"en/0": invited_count}, arrivals, round_count=3)
+    assert len(set(job.compute_weights({"en/0": invited_count}, arrivals))) == 1
+
+
+def test_informative_strata_are_not_corrected_twice():
+    job, invited_counts = RoundSequence(), {"en/3": 1000, "en/0": 500}
+    arrivals = spread_arrivals("en/3", 900, 1, 5) + spread_arrivals("en/0", 100, 20, 40)
+    job.publish_rounds(invited_counts, arrivals, round_count=5)
+    weights = job.compute_weights(invited_counts, arrivals)
+    assert weights[900:].sum() / weights.sum() == pytest.approx(500 / 1500, abs=0.005)
+
+
+def test_arrival_factor_vanishes_if_slow_link_classes_finish_as_often():
+    job, invited_counts = RoundSequence(), {"en/3": 3000, "en/0": 3000}
+    arrivals = spread_arrivals("en/3", 1800, 1, 5) + spread_arrivals("en/0", 1800, 20, 40)
+    job.publish_rounds(invited_counts, arrivals, round_count=5)
+    weights = job.compute_weights(invited_counts, arrivals)
+    assert weights.max() < 1.25 * weights.min()
+
+
+def test_one_delayed_round_does_not_move_the_arrival_classes():
+    job = RoundSequence()
+    job.publish_rounds(INVITED_COUNTS, ARRIVALS, round_count=3)
+    expected = job.create_plan(INVITED_COUNTS)
+    job.publish_rounds(INVITED_COUNTS, [(seconds + 60, name) for seconds, name in ARRIVALS])
+    plan = job.create_plan(INVITED_COUNTS)
+    assert plan.arrival_bounds == expected.arrival_bounds
+    assert plan.min_open_seconds == expected.min_open_seconds
+    assert plan.strata["en/0"].mean_arrival_factor == pytest.approx(1, abs=0.02)
+
+
+def test_rare_locale_that_drops_most_invitations_has_a_bounded_weight():
+    job = RoundSequence()
+    invited_counts, update_counts = {"en/3": 5900, "kl/0": 100}, {"en/3": 3595, "kl/0": 5}
+    job.publish_rounds(invited_counts, list_arrivals(update_counts), round_count=10)
+    share = job.compute_shares(invited_counts, update_counts)["kl/0"]
+    assert share == pytest.approx(4 * 5 / 3600, rel=0.05)
+
+
+ROUNDS = st.dictionaries(
+    st.sampled_from(["en/0", "en/3", "en-gb/0/low", "und/1", "*/2"]),
+    st.tuples(st.integers(1, 80), st.floats(0, 1), st.floats(0, 1e4)),
+    min_size=1,
+)
+SHARES = st.sampled_from(
+    [{}, {"locale": {"en": 1.0}}, {"tier": {"low": 1.0}, "link_class": {"3": 1}}]
+)
+
+
+@settings(deadline=None)
+@given(st.lists(ROUNDS, max_size=5), SHARES)
+def test_weights_are_bounded_and_independent_of_the_order_of_strata(rounds, shares):
+    job = RoundSequence(stratum_attributes=("tier",), population_shares=shares)
+    for strata in rounds:
+        invited_counts = {name: count for name, (count, _, _) in strata.items()}
+        reversed_counts = dict(reversed(invited_counts.items()))
+        assert job.create_plan(invited_counts) == job.create_plan(reversed_counts)
+        arrivals = [
+            arrival
+            for name, (count, rate, seconds) in strata.items()
+            for arrival in spread_arrivals(name, int(count * rate), 0, seconds)
+        ]
+        weights = job.compute_weights(invited_counts, arrivals)
+        assert np.all((weights >= 1) & (weights <= MAX_CORRECTION_WEIGHT))
+        job.publish_rounds(invited_counts, arrivals)
