@@ -1,3 +1,5 @@
+from fractions import Fraction
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -5,6 +7,7 @@ from hypothesis import strategies as st
 
 from benchmarks.reference_optimizers import compute_reference_step
 from rookfl.core.config import AdamConfig, JobConfig, PluginConfig, YogiConfig
+from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers import compute_effective_update_count, compute_step, is_state_compatible
 
 
@@ -47,3 +50,12 @@ def test_small_quorum_gets_a_finer_upload_encoding_unless_one_is_set():
     assert JobConfig().assigned_upload_encoding == "int4"
     assert JobConfig(quorum=30).assigned_upload_encoding == "int8"
     assert JobConfig(quorum=30, upload_encoding="int4").assigned_upload_encoding == "int4"
+
+
+@given(
+    st.sampled_from([0, 0.5, 0.6, 0.75, 0.999, 1 - 2**-53]) | st.floats(1e-3, 1, exclude_max=True),
+    st.integers(1, 150) | st.integers(1, 10_000),
+)
+def test_bias_correction_equals_the_rational_one_of_stored_versions(beta, step_number):
+    inputs = StepInput({}, np.zeros(0), {}, step_number, 1.0)
+    assert inputs.get_bias_correction(beta) == float(1 - Fraction(beta) ** step_number)

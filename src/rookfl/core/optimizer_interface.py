@@ -1,7 +1,7 @@
 """The interface of a server optimizer, built in or from a plugin (docs/optimizers.md)."""
 
 from dataclasses import dataclass
-from fractions import Fraction
+from decimal import Context, Decimal
 from typing import Protocol
 
 import numpy as np
@@ -11,8 +11,10 @@ from rookfl.core.tensors import Tensors
 
 Vector = NDArray[np.float64]
 
-# Beyond this many steps the bias correction is treated as constant, which bounds its cost.
+# Stored versions were derived with a bias correction that is constant beyond this many steps.
 _MAX_BIAS_CORRECTION_STEPS = 10_000
+# With this many digits a power rounds to the same float as the exact one, in constant time.
+_POWER_DIGIT_COUNT = 120
 
 
 @dataclass(frozen=True)
@@ -34,8 +36,10 @@ class StepInput:
 
     def get_bias_correction(self, beta: float) -> float:
         """Return `1 - beta ** step_number`."""
-        # The C library's pow() may differ between machines in the last bit; a rational one cannot.
-        return float(1 - Fraction(beta) ** min(self.step_number, _MAX_BIAS_CORRECTION_STEPS))
+        # The C library's pow() may differ between machines in the last bit; a decimal one cannot.
+        context = Context(_POWER_DIGIT_COUNT)
+        power = context.power(Decimal(beta), min(self.step_number, _MAX_BIAS_CORRECTION_STEPS))
+        return float(context.subtract(1, power))
 
 
 class ServerOptimizer(Protocol):
