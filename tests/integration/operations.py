@@ -20,10 +20,10 @@ DEVICE_COUNT = 12
 DELTA = {"a": [1, 1], "b": [1]}
 
 
-async def run_rookfl(*arguments, expected_code=0, environment=None):
+async def run_rookfl(*arguments, expected_code=0, environment=None, command_prefix=()):
     """Return the command's output."""
     process = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-P", "-m", "rookfl", *map(str, arguments)),
+        *(*command_prefix, sys.executable, "-P", "-m", "rookfl", *map(str, arguments)),
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
         env=environment,

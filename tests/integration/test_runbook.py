@@ -5,11 +5,7 @@ import os
 import shutil
 import signal
 import ssl
-import subprocess
-import tarfile
 from http.client import HTTPSConnection
-from io import BytesIO
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -34,6 +30,7 @@ from tests.integration.harness import (
     send_request,
 )
 from tests.integration.operations import DELTA, DEVICE_COUNT, Deployment, Training, run_rookfl
+from tests.releases import create_release_prefix
 
 RELEASED_COMMITS = ["e2a6589", "e039980"]
 RELEASED_JOB = f"""
@@ -296,24 +293,12 @@ async def test_external_etcd_with_its_own_authority(tmp_path):
         await asyncio.wait([etcd])
 
 
-def extract_released_source(commit, directory):
-    command = ["git", "-C", Path(__file__).parents[2], "archive", f"{commit}:src"]
-    archive = subprocess.run(command, capture_output=True)
-    if archive.returncode:
-        pytest.skip(f"the checkout does not have commit {commit}")
-    with tarfile.open(fileobj=BytesIO(archive.stdout)) as files:
-        files.extractall(directory, filter="data")
-
-
 @pytest.mark.parametrize("commit", RELEASED_COMMITS)
 async def test_rolling_upgrade_from_the_released_commit(tmp_path, commit):
-    extract_released_source(commit, tmp_path / "released")
-    environment = {**os.environ, "PYTHONPATH": str(tmp_path / "released")}
+    prefix = create_release_prefix(commit)
 
     async def run_released(*arguments):
-        return await run_rookfl(
-            *arguments, f"--cluster={tmp_path}/cluster", environment=environment
-        )
+        return await run_rookfl(*arguments, f"--cluster={tmp_path}/cluster", command_prefix=prefix)
 
     (tmp_path / "model.safetensors").write_bytes(encode_values(INITIAL_MODEL))
     (tmp_path / "job.toml").write_text(RELEASED_JOB)

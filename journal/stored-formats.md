@@ -1,0 +1,66 @@
+# Records that can grow
+
+## Problem
+
+In 0.3.0 a record could not gain a field. Two reproductions on the virtual clock:
+
+- One unknown key in a job's `config` ended all 6 nodes. `JobConfig` is both the user's file, where
+  an unknown key must be an error, and part of the etcd record, where it must not be.
+- One unknown key in a shard head stopped every commit with no error. The owner compared etcd's value
+  with its own re-encoding of the head, which lacked the key.
+
+Records that tolerated unknown keys dropped them on the next write. The only protection was "upgrade
+the leader last", and any election defeats that.
+
+## Unknown fields
+
+Options considered (by reasoning; only the last was built):
+
+| Option | Why not |
+|---|---|
+| Ignore unknown keys | An old leader erases what a new coordinator wrote. |
+| On each write, copy the unknown keys from the previous value of the etcd key | Positions are not identities. A round moves from `selecting_round` to `active_round` to `ended_rounds[-1]`, so its keys would be attached to the next round. |
+| Protocol Buffers, which keep unknown fields | A second serialization library, and every stored record would need a migration. |
+| Keep them in the struct (`ExtensibleRecord.unknown_fields`) | Chosen. `structs.replace` carries them wherever the struct goes. |
+
+They are kept as MessagePack bytes so that the structs stay hashable and comparable. A shard owner now
+gives etcd the bytes that it read, and never its own encoding of another node's value.
+
+## Turning a feature on
+
+Keeping a field is not enough when it changes a round: an old leader would compute another model. So
+each heartbeat names the node's highest format, the cluster's format is the minimum, and the leader
+upgrades a job only between rounds.
+
+- The minimum is over registered nodes, dead ones included. A dead node can return, and with the live
+  minimum, stopping the last old node for its upgrade would make that upgrade irreversible before it
+  had succeeded. The cost is that a retired aggregator must be removed with `rookfl node remove`.
+- One integer, not a set of feature names. Releases are ordered, and a set would allow combinations
+  that nobody tests.
+- The format is a field of `JobConfig`, not of the job record alone. Every function in `core` already
+  receives the configuration, and each manifest stores it, so the verifier selects the old rules
+  with no further argument. The first plan was one user setting per changed behavior, as format 1's
+  migration has. That would have added a setting for every fix, each able to restore a fault.
+
+## Running jobs get new defaults
+
+A stored configuration has every key, so it does not say which values the user chose. An upgrade
+replaces each value that equals 0.3.0's default. A user who wrote the default explicitly gets the new
+one too. That is the smaller harm: the old defaults give wrong models, and `job update` sets any value
+again. `quorum` and a private job's `max_example_count` never change.
+
+A job created on a new coordinator during an upgrade is converted the other way, and converted back
+afterwards. A test checks that it ends with the settings that were requested.
+
+## One place for defaults
+
+`JobConfig(privacy=…)` kept `clip_norm = 100`, while the same table in TOML got 1e-6, because the
+dependent defaults were applied by the TOML reader. They are now resolved in `JobConfig.__post_init__`
+from an unset marker, which the constructor and both decoders pass through.
+
+## Test
+
+`tests/integration/test_rolling_upgrade.py` runs 0.3.0's own source from the git history, with its SDK
+as the load. It upgrades the leader first, which the old runbook forbade, forces a new and then an old
+leader, and has 0.3.0's `rookfl verify` re-derive what both published. Existing upgrade tests used
+plain averaging, which would hide any change of the default rules; this one uses the defaults.
