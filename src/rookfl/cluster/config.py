@@ -88,12 +88,14 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
         if self.etcd_tls and not all(url.startswith("https://") for url in self.etcd_endpoints):
             raise ValueError("etcd_endpoints must use https when [etcd_tls] is set")
 
+    @property
+    def tls_tables(self) -> dict[str, TlsConfig]:
+        tables = {"tls": self.tls, "peer_tls": self.peer_tls, "etcd_tls": self.etcd_tls}
+        return {table_name: tls for table_name, tls in tables.items() if tls is not None}
+
     def check_tls_files(self) -> None:
         """Load the certificates, because the errors of the ssl module do not name the file."""
-        tables = {"tls": self.tls, "peer_tls": self.peer_tls, "etcd_tls": self.etcd_tls}
-        for table_name, tls in tables.items():
-            if tls is None:
-                continue
+        for table_name, tls in self.tls_tables.items():
             try:
                 tls.create_server_context()
             except OSError as error:

@@ -12,6 +12,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector, ge
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from rookfl.cluster.config import NodeConfig
 from rookfl.server import logs
 from rookfl.server.runtime import NodeRuntime
 
@@ -48,6 +49,8 @@ class NodeMetrics(Collector):
     def __init__(self, runtime: NodeRuntime, *role_collectors: Collector) -> None:
         self._runtime = runtime
         self._release = version("rookfl")
+        # A node loads its certificates only at start-up, so a renewed file is not yet in use.
+        self._certificate_expiries = _read_certificate_expiries(runtime.config)
         self._registry = CollectorRegistry()
         for collector in (self, *role_collectors):
             self._registry.register(collector)
@@ -93,6 +96,12 @@ class NodeMetrics(Collector):
             {level: logs.record_counts[level] for level in ("info", "warning", "error")},
             ["level"],
         )
+        yield create_metric(
+            "certificate_expiry_timestamp_seconds",
+            "When the certificate that the node has loaded for a table of its node file expires.",
+            self._certificate_expiries,
+            ["table"],
+        )
         # An unreadable file must not hide the other metrics.
         with contextlib.suppress(OSError, ValueError):
             yield from self._collect_file_metrics()
@@ -104,14 +113,11 @@ class NodeMetrics(Collector):
         yield create_metric("disk_size_bytes", "The size of its file system.", usage.total)
         reserve_bytes = self._runtime.disk_space.reserve_bytes
         yield create_metric("disk_reserve_bytes", "min_free_disk_bytes.", reserve_bytes)
-        expiries = {}
-        for table_name, tls in (("tls", config.tls), ("peer_tls", config.peer_tls)):
-            if tls is not None:
-                chain = x509.load_pem_x509_certificates(tls.certificate_file.read_bytes())
-                expiries[table_name] = min(item.not_valid_after_utc.timestamp() for item in chain)
-        yield create_metric(
-            "certificate_expiry_timestamp_seconds",
-            "When the certificate_file of a table in the node file expires.",
-            expiries,
-            ["table"],
-        )
+
+
+def _read_certificate_expiries(config: NodeConfig) -> dict[str, float]:
+    expiries = {}
+    for table_name, tls in config.tls_tables.items():
+        chain = x509.load_pem_x509_certificates(tls.certificate_file.read_bytes())
+        expiries[table_name] = min(item.not_valid_after_utc.timestamp() for item in chain)
+    return expiries
