@@ -86,25 +86,34 @@ def create_recipe(name, settings, cohort_size):
     )
 
 
-def tune_recipe(executor, name, baseline, cohort_size, attempt_count):
-    space, generator = SPACES[name], np.random.default_rng(0)
+def search_settings(name, space, summarize_trials, cost="seconds_to_target"):
+    """`summarize_trials(trials, seed)` returns one `Summary` per table of settings."""
+    generator = np.random.default_rng(0)
     spread = np.array([deviation for _, deviation in space.values()])
     mean = np.zeros(len(space))
     for generation in range(GENERATION_COUNT):
         noise = generator.normal(size=(GENERATION_SIZE // 2, len(space))) * spread * 0.8**generation
         points = mean + np.concatenate([noise, -noise])
-        case = CASES["default"].replace_seed(FIRST_SEED + generation % 2)
-        recipes = [create_recipe(name, decode_point(space, p), cohort_size) for p in points]
+        trials = [decode_point(space, point) for point in points]
+        summaries = summarize_trials(trials, FIRST_SEED + generation % 2)
+        order = np.lexsort(np.transpose([(-s.accuracy, getattr(s, cost)) for s in summaries]))
+        mean = points[order[: GENERATION_SIZE // 4]].mean(axis=0)
+        best = trials[order[0]] | structs.asdict(summaries[order[0]])
+        line = {"recipe": name, "generation": generation, "mean": decode_point(space, mean)}
+        print(json.dumps(line | {"best": best}), flush=True)
+
+
+def tune_recipe(executor, name, baseline, cohort_size, attempt_count):
+    def summarize_trials(trials, seed):
+        case = CASES["default"].replace_seed(seed)
+        recipes = [create_recipe(name, settings, cohort_size) for settings in trials]
         futures = [
             executor.submit(run_recipe, case, recipe, attempt_count, "validation")
             for recipe in recipes
         ]
-        summaries = [summarize_run(future.result(), baseline) for future in futures]
-        order = np.lexsort(np.transpose([(-s.accuracy, s.seconds_to_target) for s in summaries]))
-        mean = points[order[: GENERATION_SIZE // 4]].mean(axis=0)
-        best = decode_point(space, points[order[0]]) | structs.asdict(summaries[order[0]])
-        line = {"recipe": name, "generation": generation, "mean": decode_point(space, mean)}
-        print(json.dumps(line | {"best": best}), flush=True)
+        return [summarize_run(future.result(), baseline) for future in futures]
+
+    search_settings(name, SPACES[name], summarize_trials)
 
 
 def run_experiment():

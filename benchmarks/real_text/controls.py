@@ -1,0 +1,61 @@
+"""FedAdam with an embedding rate and a running average. journal/real-text.md has its tuning."""
+
+import itertools
+from unittest import mock
+
+import numpy as np
+from msgspec import structs
+
+from rookfl.core.config import AdamConfig, JobConfig
+from rookfl.core.migrations import downgrade_config
+from rookfl.core.optimizers import AdamOptimizer
+from rookfl.core.tensors import flatten_tensors
+from testkit.virtual_job import VirtualJob
+
+RELEASE_CONFIG = downgrade_config(JobConfig())
+
+
+def create_fedadam_job(task, settings):
+    """The rounds are those of `RELEASE_CONFIG`, with its dropout correction and clipping."""
+    settings = dict(settings)
+    embedding_factor, vector_factor = (
+        settings.pop("embedding_factor"),
+        settings.pop("vector_factor"),
+    )
+    task.compute_accuracies = _create_average_scorer(task, settings.pop("average_power"))
+    training = {"max_step_count": settings.pop("max_step_count")}
+    config = structs.replace(
+        RELEASE_CONFIG,
+        training=training | {"learning_rate": settings.pop("local_rate")},
+        max_example_count=settings.pop("max_example_count"),
+        optimizer=AdamConfig(**settings),
+    )
+    factors = {
+        name: np.full(shape, vector_factor if len(shape) == 1 else 1.0)
+        for name, shape in task.architecture.schema.items()
+    }
+    factors["embedding.weight"] *= embedding_factor
+
+    def compute_scaled_step(optimizer, inputs, compute_step=AdamOptimizer.compute_step):
+        step, state = compute_step(optimizer, inputs)
+        return flatten_tensors(factors) * step, state
+
+    class FedAdamJob(VirtualJob):
+        @mock.patch.object(AdamOptimizer, "compute_step", compute_scaled_step)
+        def run_attempt(self, round_id):
+            return super().run_attempt(round_id)
+
+    return task.create_job(config, FedAdamJob)
+
+
+def _create_average_scorer(task, power):
+    """Score the mean of the versions so far, in which version t has a weight of about t^power."""
+    compute_accuracies, average, versions = task.compute_accuracies, {}, itertools.count()
+
+    def score_average(model):
+        weight = min(1, (power + 1) / (power + next(versions)))
+        for name, tensor in model.items():
+            average[name] = (1 - weight) * average.get(name, tensor) + weight * tensor
+        return compute_accuracies(average)
+
+    return score_average
