@@ -9,7 +9,15 @@ from hypothesis import strategies as st
 from rookfl.core.tensors import flatten_tensors, get_schema
 from rookfl.simulator.language import DIALECT_COUNT, Language
 from rookfl.simulator.population import DropoutPhase, Population
-from rookfl.simulator.scenario import Distribution, DropoutConfig, FaultConfig, Group, Scenario
+from rookfl.simulator.scenario import (
+    Distribution,
+    DropoutConfig,
+    FaultConfig,
+    Group,
+    LanguageConfig,
+    LocaleVariant,
+    Scenario,
+)
 from rookfl.simulator.synthetic_deltas import SyntheticDeltas
 
 POPULATION, EQUAL_POPULATION = Population(Scenario()), Population(Scenario())
@@ -142,3 +150,31 @@ def test_synthetic_deltas_differ_by_seed_device_and_round():
         for round_id in (1, 2)
     }
     assert len(contents) == 2 * 3600 * 2
+
+
+@property_settings
+@given(st.integers(1, 9), st.integers(3, 20), st.integers(3, 6), st.integers(1, 4))
+def test_configured_language_has_normalized_rows_for_the_text_of_its_phones(
+    dialect_count, shared_word_count, own_word_count, class_count
+):
+    config = LanguageConfig(dialect_count, shared_word_count, own_word_count, class_count)
+    population = Population(Scenario(language=config))
+    phone = population.derive_phone(0)
+    first, second, target = population.generate_examples(phone).T
+    probabilities = population.language.compute_successor_probabilities(phone.dialect)
+    assert probabilities[first % class_count, second, target].min() > 0
+    np.testing.assert_allclose(probabilities[first % class_count, second].sum(axis=1), 1)
+
+
+def test_stale_link_classes_and_locale_variants_change_only_the_declarations():
+    variants = LocaleVariant("en", "en-US", 3), LocaleVariant("en", "en-IE", 1)
+    changed_group = Group(locales=("en",), locale_variants=variants, stale_link_class_probability=1)
+    original, changed = (
+        list(map(Population(Scenario(groups=(group,))).derive_phone, range(4000)))
+        for group in (Group(locales=("en",)), changed_group)
+    )
+    qualities = [phone.quality for phone in original]
+    assert [phone.quality for phone in changed] == qualities
+    assert np.corrcoef(qualities, [phone.link_class for phone in original])[0, 1] > 0.8
+    assert abs(np.corrcoef(qualities, [phone.link_class for phone in changed])[0, 1]) < 0.05
+    assert np.mean([phone.locale == "en-IE" for phone in changed]) == pytest.approx(0.25, abs=0.02)

@@ -34,6 +34,11 @@ def test_example_file_is_valid(name):
         ("[[groups]]\ndropout.rate = 40", r"groups\[0\].dropout.rate"),
         ("[[groups]]\nlocales = ['en US']", "locale 'en US' is invalid"),
         ("[[groups]]\ndialect_weights = [1, 2]", "dialect_weights"),
+        (
+            "[[groups]]\nlocale_variants = [{locale = 'fr', name = 'fr-CA'}]",
+            "'fr', which is not in",
+        ),
+        ("language.own_word_count = 2", "own_word_count"),
         ("[[groups]]\nexample_count = {median = 5, min = 9}", r"median \(5.0\) must be between"),
     ],
 )

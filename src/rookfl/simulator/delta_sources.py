@@ -90,6 +90,8 @@ class UserDeltaSource(TrainedDeltaSource):
             raise TrainingFunctionError(message) from error
 
     def count_examples(self, assignment: Assignment, phone: Phone) -> int:
+        if self._population.scenario.follows_sgd_settings:
+            return super().count_examples(assignment, phone)
         return phone.example_count
 
     def _train_phone(

@@ -145,6 +145,7 @@ class Scenario(Settings, frozen=True):
     time_scale: Magnitude = 1.0
     deltas: Literal["trained", "synthetic"] = "trained"
     training_function: str | None = None
+    follows_sgd_settings: bool = False
     emulated_model_size: PositiveInt | None = None
     groups: Annotated[tuple[Group, ...], Meta(min_length=1)] = (Group(),)
 
