@@ -1,12 +1,24 @@
 """The PyTorch adapter: ties, buffers, bfloat16 and the proximal term."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 import torch
 from torch import nn
 
-from rookfl.client.pytorch import add_proximal_gradient, create_result, load_module, save_module
+from rookfl.client.flower import save_parameters
+from rookfl.client.pytorch import (
+    add_proximal_gradient,
+    create_result,
+    get_roles,
+    load_module,
+    save_module,
+)
+from rookfl.client.pytorch_names import match_names
 from rookfl.core.model_import import import_model
+from rookfl.core.role_inference import decode_roles
+from rookfl.core.tensors import get_metadata
 
 
 def create_module(dtype=torch.float32):
@@ -86,3 +98,90 @@ def test_proximal_term_moves_the_module_toward_the_unchanged_base(
         values.append(module.w.item())
     assert values == pytest.approx(expected_values)
     assert model["w"] == 1
+
+
+def save_and_import(module, tmp_path, **options):
+    save_module(module, tmp_path / "model", **options)
+    content = (tmp_path / "model").read_bytes()
+    return import_model(content), decode_roles(get_metadata(content))
+
+
+def test_both_adapters_record_the_roles_of_a_module(tmp_path):
+    module = nn.Linear(2, 2)
+    module.bias.requires_grad = False
+    module.register_buffer("table", nn.Transformer.generate_square_subsequent_mask(4))
+    module.register_buffer("codebook", torch.ones(2))
+    expected = {"weight": "trained", "bias": "frozen", "table": "frozen", "codebook": "averaged"}
+    assert save_and_import(nn.DataParallel(module), tmp_path)[1] == expected
+
+    state = module.state_dict()
+    client = SimpleNamespace(get_parameters=lambda _: [value.numpy() for value in state.values()])
+    save_parameters(client, list(state), tmp_path / "flower", get_roles(module))
+    assert decode_roles(get_metadata((tmp_path / "flower").read_bytes())) == expected
+
+
+@pytest.mark.parametrize(
+    ("model_name", "module_name"),
+    [
+        ("a.weight", "_orig_mod.module.a.weight"),
+        ("module.a.weight", "a._checkpoint_wrapped_module.weight"),
+        ("h.0.weight", "transformer.h.0.weight"),
+        ("bert.LayerNorm.gamma", "LayerNorm.weight"),
+        ("q.weight", "base_model.model.q.base_layer.weight"),
+        ("base_model.model.q.lora_A.weight", "base_model.model.q.lora_A.default.weight"),
+        ("q.lora_magnitude_vector", "q.lora_magnitude_vector.default.weight"),
+        ("head.bias", "head.modules_to_save.default.bias"),
+    ],
+)
+def test_wrapped_or_renamed_tensor_is_matched(model_name, module_name):
+    assert match_names([model_name], ["other.0.weight", module_name]) == {model_name: module_name}
+
+
+def test_ambiguous_name_is_loaded_only_with_names():
+    module = nn.ModuleDict({key: nn.Linear(1, 1, bias=False) for key in ("student", "teacher")})
+    model = {"weight": np.full((1, 1), 3, np.float32)}
+    with pytest.raises(ValueError, match=r"unknown tensors \['weight'\]"):
+        load_module(module, model, ignore_missing=True)
+    load_module(module, model, names={"weight": "student.weight"}, ignore_missing=True)
+    module["student"].weight.data *= 2
+    assert create_result(module, model, 1).tensors["weight"].tolist() == [[3]]
+
+
+def test_job_without_frozen_tensors_leaves_them_to_the_device(tmp_path):
+    module = nn.Linear(1, 1)
+    module.weight.requires_grad = False
+    model, roles = save_and_import(module, tmp_path, include_frozen=False)
+    weight = module.weight.item()
+    load_module(module, {"bias": np.array([5], np.float32)})
+    assert (list(model), roles) == (["bias"], {"bias": "trained"})
+    assert (module.weight.item(), module.bias.item()) == (weight, 5)
+
+
+@pytest.mark.filterwarnings("ignore:.*quantiz")
+@pytest.mark.parametrize("layer_type", [nn.Linear, nn.LSTM])
+def test_dynamically_quantized_weights_are_not_dropped_silently(tmp_path, layer_type):
+    module = torch.ao.quantization.quantize_dynamic(nn.Sequential(layer_type(4, 4)))
+    module.append(nn.Linear(4, 1, bias=False))
+    with pytest.raises(ValueError, match=r"quantized weights \['0\."):
+        save_module(module, tmp_path / "model")
+    model, _ = save_and_import(module, tmp_path, include_frozen=False)
+    load_module(module, model | {"1.weight": np.ones((1, 4), np.float32)})
+    assert module[1].weight.tolist() == [[1] * 4]
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize(("batch_count", "is_unscaled_first"), [(1, False), (1, True), (2, False)])
+def test_proximal_term_keeps_its_size_under_a_gradient_scaler(
+    is_fused, batch_count, is_unscaled_first
+):
+    module, model = nn.Linear(1, 1, bias=False), {"weight": np.ones((1, 1), np.float32)}
+    module.weight.data.fill_(3)
+    optimizer = torch.optim.SGD(module.parameters(), lr=0.1, fused=is_fused)
+    scaler = torch.amp.GradScaler("cpu")
+    for _ in range(batch_count):
+        scaler.scale(5 * module.weight.sum()).backward()
+        if is_unscaled_first:
+            scaler.unscale_(optimizer)
+        add_proximal_gradient(module, model, 0.5)
+    scaler.step(optimizer)
+    assert module.weight.item() == pytest.approx(3 - 0.1 * (5 * batch_count + 0.5 * (3 - 1)))

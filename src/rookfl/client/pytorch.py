@@ -79,7 +79,13 @@ def load_module(
             f"lacks the module's tensors {_formatter.repr(missing_names)} "
             "(pass ignore_missing=True to keep them on the device)"
         )
-    if not ignore_unknown and (unknown_names := sorted(model.keys() - targets.keys())):
+    # Older checkpoints store masks and other constants that a module now computes.
+    unknown_names = [
+        name
+        for name in sorted(model.keys() - targets.keys())
+        if infer_buffer_role(name, model[name]) != "frozen"
+    ]
+    if unknown_names and not ignore_unknown:
         problems.append(
             f"has the unknown tensors {_formatter.repr(unknown_names)} "
             "(pass ignore_unknown=True to leave them untrained, or names= to rename them)"
@@ -136,7 +142,8 @@ def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.T
 def _list_missing_names(module: torch.nn.Module, targets: dict[str, torch.Tensor]) -> list[str]:
     loaded_ids = set(map(id, targets.values()))
     missing = {name: t for name, t in _get_state(module).items() if id(t) not in loaded_ids}
-    if any(isinstance(t, torch.nn.Parameter) and not t.requires_grad for t in missing.values()):
+    parameters = [tensor for tensor in missing.values() if isinstance(tensor, torch.nn.Parameter)]
+    if not all(tensor.requires_grad for tensor in parameters) or _list_quantized_names(module):
         # The job holds adapters, and the device supplies the base model with its buffers.
         return [name for name, tensor in missing.items() if tensor.requires_grad]
     roles = get_roles(module) if missing else {}

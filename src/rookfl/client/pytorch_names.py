@@ -11,7 +11,9 @@ _RENAMINGS = [
     # PEFT wraps the model and each adapted layer, and saves adapters without their name.
     (r"^base_model\.model\.|(?<=\.)(base_layer|modules_to_save\.[^.]+)\.", ""),
     (r"\b(lora_\w+|ia3_l)\.default\b", r"\1"),
-    # Checkpoints that were converted from TensorFlow
+    (r"lora_magnitude_vector\.weight$", "lora_magnitude_vector"),
+    # Transformers renames these when it loads a checkpoint.
+    (r"\bembed_out\.", "lm_head."),
     (r"LayerNorm\.gamma$", "LayerNorm.weight"),
     (r"LayerNorm\.beta$", "LayerNorm.bias"),
     # The two implementations of weight normalization

@@ -28,7 +28,7 @@ _STATISTIC = re.compile(
     r"|\b(mean|var) ema (average|hidden)$"  # Haiku
     r"|\b(min val|max val|amax)$"  # Quantization observers
 )
-_POSSIBLE_STATISTIC = re.compile(r"\b(mean|var|variance|std|stddev)$")
+_POSSIBLE_STATISTIC = re.compile(r"(?<!log )\b(mean|var|variance|std|stddev)$")
 _VARIANCE = re.compile(
     r"(?<!log )\b(var|variance|std|stddev)( ema (average|hidden))?$|\bbatch norm(\dd)? \d+ w 2$"
 )

@@ -4,6 +4,7 @@ Roles follow from the configuration and the base model alone. Every node derives
 round, so etcd holds nothing per tensor, and a changed setting applies in full to the next round.
 """
 
+from collections import defaultdict
 from fnmatch import fnmatchcase
 
 import numpy as np
@@ -22,6 +23,9 @@ from rookfl.core.tensors import (
 )
 
 ROLE_SETTINGS = ("trained_tensors", "averaged_tensors", "frozen_tensors")
+
+_MAX_LISTED_NAME_COUNT = 50
+_FROZEN_WARNING_SIZE = 2**22
 
 
 def resolve_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> Roles:
@@ -86,19 +90,30 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
 
 
 def list_role_warnings(config: JobConfig, model: Tensors, metadata: Metadata) -> list[str]:
-    """Name each tensor whose role is a guess, and each pattern that has no effect."""
+    """Describe guessed roles, patterns that have no effect, and costly frozen tensors."""
     recorded = decode_roles(metadata)
     warnings = [
         f"no tensor matches {pattern!r} of averaged_tensors"
         for pattern in _find_unused_patterns(config.averaged_tensors, model)
     ]
+    guesses = defaultdict(list)
     for name in sorted(model.keys() - recorded.keys()):
         role, hint = infer_role(name, model)
-        if hint and not _find_configured_role(config, name, is_parameter=False):
-            warnings.append(
-                f"tensor {name!r} seems to be {hint}, so it is {role}; "
-                f"name it in one of {', '.join(ROLE_SETTINGS)}"
-            )
+        if hint and not _find_configured_role(config, name):
+            guesses[role, hint].append(repr(name))
+    for (role, hint), names in guesses.items():
+        if len(names) > _MAX_LISTED_NAME_COUNT:
+            names[_MAX_LISTED_NAME_COUNT:] = [f"and {len(names) - _MAX_LISTED_NAME_COUNT} more"]
+        warnings.append(
+            f"{', '.join(names)}: possibly {hint}, and therefore {role}; "
+            f"set the role with one of {', '.join(ROLE_SETTINGS)}"
+        )
+    frozen_tensors = select_tensors(resolve_roles(config, model, metadata), "frozen")
+    if (size := sum(model[name].nbytes for name in frozen_tensors)) > _FROZEN_WARNING_SIZE:
+        warnings.append(
+            f"every download has {size / 1e6:.0f} MB of frozen tensors, which are not quantized; "
+            "if devices have their own copy, save the model without them"
+        )
     return warnings
 
 
@@ -108,19 +123,17 @@ def _request_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> Rol
     for name in sorted(name for name in model if not is_control(name)):
         inferred = infer_role(name, model).role
         role = recorded.get(name, inferred)
-        unfrozen_role = inferred if role == "frozen" else role
-        if _find_configured_role(config, name, is_parameter=True) == "trained":
-            role = unfrozen_role
-        role = _find_configured_role(config, name, unfrozen_role == "trained") or role
+        configured = _find_configured_role(config, name)
+        if configured == "trained" and name not in config.trained_tensors:
+            # A wildcard unfreezes a layer, and does not turn its statistics into parameters.
+            configured = inferred if role == "frozen" else role
+        role = configured or role
         roles[name] = "averaged" if role == "trained" and not is_float_tensor(model[name]) else role
     return roles
 
 
-def _find_configured_role(config: JobConfig, name: str, is_parameter: bool) -> TensorRole | None:
-    """Return the role of the longest matching pattern, and the later role in a tie.
-
-    A wildcard in `trained_tensors` matches only parameters, and not a layer's statistics or masks.
-    """
+def _find_configured_role(config: JobConfig, name: str) -> TensorRole | None:
+    """Return the role of the longest matching pattern, and the later role in a tie."""
     if config.privacy and matches_any_pattern(name, config.privacy.frozen_tensors):
         return "frozen"
     patterns: dict[TensorRole, tuple[str, ...]] = {
@@ -132,7 +145,7 @@ def _find_configured_role(config: JobConfig, name: str, is_parameter: bool) -> T
         (pattern == name, len(pattern.replace("*", ""))): role
         for role in patterns
         for pattern in patterns[role]
-        if pattern == name or (fnmatchcase(name, pattern) and (is_parameter or role != "trained"))
+        if pattern == name or fnmatchcase(name, pattern)
     }
     return matches[max(matches)] if matches else None
 
