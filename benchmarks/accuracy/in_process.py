@@ -13,6 +13,9 @@ from rookfl.simulator.language import Language
 from testkit.cache import cache_on_disk
 from testkit.virtual_job import LocalUpdate, VirtualJob
 
+# Short rounds need a reported loss. A sample of the phones measures it at a fraction of the cost.
+_PHONES_PER_EVALUATION = 4
+
 
 class InProcessJob(VirtualJob):
     """The job is its own population and task, so that a subclass can replace a part of either."""
@@ -36,7 +39,10 @@ class InProcessJob(VirtualJob):
         for index, (phone, behavior, examples) in enumerate(invitations):
             stratum = format_stratum(phone.locale, phone.link_class)
             delta = self.compute_delta(vector, examples, behavior.training_seed, stratum)
-            yield LocalUpdate(index, delta, phone.example_count)
+            metrics = None
+            if index % _PHONES_PER_EVALUATION == 0:
+                metrics = next_word.evaluate_model(base, examples[: self.settings.batch_size])
+            yield LocalUpdate(index, delta, phone.example_count, metrics)
 
     def compute_delta(self, base, examples, seed, stratum):
         settings, parameters = self.settings, base.copy()
