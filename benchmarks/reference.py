@@ -14,6 +14,7 @@ import numpy as np
 import safetensors.numpy
 
 from benchmarks.reference_optimizers import compute_reference_step
+from benchmarks.reference_outliers import check_verdict, compute_reference_unit_scale
 from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
 from rookfl.core.manifest import Manifest, RoundPlan, UpdateEntry
 
@@ -115,7 +116,8 @@ class ReferenceModel:
             total = np.where(self._is_float, total + noise.values, 0)
             total_weight, count = noise.total_weight, noise.effective_update_count
         factors = 1 if noise else self._get_factors(plan)
-        mean = total / (total_weight * plan.unit_scale) / factors
+        unit_scale = compute_reference_unit_scale(manifest)
+        mean = total / (total_weight * unit_scale) / factors
         step, moments = self._compute_step(mean, count)
 
         served = decode_flat_model(model)
@@ -133,8 +135,15 @@ class ReferenceModel:
         contribution, _ = self._sum_updates(plan, [smallest], sent_updates)
         remaining_weight = total_weight if noise else max(1, total_weight - smallest.weight)
         step_without_smallest, _ = self._compute_step(
-            (total - contribution) / (remaining_weight * plan.unit_scale) / factors, count
+            (total - contribution) / (remaining_weight * unit_scale) / factors, count
         )
+
+        rule_errors = [error for _, errors in results for error in errors]
+        for outlier in manifest.outliers:
+            delta = sent_updates[outlier.update_id].create_delta() * self._get_factors(plan)
+            norm = np.linalg.norm(delta.astype(np.float64))
+            base = self._get_scaled_parent(plan)
+            rule_errors += check_verdict(plan.outlier_rule, outlier, delta, norm, base)
 
         self._set_parent(model)
         self._moments = moments
@@ -142,7 +151,7 @@ class ReferenceModel:
         return Comparison(
             error_ratio=error_ratio,
             sensitivity_ratio=float(np.max(np.abs(step - step_without_smallest) / tolerance)),
-            rule_errors=[error for _, errors in results for error in errors],
+            rule_errors=rule_errors,
         )
 
     def _get_trainable_mask(self) -> np.ndarray:
@@ -166,6 +175,10 @@ class ReferenceModel:
                 )
             factors[self._spans[name]] = factor
         return factors
+
+    def _get_scaled_parent(self, plan: RoundPlan) -> np.ndarray:
+        factors = self._get_factors(plan)
+        return np.where(factors == 0, 0, self._parent) * factors
 
     def _set_parent(self, model: bytes) -> None:
         self._tensors = dict(sorted(safetensors.numpy.load(model).items()))
@@ -200,6 +213,7 @@ class ReferenceModel:
         """Return the sum of `weight * rint(delta * scale)`, and entries that break the rule."""
         total = np.zeros_like(self._parent)
         factors = self._get_factors(plan)
+        base = self._get_scaled_parent(plan)
         errors = []
         for entry in entries:
             sent = sent_updates[entry.update_id]
@@ -207,7 +221,9 @@ class ReferenceModel:
             if plan.tensor_scales or self._config.privacy:
                 delta = delta * factors
             norm = math.sqrt(np.einsum("i,i->", delta, delta, dtype=np.float64))
-            scale = plan.unit_scale * min(1.0, plan.clip_norm / norm)
+            ratio = plan.clip_norm / norm
+            scale = plan.unit_scale * (ratio if plan.is_normalized else min(1.0, ratio))
+            errors += check_verdict(plan.outlier_rule, entry, delta, norm, base)
             example_count = min(sent.example_count, self._config.max_example_count)
             weight = _compute_correction_weight(plan, entry) * example_count
             if entry.weight != weight or weight <= 0:

@@ -13,6 +13,8 @@ from rookfl.core.config import TrainingSettings
 from rookfl.core.evaluation import summarize_metrics
 from rookfl.core.kernels import wrap_vector
 from rookfl.core.manifest import decode_manifest
+from rookfl.core.outlier_records import count_outliers
+from rookfl.core.outliers import choose_relaxation, create_base_vector
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.publication import InvalidRoundError, create_initial_version, derive_version
 from rookfl.core.selection import format_stratum
@@ -72,6 +74,7 @@ class VirtualJob:
     def __init__(self, config, initial_model, population: InvitationSource, task: Task, seed):
         self.config, self.population, self.task, self.seed = config, population, task, seed
         self._cohort_size = config.cohort_size
+        self.last_round = None
         self.set_latest(create_initial_version("virtual", config, initial_model))
 
     def set_latest(self, publication):
@@ -95,15 +98,9 @@ class VirtualJob:
         settings = parse_sgd_settings(config.assigned_training)
         transfers = [timeline.Transfer(p, b, settings, *sizes) for p, b, _ in invitations]
         finishers = [index for index, (_, b, _) in enumerate(invitations) if not b.dropout]
-        arrivals = [(transfers[index].arrival_time, strata[index]) for index in finishers]
-        close_time = timeline.find_close_time(config, plan, len(invitations), arrivals)
-        counted = [index for index in finishers if transfers[index].arrival_time <= close_time]
-        accumulator = self.sum_updates(
-            round_id,
-            plan,
-            [invitations[i] for i in counted],
-            [strata[i] for i in counted],
-            [transfers[i].arrival_time for i in counted],
+        arrival_times = {index: transfers[index].arrival_time for index in finishers}
+        close_time, accumulator = self._close_round(
+            round_id, plan, invitations, strata, arrival_times
         )
 
         try:
@@ -112,6 +109,13 @@ class VirtualJob:
         except InvalidRoundError:
             accuracies = None
         update_count = len(accumulator.entries)
+        self.last_round = rounds.Round(
+            round_id,
+            rounds.Phase.ABANDONED if accuracies is None else rounds.Phase.PUBLISHED,
+            close_time,
+            update_count=update_count,
+            outlier_counts=count_outliers(accumulator.outliers.values()),
+        )
         self._cohort_size = rounds.get_next_cohort_size(config, len(invitations), update_count)
         return Attempt(
             seconds=close_time + timeline.ROUND_OVERHEAD_SECONDS,
@@ -122,8 +126,27 @@ class VirtualJob:
             accuracies=accuracies,
         )
 
+    def _close_round(self, round_id, plan, invitations, strata, arrival_times):
+        """Return the close time and the reports. A rejected update does not fill the quorum."""
+        config, rejected = self.config, set()
+        while True:
+            arrivals = [(time, strata[i]) for i, time in arrival_times.items() if i not in rejected]
+            close_time = timeline.find_close_time(config, plan, len(invitations), arrivals)
+            counted = [index for index, time in arrival_times.items() if time <= close_time]
+            columns = [
+                [values[i] for i in counted] for values in (invitations, strata, arrival_times)
+            ]
+            accumulator = self.sum_updates(round_id, plan, *columns)
+            previous, rejected = (
+                rejected,
+                rejected | {counted[int(key)] for key in accumulator.outliers},
+            )
+            if len(accumulator.entries) >= config.quorum or rejected == previous:
+                return close_time, accumulator
+
     def create_plan(self, invited_counts):
-        return create_plan(self.config, self.manifest.learning_state, invited_counts)
+        relaxation = choose_relaxation(self.config, self.manifest, self.last_round)
+        return create_plan(self.config, self.manifest.learning_state, invited_counts, relaxation)
 
     def iterate_uploads(self, round_id, invitations):
         """Yield each phone's `LocalUpdate` as an aggregator would decode it."""
@@ -140,7 +163,9 @@ class VirtualJob:
 
     def sum_updates(self, round_id, plan, invitations, strata, arrival_times):
         schema = tensors.get_schema(self.model)
-        accumulator = Accumulator(tensors.count_parameters(schema))
+        accumulator = Accumulator(
+            tensors.count_parameters(schema), create_base_vector(plan, self.model)
+        )
         factors = expand_tensor_scales(plan.tensor_scales, schema)
         for index, delta, example_count, metrics in self.iterate_uploads(round_id, invitations):
             try:
@@ -169,6 +194,7 @@ class VirtualJob:
             plan=plan,
             total=accumulator.total,
             entries=accumulator.entries.values(),
+            outliers=accumulator.outliers.values(),
             evaluation=summarize_metrics(self.config, accumulator.metric_sums),
             noise_key=derive_noise_key(str(self.seed), round_id, []),
         )

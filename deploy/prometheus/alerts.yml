@@ -87,6 +87,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Job {{ $labels.job_id }} abandons attempts. The dashboard shows why."
+      - alert: RookflOutliersRejected
+        expr: |
+          sum by (job_id, app_version) (max by (job_id, app_version, cause) (rookfl_last_round_outliers))
+          > on (job_id) group_left 0.005 * max by (job_id) (rookfl_last_round_updates)
+          and on (job_id) rookfl_job_state{state="running"} == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.job_id }} rejects the updates of an app version. `rookfl job status` shows why."
       - alert: RookflUpdatesRefused
         expr: |
           sum by (code) (rate(rookfl_request_errors_total{code=~"non_finite_update|malformed_update|wrong_tensor_.*|invalid_encoding"}[15m]))

@@ -232,6 +232,22 @@ async def test_private_job_shows_its_statistics_only_to_an_operator(create_job, 
     assert f'rookfl_job_evaluation{{job_id="{job.job_id}"' not in metrics
 
 
+async def test_rejections_are_listed_by_app_version(create_job, page):
+    model, markup = {"w": list(range(300))}, "<img src=x onerror=alert(1)>"
+    job = await create_job(2, 1, model)
+    device, other_device = await job.open_round()
+    await device.send_upload(encode_values(model), {"Rookfl-App-Version": markup})
+    await open_job(page, job)
+    cells, expected = (
+        page.locator("#outliers tbody tr > *"),
+        [markup, "Weights instead of a delta", "1"],
+    )
+    await expect(cells).to_have_text(expected)
+    await other_device.upload_values({"w": 300 * [1]})
+    await expect(page.locator("#funnel .pill")).to_have_text("published")
+    await expect(cells).to_have_text(expected)
+
+
 async def test_markup_in_a_link_stays_text(cluster, page):
     markup = "<img src=x onerror=alert(1)>"
     url = f"{cluster.operator_urls[0]}/dashboard/?job={markup}"

@@ -103,7 +103,8 @@ def _group_reports(
         value = json.loads(headers.get(wire.METRICS_HEADER, "{}")).get(name)
         if value is not None and name in config.metrics:
             minimum, maximum = config.metrics[name]
-            strata[entry.stratum].append((entry.weight, min(max(value, minimum), maximum)))
+            if config.format_version < 3 or minimum <= value <= maximum:
+                strata[entry.stratum].append((entry.weight, min(max(value, minimum), maximum)))
     pooled = defaultdict(list)
     for stratum, reports in strata.items():
         pooled[stratum if len(reports) >= config.min_metric_group_size else "other"] += reports

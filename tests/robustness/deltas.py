@@ -23,6 +23,8 @@ from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
 from tests.robustness.history import Payload, Run
 
 TIED_TENSORS = ("embedding", "output")
+# The delta of an update ID with this prefix is 1,000 times as large as the others.
+OUTLIER_PREFIX = "f" * 12
 
 _COLUMN_COUNT = 128
 _EXACT_TENSORS = ("norm.running_mean",)
@@ -60,7 +62,7 @@ def encode_initial_model(run: Run) -> bytes:
 def create_body(run: Run, update_id: str) -> bytes:
     """Every encoding occurs. Norms span a factor of 10, so that clipping changes the result."""
     generator = random.Random(update_id)
-    factor = np.float32(10 ** generator.random())
+    factor = np.float32(10 ** (generator.random() + 3 * update_id.startswith(OUTLIER_PREFIX)))
     tensors = _get_deltas(run.parameter_count, run.seed).create_tensors(update_id, 0)
     delta = {name: factor * tensor for name, tensor in tensors.items()}
     delta |= dict.fromkeys(TIED_TENSORS, delta[TIED_TENSORS[0]])

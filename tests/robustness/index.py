@@ -13,7 +13,7 @@ import msgspec
 from rookfl.core.manifest import decode_manifest
 from rookfl.core.rounds import Round
 from rookfl.protocol import device as wire
-from tests.robustness.deltas import create_body, create_simulator_body
+from tests.robustness.deltas import OUTLIER_PREFIX, create_body, create_simulator_body
 from tests.robustness.history import (
     Command,
     Exchange,
@@ -80,6 +80,11 @@ class Attempt:
     def accepted_ids(self) -> set[str]:
         receipts = [item.reply for item in self.replies if item.reply.get("status") == "accepted"]
         return {receipt["update_id"] for receipt in receipts}
+
+    @functools.cached_property
+    def outlier_clients(self) -> set[str]:
+        """The clients that sent an update which the attempt may reject."""
+        return {u.exchange.client for u in self.uploads if u.update_id.startswith(OUTLIER_PREFIX)}
 
     @functools.cached_property
     def last_accepted_start(self) -> float:

@@ -21,7 +21,7 @@ from rookfl.protocol.encodings import encode_quantized
 from rookfl.protocol.errors import ErrorCode, ProtocolError
 from rookfl.protocol.tokens import issue_device_token
 from rookfl.simulator.participation import Target
-from tests.robustness.deltas import create_body, create_metrics, decode_delta
+from tests.robustness.deltas import OUTLIER_PREFIX, create_body, create_metrics, decode_delta
 from tests.robustness.history import Operation, RoundIntent, RoundKind, Run, get_time
 from tests.robustness.recording import Recorder, RecordingTransport
 
@@ -36,6 +36,7 @@ _ROUND_KIND_WEIGHTS = {
 }
 _FAILURE_PROBABILITY = 0.04
 _MISUSE_PROBABILITY = 0.15
+_OUTLIER_PROBABILITY = 0.04
 # The other phones keep the SDK's timeouts.
 _SHORT_TIMEOUT_PROBABILITY = 0.2
 _MAX_TRAINING_SECONDS = 1.5
@@ -101,7 +102,7 @@ class Fleet:
         self._invitation_counts: Counter[int] = Counter()
 
     def choose_action(self, round_id: int) -> str:
-        """Return what the next invited phone does: upload, race, abort, vanish or upload_late."""
+        """Return what the next invited phone does: one of the actions below."""
         [kind] = random.Random(f"{self.run.seed}/{round_id}").choices(
             list(_ROUND_KIND_WEIGHTS), list(_ROUND_KIND_WEIGHTS.values())
         )
@@ -110,6 +111,8 @@ class Fleet:
             self.recorder.writer.write_event(RoundIntent(round_id=round_id, kind=kind))
         generator = self.recorder.generator
         if kind is RoundKind.NORMAL:
+            if generator.random() < _OUTLIER_PROBABILITY:
+                return "upload_outlier"
             actions = ["upload", "race", "abort", "vanish", "upload_late"]
             return generator.choices(actions, [80, 4, 8, 5, 3])[0]
         total = self.run.config.quorum - (kind in (RoundKind.SHORT, RoundKind.SHORT_SILENT))
@@ -179,6 +182,10 @@ class Phone:
                 await self._send_invalid_update(assignment, foreign_assignment)
             if action == "upload":
                 await self._upload_update(assignment)
+            elif action == "upload_outlier":
+                await self._upload_update(assignment, prefix=OUTLIER_PREFIX)
+                # A rejection is final, so this valid update must not follow one into the manifest.
+                await self._send_update(assignment)
             elif action == "race":
                 rival = generator.choice([self._client.abort_update, self._send_update])
                 await asyncio.gather(
@@ -190,9 +197,11 @@ class Phone:
         if action == "upload_late":
             fleet.group.create_task(self._upload_late(assignment, deadline))
 
-    async def _upload_update(self, assignment: Assignment, has_rival: bool = False) -> None:
+    async def _upload_update(
+        self, assignment: Assignment, has_rival: bool = False, prefix: str = ""
+    ) -> None:
         fleet, generator = self._fleet, self._generator
-        update_id = secrets.token_hex(16)
+        update_id = prefix + secrets.token_hex(16)[len(prefix) :]
         example_count = 1 + int(generator.lognormvariate(2.5, 1.2))
         body = create_body(fleet.run, update_id)
         upload = self._client.upload_update(

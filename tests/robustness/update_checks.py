@@ -172,6 +172,10 @@ def check_models(index: HistoryIndex) -> Violations:
             )
             for entry in manifest.updates
         }
+        for outlier in manifest.outliers:
+            if (update_id := outlier.update_id) in index.uploads_by_id:
+                sent = SentUpdate(1, functools.partial(create_delta, update_id))
+                sent_updates.setdefault(update_id, sent)
         comparison = reference.compare_version(manifest, model, sent_updates, next(noises))
         subject = f"version {manifest.version}"
         if not comparison.error_ratio <= 1:
@@ -210,6 +214,7 @@ def check_replies(index: HistoryIndex) -> Violations:
         entries = index.manifests[attempt.version].updates if is_published else []
         listed = {entry.update_id: entry for entry in entries}
         receipts: dict[str, dict] = {}
+        yield from check_rejections(index, attempt)
         listed_clients = {u.exchange.client for u in attempt.uploads if u.update_id in listed}
         for exchange in attempt.replies:
             reply, subject = exchange.reply, f"{exchange.client} in round {attempt.round_id}"
@@ -232,11 +237,34 @@ def check_replies(index: HistoryIndex) -> Violations:
                 and not upload.defect
                 and is_open
                 and code not in _VALID_UPLOAD_REFUSALS
+                # `check_rejections` covers this code.
+                and code != "outlier_update"
             ):
                 yield "P8", f"valid upload {upload.update_id} was refused with {code}"
         for update_id in sorted(find_lost_updates(index, attempt)):
             outcome = "is not in its manifest" if is_published else "was abandoned with a quorum"
             yield "P8", f"accepted update {update_id} of round {attempt.round_id} {outcome}"
+
+
+def check_rejections(index: HistoryIndex, attempt: Attempt) -> Violations:
+    """P3 and P8: only an outlier is rejected, and the manifest agrees with each rejection."""
+    rejected_clients = {
+        exchange.client
+        for exchange in attempt.replies
+        if exchange.reply.get("refusal", exchange.reply).get("code") == "outlier_update"
+    }
+    for client in sorted(rejected_clients - attempt.outlier_clients):
+        yield "P8", f"{client} was rejected in round {attempt.round_id}, but sent no outlier"
+    if attempt.version is None:
+        return
+    manifest = index.manifests[attempt.version]
+    clients = {upload.update_id: upload.exchange.client for upload in attempt.uploads}
+    listed_clients = {clients.get(entry.update_id) for entry in manifest.outliers}
+    if None in listed_clients:
+        yield "P3", f"version {manifest.version} lists an outlier that was never sent"
+    listed_clients -= {clients.get(entry.update_id) for entry in manifest.updates}
+    for client in sorted(rejected_clients - listed_clients):
+        yield "P8", f"{client} was rejected, but version {manifest.version} does not say so"
 
 
 def _check_upload_reply(index: HistoryIndex, upload: Upload, is_listed: bool) -> Violations:
@@ -292,7 +320,10 @@ def check_attempts(index: HistoryIndex) -> Violations:
             if not upload.defect
             and upload.exchange.start < attempt.earliest_deadline - FAILOVER_SECONDS
         }
-        if len(timely_clients - aborted_clients) >= index.run.config.quorum:
+        if (
+            len(timely_clients - aborted_clients - attempt.outlier_clients)
+            >= index.run.config.quorum
+        ):
             cause = f"{len(timely_clients)} phones uploaded in time ({attempt.report})"
             yield "P11", f"{subject} was abandoned although {cause}"
 

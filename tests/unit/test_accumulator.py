@@ -16,7 +16,7 @@ from rookfl.protocol.updates import UpdateParser
 from tests.unit.builders import STRATUM, add_update, create_test_plan
 
 FINITE_FLOATS = st.floats(width=32, allow_nan=False, allow_infinity=False)
-CONFIG = JobConfig(correct_dropout=False, clip_norm=5.0)
+CONFIG = JobConfig(adaptive_clipping=False, correct_dropout=False, clip_norm=5.0)
 
 
 def accumulate_updates(updates, size):

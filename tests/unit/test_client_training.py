@@ -12,7 +12,7 @@ from msgspec import structs
 
 from rookfl.client import TrainingResult, decode_quantized
 from rookfl.client.flower import adapt_client
-from rookfl.client.training import create_update, subtract_tensor
+from rookfl.client.training import check_metric_ranges, create_update, subtract_tensor
 from rookfl.protocol.device import Assignment, ModelVersion, RetryWindow
 
 MODEL_VERSION = ModelVersion(0, "digest", 0, "http://a/model")
@@ -72,11 +72,15 @@ def test_tensor_without_real_values_is_named(values):
         compute_delta({"w": values}, BASE)
 
 
-def test_only_finite_metrics_that_the_job_collects_are_reported():
+def test_only_metrics_that_the_job_collects_are_reported(caplog):
     assignment = structs.replace(ASSIGNMENT, metrics=("accuracy", "loss", "recall"))
     metrics = {"accuracy": np.float32(0.5), "loss": np.nan, "private": 7, "label": "text"}
     update = create_update(TrainingResult(BASE, 1, metrics=metrics), BASE, assignment)
-    assert update.metrics == {"accuracy": 0.5}
+    assert check_metric_ranges(update.metrics, assignment) == {"accuracy": 0.5}
+    assert "metric 'loss' is nan" in caplog.text
+    assignment = structs.replace(assignment, metric_ranges={"loss": (0, 1), "accuracy": (1, 100)})
+    assert check_metric_ranges(update.metrics, assignment).keys() == {"accuracy", "loss"}
+    assert "metric 'accuracy' is 0.5; expected a finite value from 1 to 100" in caplog.text
     with pytest.raises(TypeError, match="metric 'loss' is a str"):
         create_update(TrainingResult(BASE, 1, metrics={"loss": "1"}), BASE, assignment)
 

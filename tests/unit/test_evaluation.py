@@ -29,18 +29,19 @@ def test_result_is_independent_of_order_and_shards(reports, index):
 
 
 @given(REPORTS)
-def test_mean_is_weighted_and_no_small_group_can_be_derived(reports):
+def test_mean_is_weighted_and_no_small_group_can_be_derived(all_reports):
+    reports = [report for report in all_reports if -2 <= report[2] <= 6]
     counts = Counter(stratum for stratum, _, _ in reports)
     if sum(count for count in counts.values() if count < 3) < 3:
         included = [report for report in reports if counts[report[0]] >= 3]
     else:
         included = reports
-    evaluation = summarize_reports(reports)
+    evaluation = summarize_reports(all_reports)
     if not included:
         assert evaluation == {}
         return
     summary = evaluation["score"]
-    total = sum(weight * min(max(value, -2), 6) for _, weight, value in included)
+    total = sum(weight * value for _, weight, value in included)
     assert summary.mean == pytest.approx(total / sum(r[1] for r in included), abs=1e-7)
     group_sizes = [group.device_count for group in summary.strata.values()]
     assert min(group_sizes) >= 3

@@ -1,6 +1,7 @@
 """Properties of the parsers of path segments and header values."""
 
 import json
+import math
 import string
 from types import SimpleNamespace
 
@@ -89,14 +90,19 @@ def test_metrics_survive_a_round_trip(metrics):
 
 
 @given(
-    HEADER_TEXTS | st.floats().map(json.dumps) | st.sampled_from(["1e999", '"1"', "true", "[1]"])
+    HEADER_TEXTS
+    | st.floats().map(json.dumps)
+    | st.sampled_from(["1e999", '"1"', "true", "[1]", "null"])
 )
-def test_metric_is_a_finite_number_or_is_refused(value):
+def test_metric_is_a_finite_number_or_null_or_is_refused(value):
     text = f'{{"loss": {value}}}'
     try:
         metrics = parse_metrics(text)
     except RefusalError as error:
         assert "JSON object of numbers" in error.message
     else:
+        if value.strip() == "null":
+            assert math.isnan(metrics["loss"])
+            return
         assert metrics == json.loads(text)
         assert abs(metrics["loss"]) < float("inf")

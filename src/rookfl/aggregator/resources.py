@@ -8,6 +8,7 @@ from async_lru import alru_cache
 from rookfl.core import tensors
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.core.outliers import BaseVector, create_base_vector
 from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model
 from rookfl.core.tensor_scales import add_tensor_rules
 from rookfl.protocol.encodings import encode_model_copy, find_exact_tensors
@@ -36,6 +37,7 @@ class RoundContext:
     schema: tensors.Schema
     max_update_size: int
     exact_tensors: tuple[str, ...]
+    base_vector: BaseVector | None
 
 
 @dataclass(frozen=True)
@@ -171,14 +173,16 @@ def _create_context(job: Job, invitation: Invitation, content: bytes) -> RoundCo
     model, roles = decode_model(job.config, content)
     # The delta of a narrow integer tensor is larger than the tensor.
     extra_size = sum(tensor.size * max(0, 4 - tensor.itemsize) for tensor in model.values())
+    plan = add_tensor_rules(invitation.plan, job.config, model, roles)
     return RoundContext(
         config=job.config,
         base=job.latest,
-        plan=add_tensor_rules(invitation.plan, job.config, model, roles),
+        plan=plan,
         members=invitation.cohort.decode_members(),
         schema=tensors.get_schema(model),
         max_update_size=get_max_update_size(content) + extra_size,
         exact_tensors=find_exact_tensors(job.config, model, roles, is_download=False),
+        base_vector=create_base_vector(plan, model),
     )
 
 

@@ -1,6 +1,7 @@
 """The HTTP form of the device protocol (docs/protocol.md)."""
 
 import functools
+import math
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from http import HTTPStatus
@@ -14,6 +15,7 @@ from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.updates import Upload, check_round
 from rookfl.aggregator.urls import get_outages
+from rookfl.core.outlier_records import UNKNOWN_APP_VERSION
 from rookfl.protocol import device
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
 from rookfl.protocol.key_rings import KeyRing
@@ -23,8 +25,9 @@ from rookfl.server.listener import parse_bearer_token, parse_integer
 
 _MAX_CHECK_IN_SIZE = 4096
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)
-_METRICS_DECODER = msgspec.json.Decoder(dict[str, float])
+_METRICS_DECODER = msgspec.json.Decoder(dict[str, float | None])
 _UPDATE_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
+_APP_VERSION_PATTERN = re.compile(device.APP_VERSION_PATTERN)
 _RANGE_PATTERN = re.compile(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
 
 
@@ -176,6 +179,7 @@ def _parse_upload(request: Request, update_id: str) -> Upload:
         offset=parse_integer(offset, device.UPLOAD_OFFSET_HEADER),
         body=request.body,
         metrics=_parse_metrics(request),
+        app_version=_parse_app_version(request),
     )
 
 
@@ -210,10 +214,19 @@ def _parse_example_count(request: Request) -> int:
 def _parse_metrics(request: Request) -> dict[str, float]:
     text = _get_header(request, device.METRICS_HEADER, default="{}")
     try:
-        return _METRICS_DECODER.decode(text)
+        values = _METRICS_DECODER.decode(text)
     except msgspec.DecodeError as error:
         message = f"{device.METRICS_HEADER} must be a JSON object of numbers: {error}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+    return {name: math.nan if value is None else value for name, value in values.items()}
+
+
+def _parse_app_version(request: Request) -> str:
+    text = _get_header(request, device.APP_VERSION_HEADER, default="") or UNKNOWN_APP_VERSION
+    if not _APP_VERSION_PATTERN.fullmatch(text):
+        message = f"{device.APP_VERSION_HEADER} must be at most 64 printable ASCII characters"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+    return text
 
 
 def _parse_range(request: Request, size: int, entity_tag: str) -> range | None:

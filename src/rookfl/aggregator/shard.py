@@ -15,6 +15,7 @@ from rookfl.aggregator.resources import JobResources, RoundContext
 from rookfl.core.accumulator import Accumulator
 from rookfl.core.blocking import get_retry_seconds
 from rookfl.core.manifest import UpdateEntry
+from rookfl.core.outlier_records import OutlierEntry, count_outliers
 from rookfl.core.rounds import Phase, is_accepting_updates
 from rookfl.core.selection import get_shard_index
 from rookfl.core.tensor_scales import get_sum_schema
@@ -106,12 +107,16 @@ class Shard:
     def get_entry(self, pseudonym: str) -> UpdateEntry | None:
         return self._accumulator.entries.get(pseudonym)
 
+    def get_outlier(self, pseudonym: str) -> OutlierEntry | None:
+        return self._accumulator.outliers.get(pseudonym)
+
     def add_update(
         self,
         ticket: Ticket,
         update_id: str,
         example_count: int,
         metrics: Mapping[str, float],
+        app_version: str,
         body: memoryview,
     ) -> None:
         """`body` must not change while this shard holds a view of it."""
@@ -126,6 +131,7 @@ class Shard:
             stratum=ticket.stratum,
             example_count=example_count,
             metrics=metrics,
+            app_version=app_version,
             arrival_seconds=round(max(0.0, self._view.get_time() - round_.opened_at), 3),
         )
         self._uploaded_size += len(body)
@@ -184,7 +190,7 @@ class Shard:
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
         def create_accumulator() -> Accumulator:
-            accumulator = Accumulator(self._value_count)
+            accumulator = Accumulator(self._value_count, self.context.base_vector)
             # For a large model, these page faults would stall the event loop's heartbeats.
             accumulator.total.fill(0)
             if content:
@@ -224,7 +230,7 @@ class Shard:
             # Without a delay, an unreachable replacement would cause checkpoints back to back.
             due_at = self._last_commit_at + _REPLACEMENT_INTERVAL_SECONDS
             return due_at - self._loop.time() if self._has_leaving_replica() else None
-        if self._accumulator.update_count + len(self._accumulator.aborted) == self._invited_count:
+        if self._accumulator.report_count == self._invited_count:
             return 0.0
         byte_count = 8 * self._value_count * replica_count
         interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
@@ -276,6 +282,7 @@ class Shard:
                 update_count=len(entries),
                 stratum_update_counts=dict(Counter(entry.stratum for entry in entries)),
                 abort_count=len(self._accumulator.aborted),
+                outlier_counts=count_outliers(self._accumulator.outliers.values()),
             )
             content = await self._checkpoints.copy_checkpoint(parts)
         digest = await asyncio.to_thread(compute_digest, content)

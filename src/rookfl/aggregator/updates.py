@@ -15,11 +15,14 @@ from rookfl.aggregator.transfers import Transfer
 from rookfl.aggregator.urls import format_update_url
 from rookfl.core.accumulator import NonFiniteUpdateError
 from rookfl.core.manifest import UpdateEntry
+from rookfl.core.outlier_records import UNKNOWN_APP_VERSION
+from rookfl.core.outliers import format_outlier
 from rookfl.core.rounds import is_accepting_updates
 from rookfl.protocol.device import Aborted, Missing, Receipt, UpdateStatus
 from rookfl.protocol.errors import (
     CONCLUSIVE_CODES,
     ErrorCode,
+    ErrorReply,
     RefusalError,
     RetryableError,
     UnavailableError,
@@ -43,6 +46,7 @@ class Upload:
     offset: int
     body: Body
     metrics: Mapping[str, float] = field(default_factory=dict)
+    app_version: str = UNKNOWN_APP_VERSION
 
 
 class UpdateService:
@@ -84,7 +88,7 @@ class UpdateService:
         if isinstance(outcome, Shard):
             raise UnavailableError("another upload with this ticket replaced this one")
         if isinstance(outcome, Aborted):
-            raise RefusalError(ErrorCode.UPDATE_ABORTED, "the device aborted this ticket")
+            raise outcome.create_error()
         if outcome.update_id != upload.update_id:
             message = f"the round already counts update {outcome.update_id} for this ticket"
             raise RefusalError(ErrorCode.ALREADY_SUBMITTED, message)
@@ -139,8 +143,7 @@ class UpdateService:
                 shard = self._shards.get_shard(ticket)
                 if shard is not None and shard.is_loaded:
                     if shard.is_committed(ticket.pseudonym):
-                        entry = shard.get_entry(ticket.pseudonym)
-                        return _create_receipt(ticket, entry) if entry else Aborted()
+                        return _get_committed_report(shard, ticket)
                     # A node that cannot commit would keep the device from the shard's next owner.
                     self._view.check_connection()
                     if shard.has_report(ticket.pseudonym):
@@ -202,7 +205,12 @@ class UpdateService:
             check_size(len(content))
             if shard.is_accepting and not shard.has_report(ticket.pseudonym):
                 shard.add_update(
-                    ticket, upload.update_id, upload.example_count, upload.metrics, content
+                    ticket,
+                    upload.update_id,
+                    upload.example_count,
+                    upload.metrics,
+                    upload.app_version,
+                    content,
                 )
 
         declared_size = None if upload.body.size is None else upload.offset + upload.body.size
@@ -252,6 +260,15 @@ def _check_base(ticket: Ticket, upload: Upload) -> None:
     if upload.base_digest != ticket.base_digest:
         message = f"the update has another base digest; expected {ticket.base_digest}"
         raise RefusalError(ErrorCode.WRONG_BASE, message)
+
+
+def _get_committed_report(shard: Shard, ticket: Ticket) -> Receipt | Aborted:
+    if entry := shard.get_entry(ticket.pseudonym):
+        return _create_receipt(ticket, entry)
+    if outlier := shard.get_outlier(ticket.pseudonym):
+        message = format_outlier(shard.context.plan.outlier_rule, outlier)
+        return Aborted(ErrorReply(ErrorCode.OUTLIER_UPDATE, message, retryable=False))
+    return Aborted()
 
 
 def _create_receipt(ticket: Ticket, entry: UpdateEntry) -> Receipt:

@@ -29,6 +29,7 @@ class DeviceClient:
         locale: str = "und",
         link_class: int = 0,
         attributes: Mapping[str, str | None] | None = None,
+        app_version: str | None = None,
         highest_version: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
@@ -42,6 +43,7 @@ class DeviceClient:
             locale=locale,
             link_class=link_class,
             attributes=attributes,
+            app_version=app_version,
             highest_version=highest_version,
             retry_timeout_seconds=retry_timeout_seconds,
         )

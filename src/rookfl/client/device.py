@@ -6,6 +6,7 @@ import enum
 import logging
 import math
 import random
+import re
 import secrets
 import time
 from collections.abc import Mapping, Sequence
@@ -23,7 +24,13 @@ from rookfl.client.failover import (
 )
 from rookfl.client.outages import DeadNodeError
 from rookfl.client.responses import ThrottledError, get_retry_time
-from rookfl.client.training import Metrics, TrainingFunction, compute_update, select_metrics
+from rookfl.client.training import (
+    Metrics,
+    TrainingFunction,
+    check_metric_ranges,
+    compute_update,
+    select_metrics,
+)
 from rookfl.client.transport import Transport, TransportError
 from rookfl.core.quantization import CODE_BITS
 from rookfl.protocol import device as wire
@@ -103,10 +110,17 @@ class AsyncDeviceClient:
         locale: str = "und",
         link_class: int = 0,
         attributes: Mapping[str, str | None] | None = None,
+        app_version: str | None = None,
         highest_version: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
+        if app_version and not re.fullmatch(wire.APP_VERSION_PATTERN, app_version):
+            raise ValueError(
+                f"app_version is {app_version!r}; expected at most 64 printable ASCII characters, "
+                "with no space at either end"
+            )
         self.job_id = job_id
+        self._app_version = app_version
         self.locale = locale
         self.link_class = link_class
         self.attributes = dict(attributes or {})
@@ -254,7 +268,9 @@ class AsyncDeviceClient:
             wire.BASE_DIGEST_HEADER: assignment.model.digest,
             wire.EXAMPLE_COUNT_HEADER: str(example_count),
         }
-        if values := select_metrics(metrics or {}, assignment):
+        if self._app_version:
+            upload_headers[wire.APP_VERSION_HEADER] = self._app_version
+        if values := check_metric_ranges(select_metrics(metrics or {}, assignment), assignment):
             upload_headers[wire.METRICS_HEADER] = msgspec.json.encode(values).decode()
         has_unknown_attempt = False
 
@@ -352,7 +368,7 @@ def _skip_bytes(content: Content, byte_count: int) -> Content:
 def _match_receipt(status: UpdateStatus, update_id: str) -> Receipt | None:
     """Return the receipt of `update_id`, or None if the ticket still accepts an upload."""
     if isinstance(status, Aborted):
-        raise RefusalError(ErrorCode.UPDATE_ABORTED, "the device aborted this ticket")
+        raise status.create_error()
     if not isinstance(status, Receipt):
         return None
     if status.update_id != update_id:

@@ -2,6 +2,7 @@
 
 import asyncio
 import inspect
+import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field, replace
@@ -22,6 +23,8 @@ T = TypeVar("T")
 Metrics = Mapping[str, SupportsFloat]
 
 _INTEGER_KINDS = "biu"
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,10 +130,19 @@ def select_metrics(metrics: Metrics, assignment: Assignment) -> dict[str, float]
             raise TypeError(
                 f"metric {name!r} is a {type(metrics[name]).__name__}; expected a number"
             )
-        # The mean over an empty evaluation set is NaN, which must not cost the update.
-        if math.isfinite(value := float(metrics[name])):
-            values[name] = value
+        values[name] = float(metrics[name])
     return values
+
+
+def check_metric_ranges(values: Mapping[str, float], assignment: Assignment) -> dict[str, float]:
+    """Log each value that the job's means omit, and return those that its servers can parse."""
+    for name, value in values.items():
+        minimum, maximum = assignment.metric_ranges.get(name, (-math.inf, math.inf))
+        # The mean over an empty evaluation set is NaN, which must not cost the update.
+        if not (math.isfinite(value) and minimum <= value <= maximum):
+            message = "job %s: metric %r is %g; expected a finite value from %g to %g"
+            _logger.warning(message, assignment.job_id, name, value, minimum, maximum)
+    return {n: v for n, v in values.items() if math.isfinite(v) or n in assignment.metric_ranges}
 
 
 def subtract_tensor(trained: NDArray[Any], base: NDArray[Any]) -> NDArray[np.float32]:

@@ -221,9 +221,9 @@ class JobCommands:
     def _abandon_active_round(self, job: Job, reason: str) -> Job:
         if job.active_round is None:
             return job
-        update_count = self._view.snapshot.get_progress(job.job_id).update_count
+        progress = self._view.snapshot.get_progress(job.job_id)
         now = self._view.get_time()
-        return transitions.abandon_round(job, job.active_round, reason, update_count, now)
+        return transitions.abandon_round(job, job.active_round, reason, progress, now)
 
     async def _commit_change(
         self,

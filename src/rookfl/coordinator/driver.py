@@ -22,9 +22,10 @@ from rookfl.coordinator.reduction import ShardReducer
 from rookfl.coordinator.replication import BlobReplicator
 from rookfl.core import opening, rounds, tensors
 from rookfl.core.blocking import JobBlockedError, format_reason
-from rookfl.core.evaluation import summarize_metrics
+from rookfl.core.evaluation import count_invalid_values, summarize_metrics
 from rookfl.core.manifest import decode_manifest
 from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.outliers import choose_relaxation
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.publication import InvalidRoundError, Publication, derive_version
 from rookfl.core.rounds import Phase, Round
@@ -137,7 +138,9 @@ class JobDriver:
         invited_counts = Counter(cohort.decode_members().values())
         digest = job.latest.manifest_digest
         blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
-        plan = create_plan(config, decode_manifest(blobs[digest]).learning_state, invited_counts)
+        latest = decode_manifest(blobs[digest])
+        relaxation = choose_relaxation(config, latest, next(reversed(job.ended_rounds), None))
+        plan = create_plan(config, latest.learning_state, invited_counts, relaxation)
         plan = remove_tensor_rules(plan, config)
         aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
         domain_counts = map(records.count_domains, (snapshot.nodes.values(), aggregators.values()))
@@ -256,10 +259,10 @@ class JobDriver:
             await self.commit_job(snapshot, sealed, delete_prefixes=[gate_key])
 
     async def _publish_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
-        heads = [head for head in snapshot.shard_heads[job.job_id] if head.update_count]
-        update_count = snapshot.get_progress(job.job_id).update_count
-        if update_count < job.config.quorum:
-            reason = f"{update_count} updates arrived; the quorum is {job.config.quorum}"
+        heads = [h for h in snapshot.shard_heads[job.job_id] if h.update_count or h.outlier_counts]
+        progress = snapshot.get_progress(job.job_id)
+        if progress.update_count < job.config.quorum:
+            reason = rounds.format_update_shortage(job.config, progress)
             return await self._abandon_round(snapshot, job, active, reason)
         if lost_reason := self._find_lost_shard(snapshot, heads):
             return await self._abandon_round(snapshot, job, active, lost_reason)
@@ -274,7 +277,7 @@ class JobDriver:
         record, now = publication.record, self._view.get_time()
         return await self.commit_job(
             snapshot,
-            transitions.publish_round(job, active, record, update_count, now),
+            transitions.publish_round(job, active, record, progress, now),
             {records.format_version_key(job.job_id, record.version): record},
             expected,
             records.format_round_prefixes(job.job_id, active.round_id),
@@ -308,6 +311,8 @@ class JobDriver:
             plan=plan,
             total=accumulator.total,
             entries=list(accumulator.entries.values()),
+            outliers=list(accumulator.outliers.values()),
+            invalid_metric_counts=count_invalid_values(accumulator.metric_sums),
             noise_key=derive_noise_key(job.salt, active.round_id, input_digests),
             evaluation=summarize_metrics(job.config, accumulator.metric_sums),
         )
@@ -321,8 +326,8 @@ class JobDriver:
     async def _abandon_round(
         self, snapshot: Snapshot, job: Job, active: Round, reason: str
     ) -> None:
-        update_count = snapshot.get_progress(job.job_id).update_count
-        ended = transitions.abandon_round(job, active, reason, update_count, self._view.get_time())
+        progress = snapshot.get_progress(job.job_id)
+        ended = transitions.abandon_round(job, active, reason, progress, self._view.get_time())
         prefixes = records.format_round_prefixes(job.job_id, active.round_id)
         await self.commit_job(snapshot, ended, delete_prefixes=prefixes)
 

@@ -1,4 +1,4 @@
-"""A coordinator's Prometheus metrics. Label values come from operators, and none from devices."""
+"""A coordinator's Prometheus metrics. Of the label values, only app versions come from devices."""
 
 from collections.abc import Iterator
 from typing import get_args
@@ -8,6 +8,7 @@ from prometheus_client.registry import Collector
 
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
+from rookfl.coordinator.outlier_metrics import OutlierMetrics
 from rookfl.core.rounds import Phase
 from rookfl.protocol.operator import JobState
 from rookfl.server.activity import EventKind
@@ -23,6 +24,7 @@ class CoordinatorCollector(Collector):
         self._view = view
         self._monitor = monitor
         self._history = history
+        self._outlier_metrics = OutlierMetrics()
         self._evaluations: dict[tuple[str, str], float] = {}
 
     async def load_evaluations(self) -> None:
@@ -68,6 +70,7 @@ class CoordinatorCollector(Collector):
                 ["node", "role"],
             )
             yield from self._collect_job_metrics(snapshot)
+            yield self._outlier_metrics.collect_counts(snapshot.jobs.values(), view.get_time())
 
     def _collect_job_metrics(self, snapshot: Snapshot) -> Iterator[Metric]:
         jobs = snapshot.jobs.items()

@@ -8,7 +8,7 @@ from msgspec import structs
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.migrations import upgrade_config
-from rookfl.core.rounds import Phase, Round, advance_round, get_next_cohort_size
+from rookfl.core.rounds import Phase, Progress, Round, advance_round, get_next_cohort_size
 from rookfl.storage.records import Job, Node, ShardHead, get_domain_ranks
 
 _SERVED_VERSION_COUNT = 4
@@ -94,17 +94,15 @@ def advance_active_round(job: Job, active: Round, phase: Phase, now: float) -> J
 
 
 def publish_round(
-    job: Job, active: Round, record: VersionRecord, update_count: int, now: float
+    job: Job, active: Round, record: VersionRecord, progress: Progress, now: float
 ) -> Job:
-    round_ = advance_round(active, Phase.PUBLISHED, now, update_count=update_count)
-    return _end_round(add_version(job, record), active, round_)
+    round_ = advance_round(active, Phase.PUBLISHED, now)
+    return _end_round(add_version(job, record), active, round_, progress)
 
 
-def abandon_round(job: Job, active: Round, reason: str, update_count: int, now: float) -> Job:
-    round_ = advance_round(
-        active, Phase.ABANDONED, now, update_count=update_count, abandon_reason=reason
-    )
-    return _end_round(job, active, round_)
+def abandon_round(job: Job, active: Round, reason: str, progress: Progress, now: float) -> Job:
+    round_ = advance_round(active, Phase.ABANDONED, now, abandon_reason=reason)
+    return _end_round(job, active, round_, progress)
 
 
 def reassign_shard(
@@ -116,7 +114,10 @@ def reassign_shard(
     return structs.replace(head, epoch=head.epoch + 1, owner=owner)
 
 
-def _end_round(job: Job, active: Round, ended: Round) -> Job:
+def _end_round(job: Job, active: Round, ended: Round, progress: Progress) -> Job:
+    ended = structs.replace(
+        ended, update_count=progress.update_count, outlier_counts=progress.outlier_counts
+    )
     # The update count of a round that a fault ended before its seal says nothing about dropout.
     if active.phase is Phase.SEALED:
         cohort_size = get_next_cohort_size(job.config, ended.invited_count, ended.update_count)

@@ -11,13 +11,16 @@ import numpy as np
 from msgspec import Struct, structs
 
 from rookfl.core import kernels
+from rookfl.core.clipping import compute_scale
 from rookfl.core.config import JobConfig
 from rookfl.core.evaluation import MetricSums, add_metric_sums, create_metric_sums
 from rookfl.core.kernels import EncodedDelta
 from rookfl.core.manifest import RoundPlan, UpdateEntry
 from rookfl.core.messagepack import encode_parts
+from rookfl.core.outlier_records import UNKNOWN_APP_VERSION, OutlierEntry
+from rookfl.core.outliers import BaseVector, find_outlier_cause, measure_update
 from rookfl.core.tensors import Buffer, FloatVector, IntVector
-from rookfl.core.weighting import compute_scale, compute_weight
+from rookfl.core.weighting import compute_weight
 
 # Between these bounds, the queue holds the bytes of four float32 updates.
 _MIN_QUEUE_BYTES, _MAX_QUEUE_BYTES = 32 * 2**20, 128 * 2**20
@@ -30,6 +33,7 @@ class NonFiniteUpdateError(ValueError):
 class _Checkpoint(Struct, frozen=True, kw_only=True):
     entries: list[UpdateEntry]
     aborted: list[str]
+    outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
     metric_sums: MetricSums = msgspec.field(default_factory=dict)
     total: memoryview
 
@@ -41,11 +45,13 @@ class _CheckpointTotal(Struct, frozen=True):
 class Accumulator:
     """An int64 sum and the entries in it. The result does not depend on the order of additions."""
 
-    def __init__(self, parameter_count: int) -> None:
+    def __init__(self, parameter_count: int, base: BaseVector | None = None) -> None:
         self.total: IntVector = np.zeros(parameter_count, np.int64)
         self.entries: dict[str, UpdateEntry] = {}
         self.aborted: set[str] = set()
+        self.outliers: dict[str, OutlierEntry] = {}
         self.metric_sums: MetricSums = {}
+        self._base = base
         self._queue_size = min(max(4 * 4 * parameter_count, _MIN_QUEUE_BYTES), _MAX_QUEUE_BYTES)
         self._queued: dict[str, tuple[UpdateEntry, EncodedDelta]] = {}
         self._is_frozen = False
@@ -54,8 +60,13 @@ class Accumulator:
     def update_count(self) -> int:
         return len(self.entries) + len(self._queued)
 
+    @property
+    def report_count(self) -> int:
+        return self.update_count + len(self.aborted) + len(self.outliers)
+
     def has_report(self, pseudonym: str) -> bool:
-        return pseudonym in self.entries or pseudonym in self.aborted or pseudonym in self._queued
+        collections = self.entries, self.aborted, self.outliers, self._queued
+        return any(pseudonym in reports for reports in collections)
 
     def add_update(
         self,
@@ -82,9 +93,10 @@ class Accumulator:
         stratum: str,
         example_count: int,
         metrics: Mapping[str, float] | None = None,
+        app_version: str = UNKNOWN_APP_VERSION,
         arrival_seconds: float = 0.0,
     ) -> None:
-        """Clip and weight `delta`. An exception leaves the accumulator unchanged.
+        """Clip and weight `delta`, or list it in `outliers`. An exception changes nothing.
 
         `total` and `entries` include it after the next flush, and until then its content must not
         change. One pass over the sum then adds several updates, which saves memory traffic.
@@ -93,14 +105,20 @@ class Accumulator:
         self._check_size(delta.size)
         weight = compute_weight(config, plan, stratum, example_count, arrival_seconds)
         metric_sums = create_metric_sums(config, stratum, weight, metrics or {})
-        norm = kernels.compute_norm(delta)
+        norm, density, base_distance = measurement = measure_update(delta, self._base)
         if not math.isfinite(norm):
             raise NonFiniteUpdateError("the update holds NaN or infinity")
+        if cause := find_outlier_cause(plan.outlier_rule, measurement):
+            outlier = OutlierEntry(pseudonym, update_id, stratum, app_version, cause, *measurement)
+            self.outliers[pseudonym] = outlier
+            return
         scale = compute_scale(plan, norm)
         capped_count = min(example_count, config.max_example_count)
         entry = UpdateEntry(
             pseudonym, update_id, stratum, capped_count, weight, norm, scale, 0, arrival_seconds
         )
+        if plan.outlier_rule:
+            entry = structs.replace(entry, density=density, base_distance=base_distance)
         self._queued[pseudonym] = entry, delta
         add_metric_sums(self.metric_sums, metric_sums)
         queued_size = sum(delta.content.size for _, delta in self._queued.values())
@@ -138,6 +156,7 @@ class Accumulator:
         checkpoint = _Checkpoint(
             entries=list(self.entries.values()),
             aborted=sorted(self.aborted),
+            outliers=list(self.outliers.values()),
             metric_sums=self.metric_sums,
             total=self.total.data,
         )
@@ -158,7 +177,9 @@ class Accumulator:
         """Add everything in a checkpoint except its sum, which the caller adds to `total`."""
         checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
         entries = {entry.pseudonym: entry for entry in checkpoint.entries}
-        self._check_unreported([*entries, *checkpoint.aborted])
+        outliers = {entry.pseudonym: entry for entry in checkpoint.outliers}
+        self._check_unreported([*entries, *checkpoint.aborted, *outliers])
+        self.outliers.update(outliers)
         self.entries.update(entries)
         self.aborted.update(checkpoint.aborted)
         add_metric_sums(self.metric_sums, checkpoint.metric_sums)

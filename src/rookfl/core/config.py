@@ -85,6 +85,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     max_example_count: PositiveInt = 8
     clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = _DERIVED
     adaptive_clipping: bool = _DERIVED
+    reject_outliers: bool = True
     optimizer: OptimizerConfig = _DERIVED
     # Glob patterns that override the roles that the model records or implies (docs/models.md).
     trained_tensors: tuple[str, ...] = ()

@@ -3,6 +3,7 @@
 Only sums per stratum are kept. They are integers, so they do not depend on the order of arrival.
 """
 
+import math
 from collections.abc import Iterable, Mapping
 
 from msgspec import Struct
@@ -11,6 +12,8 @@ from rookfl.core.config import JobConfig
 
 # The name under which strata with too few devices are reported together.
 POOLED_STRATUM = "other"
+# In place of a stratum: counts the values that are out of range or not finite.
+_INVALID_KEY = "invalid"
 
 
 class MetricSum(Struct, frozen=True, array_like=True):
@@ -43,11 +46,27 @@ def create_metric_sums(
     """Return one device's sums. The range of a metric bounds that device's influence."""
     sums = {}
     for name in values.keys() & config.metrics.keys():
-        minimum, maximum = config.metrics[name]
-        fraction = (min(max(values[name], minimum), maximum) - minimum) / (maximum - minimum)
-        total = weight * round(fraction * 2**config.fixed_point_bits)
-        sums[name] = {stratum: MetricSum(1, weight, total)}
+        value, (minimum, maximum) = values[name], config.metrics[name]
+        if config.format_version >= 3 and not minimum <= value <= maximum:
+            sums[name] = {_INVALID_KEY: MetricSum(1, 0, 0)}
+        elif math.isfinite(value):
+            fraction = (min(max(value, minimum), maximum) - minimum) / (maximum - minimum)
+            total = weight * round(fraction * 2**config.fixed_point_bits)
+            sums[name] = {stratum: MetricSum(1, weight, total)}
     return sums
+
+
+def count_invalid_values(sums: MetricSums) -> dict[str, int]:
+    """Return how many devices reported a value that the means omit, by metric."""
+    return {name: s[_INVALID_KEY].device_count for name, s in sums.items() if _INVALID_KEY in s}
+
+
+def format_invalid_values(config: JobConfig, name: str, device_count: int) -> str:
+    minimum, maximum = config.metrics[name]
+    return (
+        f"metric {name} of {device_count} devices is not finite or is outside metrics.{name} = "
+        f"[{minimum:g}, {maximum:g}], and the mean omits those values"
+    )
 
 
 def add_metric_sums(target: MetricSums, source: MetricSums) -> None:
@@ -60,7 +79,8 @@ def add_metric_sums(target: MetricSums, source: MetricSums) -> None:
 def summarize_metrics(config: JobConfig, sums: MetricSums) -> Evaluation:
     """Return the weighted means of every group that has `min_metric_group_size` devices."""
     evaluation = {}
-    for name, strata in sums.items():
+    for name, all_sums in sums.items():
+        strata = {key: group for key, group in all_sums.items() if key != _INVALID_KEY}
         min_size = config.min_metric_group_size
         groups = {key: group for key, group in strata.items() if group.device_count >= min_size}
         pooled = _combine_sums(group for key, group in strata.items() if key not in groups)

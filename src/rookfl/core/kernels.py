@@ -146,16 +146,21 @@ def find_invalid_scale(content: ByteVector, layout: Layout) -> tuple[int, int, f
 
 
 @numba.njit(inline="always")
-def _add_squares(partial_sums: NDArray[np.float64], values: FloatVector) -> None:
+def _add_powers(magnitudes: FloatVector, squares: NDArray[np.float64], values: FloatVector) -> None:
     for offset in range(values.size):
-        value = np.float64(values[offset])
-        partial_sums[offset] += value * value
+        value = values[offset]
+        magnitudes[offset] += abs(value)
+        squares[offset] += np.float64(value) * np.float64(value)
 
 
 @_compile_loop
-def _sum_squares(
-    content: ByteVector, layout: Layout, partial_sums: NDArray[np.float64], tile: FloatVector
-) -> float:
+def _sum_powers(
+    content: ByteVector,
+    layout: Layout,
+    magnitudes: FloatVector,
+    squares: NDArray[np.float64],
+    tile: FloatVector,
+) -> tuple[float, float]:
     # One partial sum per index modulo the tile size vectorizes without reordering any addition,
     # and gives equal values an equal norm in every layout.
     run_start = 0
@@ -163,15 +168,47 @@ def _sum_squares(
         shift = run_start % _TILE_SIZE
         for start in range(0, run[0], _TILE_SIZE):
             values = _read_tile(content, run, start, min(_TILE_SIZE, run[0] - start), tile)
-            _add_squares(partial_sums[shift:], values[: _TILE_SIZE - shift])
-            _add_squares(partial_sums, values[_TILE_SIZE - shift :])
+            _add_powers(magnitudes[shift:], squares[shift:], values[: _TILE_SIZE - shift])
+            _add_powers(magnitudes, squares, values[_TILE_SIZE - shift :])
         run_start += run[0]
-    return float(partial_sums.sum())
+    return float(magnitudes.sum()), float(squares.sum())
+
+
+def compute_norms(delta: EncodedDelta) -> tuple[float, float]:
+    """Return the L1 norm, with the precision and range of float32, and the L2 norm."""
+    magnitudes, tile = np.zeros((2, _TILE_SIZE), np.float32)
+    l1_norm, square_sum = _sum_powers(*delta, magnitudes, np.zeros(_TILE_SIZE), tile)
+    return l1_norm, math.sqrt(square_sum)
 
 
 def compute_norm(delta: EncodedDelta) -> float:
     """Return the L2 norm. It is finite exactly when every value is finite."""
-    return math.sqrt(_sum_squares(*delta, np.zeros(_TILE_SIZE), np.empty(_TILE_SIZE, np.float32)))
+    return compute_norms(delta)[1]
+
+
+@_compile_loop
+def _sum_products(
+    content: ByteVector,
+    layout: Layout,
+    vector: FloatVector,
+    partial_sums: NDArray[np.float64],
+    tile: FloatVector,
+) -> float:
+    run_start = 0
+    for run in layout:
+        for start in range(0, run[0], _TILE_SIZE):
+            values = _read_tile(content, run, start, min(_TILE_SIZE, run[0] - start), tile)
+            factors = vector[run_start + start :]
+            for offset in range(values.size):
+                partial_sums[offset] += np.float64(values[offset]) * factors[offset]
+        run_start += run[0]
+    return float(partial_sums.sum())
+
+
+def compute_dot_product(delta: EncodedDelta, vector: FloatVector) -> float:
+    if delta.size != vector.size:
+        raise ValueError(f"the vector has {vector.size} values; expected {delta.size}")
+    return _sum_products(*delta, vector, np.zeros(_TILE_SIZE), np.empty(_TILE_SIZE, np.float32))
 
 
 @numba.njit(inline="always")
@@ -314,4 +351,5 @@ def compile_kernels() -> None:
     total, delta = np.zeros(1, np.int64), wrap_vector(np.zeros(1, np.float32))
     find_invalid_scale(*delta)
     add_fixed_point(total, [delta], [compute_norm(delta)], [1])
+    compute_dot_product(delta, np.zeros(1, np.float32))
     compute_checksum(total)

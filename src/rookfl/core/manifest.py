@@ -6,11 +6,12 @@ from msgspec import Struct
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.evaluation import Evaluation
 from rookfl.core.migrations import decode_stored_record, export_record
+from rookfl.core.outlier_records import OutlierEntry, OutlierLimits, OutlierRule
 from rookfl.core.privacy.config import PrivacyAccount
 from rookfl.core.unknown_fields import ExtensibleRecord
 
 
-class UpdateEntry(Struct, frozen=True):
+class UpdateEntry(Struct, frozen=True, omit_defaults=True):
     """One counted update. The sum received `weight * rint(delta * scale)`."""
 
     pseudonym: str
@@ -23,6 +24,10 @@ class UpdateEntry(Struct, frozen=True):
     checksum: int
     # From the opening of the round until the shard's owner had the whole update.
     arrival_seconds: float = 0.0
+    # The mean magnitude of the values over their RMS, or 0 if it is not measured.
+    density: float = 0.0
+    # The norm of (delta - base model) over that of the base model. None stands for 0.5 or more.
+    base_distance: float | None = None
 
 
 class StratumPlan(Struct, frozen=True):
@@ -50,10 +55,15 @@ class RoundPlan(Struct, frozen=True):
     # A probe round waits long for slow devices, and sets `min_open_seconds` of the next rounds.
     is_probe: bool = False
     min_open_seconds: float = 0.0
+    outlier_rule: OutlierRule | None = None
 
     @property
     def invited_counts(self) -> dict[str, int]:
         return {name: stratum.invited_count for name, stratum in self.strata.items()}
+
+    @property
+    def is_normalized(self) -> bool:
+        return self.outlier_rule is not None and self.outlier_rule.is_normalized
 
 
 class StratumHistory(Struct, frozen=True):
@@ -83,6 +93,7 @@ class LearningState(Struct, frozen=True):
     arrivals: ArrivalState = ArrivalState()
     # The mean loss that devices reported in the last two rounds, while rounds may be short.
     recent_losses: tuple[float, ...] = ()
+    outlier_limits: OutlierLimits | None = None
 
 
 class VersionRecord(ExtensibleRecord, frozen=True):
@@ -137,7 +148,10 @@ class Manifest(Struct, frozen=True, kw_only=True):
     privacy: PrivacyAccount | None = None
     # What the devices in `updates` measured on the parent's model.
     evaluation: Evaluation = msgspec.field(default_factory=dict)
+    # By metric: the values that `evaluation` omits, as they are out of range or not finite.
+    invalid_metric_counts: dict[str, int] = msgspec.field(default_factory=dict)
     updates: list[UpdateEntry]
+    outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "format_version", self.config.format_version)

@@ -51,7 +51,9 @@ _FORMAT_2_DEFAULTS: Fields = {
 }
 _FORMAT_2_OPTIMIZER_KINDS = ("average", "adam", "yogi", "whitened", "plugin")
 # The later settings whose defaults would change a round of format 2, with values that do not.
-_FORMAT_2_IMPLIED_SETTINGS: Fields = {}
+_FORMAT_2_IMPLIED_SETTINGS: Fields = {
+    "reject_outliers": False,
+}
 
 # A conversion never replaces these settings, even if they equal a default.
 _FIXED_KEYS = {"quorum", "privacy"}

@@ -9,6 +9,7 @@ from msgspec import structs
 
 from rookfl.core import control_variates, optimizers, tensors
 from rookfl.core.accumulator import is_checksum_valid
+from rookfl.core.clipping import compute_unit_scale
 from rookfl.core.config import JobConfig
 from rookfl.core.evaluation import Evaluation
 from rookfl.core.manifest import (
@@ -21,6 +22,7 @@ from rookfl.core.manifest import (
 )
 from rookfl.core.model_step import apply_mean_delta, convert_state, get_optimized_schema
 from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.outlier_records import OutlierEntry
 from rookfl.core.privacy import accounting, mechanism, rules
 from rookfl.core.role_inference import Roles
 from rookfl.core.tensor_roles import check_roles, resolve_roles, select_tensors
@@ -83,7 +85,9 @@ def derive_version(
     plan: RoundPlan,
     total: IntVector,
     entries: Iterable[UpdateEntry],
+    outliers: Iterable[OutlierEntry] = (),
     evaluation: Evaluation | None = None,
+    invalid_metric_counts: Mapping[str, int] | None = None,
     noise_key: bytes = b"",
 ) -> Publication:
     """Apply the weighted mean in `total` to `parent`, whose sum `parent_blobs` may omit.
@@ -108,7 +112,7 @@ def derive_version(
     account, blobs = parent.privacy, {}
     if account is None:
         weights = [entry.weight for entry in updates]
-        mean_delta = total / (sum(weights) * plan.unit_scale)
+        mean_delta = total / (sum(weights) * compute_unit_scale(config, plan, updates))
         if plan.tensor_scales:
             mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
         effective_count = optimizers.compute_effective_update_count(weights)
@@ -144,6 +148,7 @@ def derive_version(
         state_blob = executor.submit(_encode_blob, state)
         encoded = [_encode_blob(model, metadata), sum_blob.result(), state_blob.result()]
     model_digest, sum_digest, optimizer_digest = (digest for digest, _ in encoded)
+    rejected = sorted(outliers, key=lambda entry: entry.pseudonym)
     manifest = Manifest(
         job_id=parent_manifest.job_id,
         version=parent.version + 1,
@@ -155,12 +160,14 @@ def derive_version(
         config=config,
         plan=plan,
         learning_state=advance_learning_state(
-            config, parent_manifest.learning_state, plan, updates, evaluation
+            config, parent_manifest.learning_state, plan, updates, evaluation, rejected
         ),
         optimizer_step_count=step_number,
         privacy=account,
         evaluation=evaluation or {},
+        invalid_metric_counts=dict(invalid_metric_counts or {}),
         updates=updates,
+        outliers=rejected,
     )
     return _create_publication(manifest, blobs | dict(encoded))
 
@@ -193,13 +200,17 @@ def derive_rollback(
         optimizer_digest=None,
         config=config,
         plan=None,
-        learning_state=structs.replace(parent_manifest.learning_state, clip_norm=config.clip_norm),
+        learning_state=structs.replace(
+            parent_manifest.learning_state, clip_norm=config.clip_norm, outlier_limits=None
+        ),
         optimizer_step_count=0,
         rollback_version=restored_version,
         is_lost=is_lost,
         privacy=account,
         evaluation={},
+        invalid_metric_counts={},
         updates=[],
+        outliers=[],
     )
     return _create_publication(manifest, blobs)
 

@@ -6,6 +6,7 @@ import math
 from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
+from rookfl.core.outlier_records import OutlierCount, sum_outlier_counts
 from rookfl.core.unknown_fields import ExtensibleRecord
 
 # Selection of the next cohort starts when this fraction of the closing count has reported.
@@ -68,6 +69,7 @@ class Round(ExtensibleRecord, frozen=True):
     # The fields below are set when the round ends.
     update_count: int = 0
     abandon_reason: str | None = None
+    outlier_counts: tuple[OutlierCount, ...] = ()
 
 
 class Progress(Struct, frozen=True):
@@ -75,6 +77,11 @@ class Progress(Struct, frozen=True):
 
     update_count: int = 0
     abort_count: int = 0
+    outlier_counts: tuple[OutlierCount, ...] = ()
+
+    @property
+    def report_count(self) -> int:
+        return self.update_count + self.abort_count + sum_outlier_counts(self.outlier_counts)
 
 
 def advance_round(round_: Round, phase: Phase, now: float, **changes: object) -> Round:
@@ -188,10 +195,17 @@ def _has_coverage(config: JobConfig, progress: Progress, tail_fraction: float) -
 
 
 def _get_closing_fraction(round_: Round, config: JobConfig, progress: Progress) -> float:
-    reported_fraction = (progress.update_count + progress.abort_count) / round_.invited_count
+    reported_fraction = progress.report_count / round_.invited_count
     if config.goal_count is None:
         return reported_fraction
     return max(reported_fraction, progress.update_count / config.goal_count)
+
+
+def format_update_shortage(config: JobConfig, progress: Progress) -> str:
+    reason = f"{progress.update_count} updates arrived; the quorum is {config.quorum}"
+    if outlier_count := sum_outlier_counts(progress.outlier_counts):
+        reason += f", and {outlier_count} more were rejected as outliers"
+    return reason
 
 
 def format_candidate_shortage(config: JobConfig, candidate_count: int) -> str:

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from rookfl.core import weighting
+from rookfl.core import clipping, outliers, weighting
 from rookfl.core.manifest import Manifest, RoundPlan, VersionRecord, decode_manifest
 from rookfl.core.privacy import accounting, rules
 from rookfl.core.publication import (
@@ -166,7 +166,8 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
     config, plan, updates = manifest.config, manifest.plan, manifest.updates
     if plan is None:
         raise VerificationError("the manifest has no plan")
-    _require(len({entry.pseudonym for entry in updates}) == len(updates), "a device is repeated")
+    pseudonyms = [e.pseudonym for e in updates] + [e.pseudonym for e in manifest.outliers]
+    _require(len(set(pseudonyms)) == len(pseudonyms), "a device is repeated")
     _require(
         len(updates) >= config.quorum,
         f"{len(updates)} updates are listed; the quorum is {config.quorum}",
@@ -179,7 +180,9 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         Counter(entry.stratum for entry in updates) <= invited_counts,
         "a stratum has more updates than invitations",
     )
-    expected_plan = weighting.create_plan(config, parent.learning_state, invited_counts)
+    # The abandoned attempt that caused a relaxation has no manifest.
+    relaxation = plan.outlier_rule.relaxation if plan.outlier_rule else "none"
+    expected_plan = weighting.create_plan(config, parent.learning_state, invited_counts, relaxation)
     _require(
         remove_tensor_rules(plan, config) == remove_tensor_rules(expected_plan, config),
         "the plan does not follow from the parent's learning state",
@@ -189,13 +192,20 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
             config, plan, entry.stratum, entry.example_count, entry.arrival_seconds
         )
         _require(
-            entry.weight == weight > 0 and entry.scale == weighting.compute_scale(plan, entry.norm),
+            entry.weight == weight > 0 and entry.scale == clipping.compute_scale(plan, entry.norm),
             f"the weight or scale of update {entry.pseudonym} does not follow from the plan",
+        )
+        cause = outliers.find_outlier_cause(plan.outlier_rule, entry)
+        _require(cause is None, f"update {entry.pseudonym} is counted, but is an outlier ({cause})")
+    for outlier in manifest.outliers:
+        _require(
+            outlier.cause == outliers.find_outlier_cause(plan.outlier_rule, outlier),
+            f"the rejection of update {outlier.pseudonym} does not follow from the plan",
         )
     _require(
         manifest.learning_state
         == weighting.advance_learning_state(
-            config, parent.learning_state, plan, updates, manifest.evaluation
+            config, parent.learning_state, plan, updates, manifest.evaluation, manifest.outliers
         ),
         "the learning state does not follow from the parent's and the listed updates",
     )

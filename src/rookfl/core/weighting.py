@@ -1,4 +1,4 @@
-"""Dropout correction and clipping: the weight and scale of each update.
+"""A round's plan, the weight of each update, and the state that the next plan starts from.
 
 Only exactly rounded operations are used, so every machine derives the same plan from a manifest.
 """
@@ -10,6 +10,7 @@ from msgspec import structs
 
 from rookfl.core import format_2_weighting
 from rookfl.core.arrival_times import advance_arrival_state, get_last_class_bounds
+from rookfl.core.clipping import compute_next_clip_norm
 from rookfl.core.config import JobConfig
 from rookfl.core.dropout_correction import (
     add_correction,
@@ -18,6 +19,8 @@ from rookfl.core.dropout_correction import (
 )
 from rookfl.core.evaluation import Evaluation
 from rookfl.core.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
+from rookfl.core.outlier_records import OutlierEntry, Relaxation
+from rookfl.core.outliers import compute_outlier_limits, create_outlier_rule
 from rookfl.core.privacy.plan import bound_plan
 from rookfl.core.target_shares import has_population_changed
 from rookfl.core.tensor_roles import resolve_roles
@@ -26,8 +29,6 @@ from rookfl.core.tensors import Tensors
 
 # A short round is biased. While the loss falls by this ratio per round, later rounds erase that.
 _SHORT_ROUND_LOSS_RATIO = 0.97
-_CLIP_QUANTILE = 0.9
-_MIN_CLIP_NORM = 1e-12
 
 
 def create_learning_state(config: JobConfig, initial_model: Tensors) -> LearningState:
@@ -42,16 +43,24 @@ def create_learning_state(config: JobConfig, initial_model: Tensors) -> Learning
 
 
 def create_plan(
-    config: JobConfig, state: LearningState, invited_counts: Mapping[str, int]
+    config: JobConfig,
+    state: LearningState,
+    invited_counts: Mapping[str, int],
+    relaxation: Relaxation = "none",
 ) -> RoundPlan:
-    """Fix a round's clip norm, fixed-point scale and per-stratum weights."""
+    """Fix a round's clip norm, fixed-point scale, outlier rule and per-stratum weights."""
     clip_norm = config.clip_norm
     if config.adaptive_clipping:
         clip_norm = min(clip_norm, state.clip_norm)
     # The scale is a power of two with clip_norm * unit_scale < 2**fixed_point_bits.
     unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
     strata = {name: StratumPlan(invited_counts[name], 1) for name in sorted(invited_counts)}
-    plan = RoundPlan(clip_norm, unit_scale, strata, tensor_scales=state.tensor_scales)
+    rule = create_outlier_rule(
+        config, state.outlier_limits, sum(invited_counts.values()), relaxation
+    )
+    plan = RoundPlan(
+        clip_norm, unit_scale, strata, tensor_scales=state.tensor_scales, outlier_rule=rule
+    )
     plan = _plan_close(config, state, plan)
     if config.correct_dropout and config.format_version < 3:
         plan = format_2_weighting.add_correction(config, state, plan)
@@ -71,23 +80,19 @@ def compute_weight(
     return correction_weight * min(example_count, config.max_example_count)
 
 
-def compute_scale(plan: RoundPlan, norm: float) -> float:
-    return plan.unit_scale * (plan.clip_norm / norm if norm > plan.clip_norm else 1.0)
-
-
 def advance_learning_state(
     config: JobConfig,
     state: LearningState,
     plan: RoundPlan,
     entries: Collection[UpdateEntry],
     evaluation: Evaluation | None = None,
+    outliers: Collection[OutlierEntry] = (),
 ) -> LearningState:
     """Return `state` after a published round with `entries`."""
-    norms = sorted(entry.norm for entry in entries)
-    quantile = norms[int(_CLIP_QUANTILE * len(norms))]
     return structs.replace(
         _advance_participation(config, state, plan, entries, evaluation or {}),
-        clip_norm=quantile if quantile >= _MIN_CLIP_NORM else plan.clip_norm,
+        clip_norm=compute_next_clip_norm(plan, entries),
+        outlier_limits=compute_outlier_limits(config, entries, outliers),
     )
 
 

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 from rookfl.core.config import Encoding, TrainingSettings
 from rookfl.core.locales import DECLARED_LOCALE_PATTERN
 from rookfl.core.selection import LINK_CLASS_COUNT, AttributeName, AttributeValue
+from rookfl.protocol.errors import ErrorCode, ErrorReply, RefusalError
 
 CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"
 LATEST_VERSION_PATH = "/v1/jobs/{job_id}/latest"
@@ -21,6 +22,8 @@ BASE_DIGEST_HEADER = "Rookfl-Base-Digest"
 EXAMPLE_COUNT_HEADER = "Rookfl-Example-Count"
 UPLOAD_OFFSET_HEADER = "Rookfl-Upload-Offset"
 METRICS_HEADER = "Rookfl-Metrics"
+APP_VERSION_HEADER = "Rookfl-App-Version"
+APP_VERSION_PATTERN = r"[!-~]([ -~]{0,62}[!-~])?"
 HIGHEST_VERSION_PARAMETER = "highest_version"
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.
@@ -73,6 +76,8 @@ class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):
     exact_tensors: tuple[str, ...] = ()
     # The evaluation metrics of `model` that an upload may report.
     metrics: tuple[str, ...] = ()
+    # The minimum and maximum of each. If it is listed here, a non-finite value is sent as null.
+    metric_ranges: dict[str, tuple[float, float]] = {}
     # The round does not change these tensors, and an upload should omit them.
     frozen_tensors: tuple[str, ...] = ()
 
@@ -114,8 +119,17 @@ class Missing(Struct, frozen=True, tag_field="status", tag="missing"):
     received_size: NonNegativeInt = 0
 
 
-class Aborted(Struct, frozen=True, tag_field="status", tag="aborted"):
+class Aborted(Struct, frozen=True, tag_field="status", tag="aborted", omit_defaults=True):
     """The round counts no update for the ticket."""
+
+    # Set if the server ended the ticket, by rejecting its update.
+    refusal: ErrorReply | None = None
+
+    def create_error(self) -> RefusalError:
+        """Return the refusal of an upload with the ticket."""
+        if self.refusal:
+            return RefusalError(self.refusal.code, self.refusal.message)
+        return RefusalError(ErrorCode.UPDATE_ABORTED, "the device aborted this ticket")
 
 
 UpdateStatus = Receipt | Missing | Aborted

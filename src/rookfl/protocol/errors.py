@@ -32,6 +32,7 @@ class ErrorCode(enum.StrEnum):
     WRONG_TENSOR_DTYPE = "wrong_tensor_dtype"
     INVALID_ENCODING = "invalid_encoding"
     NON_FINITE_UPDATE = "non_finite_update"
+    OUTLIER_UPDATE = "outlier_update"
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
     UNAVAILABLE = "unavailable"
     WRONG_NODE = "wrong_node"
@@ -65,6 +66,7 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.WRONG_TENSOR_DTYPE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.INVALID_ENCODING: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.NON_FINITE_UPDATE: HTTPStatus.UNPROCESSABLE_ENTITY,
+    ErrorCode.OUTLIER_UPDATE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.INVALID_EXAMPLE_COUNT: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.WRONG_NODE: HTTPStatus.SERVICE_UNAVAILABLE,

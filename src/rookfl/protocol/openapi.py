@@ -36,6 +36,7 @@ def _describe_parameter(name: str, location: str, schema: Json, is_required: boo
 
 
 _TICKET = [_describe_parameter(device.TICKET_HEADER, "header", _TEXT)]
+_APP_VERSION = _TEXT | {"pattern": f"^{device.APP_VERSION_PATTERN}$"}
 _UPLOAD = [
     *_TICKET,
     _describe_parameter(device.UPDATE_ID_HEADER, "header", _TEXT | {"pattern": "^[0-9a-f]{32}$"}),
@@ -43,6 +44,7 @@ _UPLOAD = [
     _describe_parameter(device.BASE_DIGEST_HEADER, "header", _DIGEST),
     _describe_parameter(device.EXAMPLE_COUNT_HEADER, "header", _COUNT | {"minimum": 1}),
     _describe_parameter(device.METRICS_HEADER, "header", _TEXT, is_required=False),
+    _describe_parameter(device.APP_VERSION_HEADER, "header", _APP_VERSION, is_required=False),
     _describe_parameter(device.UPLOAD_OFFSET_HEADER, "header", _COUNT, is_required=False),
 ]
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]

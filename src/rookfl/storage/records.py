@@ -14,6 +14,7 @@ from msgspec import Struct
 from rookfl.core.config import FORMAT_VERSION, MAX_COHORT_SIZE, JobConfig
 from rookfl.core.manifest import RoundPlan, VersionRecord
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION, decode_stored_record, export_record
+from rookfl.core.outlier_records import OutlierCount
 from rookfl.core.rounds import Round
 from rookfl.core.selection import Cohort, compute_pseudonym
 from rookfl.core.unknown_fields import ExtensibleRecord, Fields, Record, convert_fields
@@ -172,6 +173,7 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     update_count: int = 0
     stratum_update_counts: dict[str, int] = msgspec.field(default_factory=dict)
     abort_count: int = 0
+    outlier_counts: tuple[OutlierCount, ...] = ()
     is_drained: bool = False
 
     @property

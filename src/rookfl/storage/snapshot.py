@@ -8,6 +8,7 @@ from typing import TypeVar, cast
 
 from rookfl.core.blocking import format_reason
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
+from rookfl.core.outlier_records import merge_outlier_counts
 from rookfl.core.rounds import Progress
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import Role
@@ -75,6 +76,7 @@ class Snapshot:
         return Progress(
             update_count=sum(head.update_count for head in heads),
             abort_count=sum(head.abort_count for head in heads),
+            outlier_counts=merge_outlier_counts(c for head in heads for c in head.outlier_counts),
         )
 
     def get_stratum_update_counts(self, job_id: str) -> Counter[str]:

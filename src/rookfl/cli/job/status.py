@@ -1,5 +1,6 @@
 """The `rookfl job` commands that show a job's present state."""
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -12,6 +13,8 @@ from rookfl.cli.operator_session import (
 )
 from rookfl.cli.options import CommandError, JsonOption
 from rookfl.cli.output import create_progress, print_json
+from rookfl.core.evaluation import format_invalid_values
+from rookfl.core.outlier_records import OutlierCount
 from rookfl.core.privacy.config import format_budget
 from rookfl.protocol.operator import JobStatus
 
@@ -44,10 +47,12 @@ async def print_status(
     """Show a job's latest version, and its active and recent rounds."""
     job = await client.get_job(await resolve_job_id(client, job_id))
     print_job(job, as_json)
-    # A private job is meant to clip most updates.
-    if not (as_json or job.config.privacy):
+    if not as_json:
         manifest = await client.get_manifest(job.job_id, job.latest.version)
-        norms = sorted(entry.norm for entry in manifest.updates)
+        for name, count in manifest.invalid_metric_counts.items():
+            print(f"Warning: {format_invalid_values(manifest.config, name, count)}")
+        # A private job is meant to clip most updates.
+        norms = [] if job.config.privacy else sorted(entry.norm for entry in manifest.updates)
         if norms and (median := norms[len(norms) // 2]) > job.config.clip_norm:
             print(
                 f"Warning: the median update norm is {median:.3g}, and clip_norm limits it to "
@@ -93,6 +98,7 @@ def print_job(job: JobStatus, as_json: bool) -> None:
     print(f"Version  {job.latest.version} (model digest {job.latest.model_digest})")
     print(f"Cohort   {job.config.cohort_size} devices, quorum {job.config.quorum}")
     print(f"State    {_format_state(job)}")
+    _print_outliers(job.progress.outlier_counts)
     if job.config.privacy and job.latest.privacy:
         print(f"Privacy  {format_budget(job.config.privacy, job.latest.privacy)}")
     if job.next_config:
@@ -107,6 +113,12 @@ def print_job(job: JobStatus, as_json: bool) -> None:
             f"Round {round_.round_id}: {round_.phase} with {round_.update_count} updates "
             f"from {round_.invited_count} invited devices ({result})"
         )
+        _print_outliers(round_.outlier_counts)
+
+
+def _print_outliers(counts: Iterable[OutlierCount]) -> None:
+    for item in counts:
+        print(f"         {item.count} rejected from app version {item.app_version} ({item.cause})")
 
 
 def _format_state(job: JobStatus) -> str:

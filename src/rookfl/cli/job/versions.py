@@ -12,6 +12,7 @@ from rookfl.cli.operator_session import (
 )
 from rookfl.cli.options import CommandError, JsonOption
 from rookfl.cli.output import create_progress, print_json
+from rookfl.core.evaluation import format_invalid_values
 from rookfl.core.round_statistics import compute_round_statistics
 
 if TYPE_CHECKING:
@@ -113,11 +114,14 @@ async def print_metrics(
     if version is not None and version >= stop:
         raise CommandError(f"version {version} has no metrics until {version + 1} is published")
     versions = range(stop)[-_PRINTED_VERSION_COUNT:] if version is None else [version]
+    evaluations = {}
     with create_progress() as progress:
-        evaluations = {
-            number: (await client.get_manifest(job.job_id, number + 1)).evaluation
-            for number in progress.track(versions, description="Reading manifests")
-        }
+        for number in progress.track(versions, description="Reading manifests"):
+            manifest = await client.get_manifest(job.job_id, number + 1)
+            evaluations[number] = manifest.evaluation
+            for name, count in manifest.invalid_metric_counts.items():
+                message = format_invalid_values(manifest.config, name, count)
+                typer.echo(f"Warning: version {number}: {message}", err=True)
     if as_json:
         print_json(evaluations)
         return

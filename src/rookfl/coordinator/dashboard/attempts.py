@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from rookfl.coordinator.dashboard.history import VersionDetails
-from rookfl.core.rounds import NEXT_PHASES, Round
+from rookfl.core.outlier_records import OutlierCount, sum_outlier_counts
+from rookfl.core.rounds import NEXT_PHASES, Progress, Round
 from rookfl.protocol.errors import HTTP_STATUSES
 from rookfl.server.activity import Attempt, Event
 
@@ -22,6 +23,7 @@ class Funnel:
     download_count: int
     update_count: int
     abort_count: int
+    outlier_counts: tuple[OutlierCount, ...]
     # Update requests by error code, most frequent first.
     refusal_counts: dict[str, int]
     retry_counts: dict[str, int]
@@ -29,7 +31,8 @@ class Funnel:
 
     @property
     def missing_count(self) -> int:
-        return self.round.invited_count - self.update_count - self.abort_count
+        outlier_count = sum_outlier_counts(self.outlier_counts)
+        return self.round.invited_count - self.update_count - self.abort_count - outlier_count
 
     @property
     def has_reached_deadline(self) -> bool:
@@ -47,8 +50,14 @@ class StratumRow:
 
 
 def create_funnel(
-    job_id: str, round_: Round, attempt: Attempt, events: Iterable[Event], now: float
+    job_id: str,
+    round_: Round,
+    attempt: Attempt,
+    events: Iterable[Event],
+    now: float,
+    progress: Progress,
 ) -> Funnel:
+    """`progress` is that of the job's active round."""
     has_ended = not NEXT_PHASES[round_.phase]
     ended_at = round_.phase_started_at if has_ended else now
     error_counts = attempt.get_error_counts().most_common()
@@ -60,6 +69,7 @@ def create_funnel(
         download_count=attempt.get_download_count(),
         update_count=round_.update_count if has_ended else live_update_count,
         abort_count=attempt.abort_count,
+        outlier_counts=round_.outlier_counts if has_ended else progress.outlier_counts,
         refusal_counts={code: n for code, n in error_counts if code not in _RETRYABLE_CODES},
         retry_counts={code: n for code, n in error_counts if code in _RETRYABLE_CODES},
         events=[

@@ -74,9 +74,9 @@ class DashboardPage:
         def get_attempt(attempt_round_id: int) -> Attempt:
             return self._monitor.store.attempts.get((job.job_id, attempt_round_id), Attempt())
 
-        now = self._view.get_time()
+        now, progress = self._view.get_time(), self._view.snapshot.get_progress(job.job_id)
         funnels = [
-            create_funnel(job.job_id, round_, get_attempt(round_.round_id), events, now)
+            create_funnel(job.job_id, round_, get_attempt(round_.round_id), events, now, progress)
             for round_ in reversed(list_recent_rounds(job))
         ]
         selected = next((f for f in funnels if round_id in (None, f.round.round_id)), None)

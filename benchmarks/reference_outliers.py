@@ -1,0 +1,52 @@
+"""The reference model's outlier rule, written from docs/outliers.md with NumPy."""
+
+import math
+
+import numpy as np
+
+from rookfl.core.manifest import Manifest, UpdateEntry
+from rookfl.core.outlier_records import OutlierEntry, OutlierRule
+
+# A manifest has three decimals of a density and of a distance.
+_TOLERANCE = 1e-3
+
+
+def compute_reference_unit_scale(manifest: Manifest) -> float:
+    plan = manifest.plan
+    norms, weights = np.array([(entry.norm, entry.weight) for entry in manifest.updates]).T
+    if not (plan.is_normalized and norms.any()):
+        return plan.unit_scale
+    nonzero = np.sort(norms[norms > 0])
+    is_ordinary = (norms > 0) & (norms <= 3 * nonzero[3 * nonzero.size // 4])
+    clipped = np.minimum(norms, manifest.config.clip_norm)
+    return plan.unit_scale * plan.clip_norm / np.average(clipped, weights=weights * is_ordinary)
+
+
+def check_verdict(
+    rule: OutlierRule | None,
+    entry: UpdateEntry | OutlierEntry,
+    delta: np.ndarray,
+    norm: float,
+    base: np.ndarray,
+) -> list[str]:
+    """Return an error if the scaled `delta` does not justify that `entry` counts or is rejected."""
+    if rule is None:
+        return []
+    limits, density, distance = rule.limits, 0.0, math.inf
+    if delta.size >= 256 and norm > 0:
+        density = np.abs(delta).sum(dtype=np.float64) / (norm * math.sqrt(delta.size))
+    base_norm = np.linalg.norm(base)
+    if norm > base_norm / 3 and np.count_nonzero(base) >= 256 and np.ptp(base):
+        distance = np.linalg.norm(delta - base) / base_norm
+    # A positive excess fails the test.
+    excesses = {"weights": 0.5 - distance} if rule.relaxation != "all" else {}
+    if limits:
+        excesses["weights"] = min(0.5 - distance, norm / limits.min_weights_norm - 1)
+        excesses |= {"density": density - limits.max_density, "norm": norm / limits.max_norm - 1}
+    if abs(entry.density - density) > _TOLERANCE:
+        return [f"{entry.update_id} has density {entry.density}; expected {density}"]
+    if isinstance(entry, OutlierEntry):
+        is_justified = excesses.get(entry.cause, -math.inf) > -_TOLERANCE
+        return [] if is_justified else [f"{entry.update_id} is rejected, but is no outlier"]
+    causes = [cause for cause, excess in excesses.items() if excess > _TOLERANCE]
+    return [f"{entry.update_id} is counted, but is an outlier ({cause})" for cause in causes]
