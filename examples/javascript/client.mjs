@@ -30,10 +30,11 @@ function removeControls(model) {
   return new Map([...model].filter(([name]) => !name.startsWith(CONTROL_PREFIX)));
 }
 
-/** Returns `trained` minus `base`, with dtype F32 for every tensor. */
-function computeDelta(base, trained) {
+/** Returns `trained` minus `base`, with dtype F32 for every tensor that is not frozen. */
+function computeDelta(base, trained, frozenNames) {
   const delta = new Map();
   for (const [name, { shape, values: baseValues }] of base) {
+    if (frozenNames.has(name)) continue;
     const trainedValues = name.startsWith(CONTROL_PREFIX) ? baseValues : trained.get(name)?.values;
     if (trainedValues?.length !== baseValues.length) {
       throw new TypeError(
@@ -108,7 +109,8 @@ export class DeviceClient {
       // `train` gets its own copy, which it may modify in place.
       const result = await train(removeControls(decodeModel(bytes)), assignment);
       if (!result) return await this.#abortAssignment(assignment);
-      const delta = computeDelta(decodeModel(bytes), result.model);
+      const frozenNames = new Set(assignment.frozen_tensors);
+      const delta = computeDelta(decodeModel(bytes), result.model, frozenNames);
       const body = encodeUpdate(delta, assignment.upload_encoding, assignment.exact_tensors);
       return await this.#uploadUpdate(assignment, body, result);
     } catch (error) {

@@ -203,3 +203,14 @@ async def test_example_follows_pace_steering_until_the_job_finishes(create_job):
     assert [outcome["status"] for outcome in outcomes] == ["accepted"] * 2
     assert latest == {"version": 2}
     assert await job.wait_for_values(2) == {"w": [2, 0], "rookfl.control/w": [0, 0]}
+
+
+async def test_frozen_tensor_arrives_exactly_and_is_not_uploaded(create_job):
+    settings = {"frozen_tensors": ("weight",), "download_encoding": "int8"}
+    job = await create_job(2, 2, encode_tensors(MODEL, {"format": "pt"}), **settings)
+    report = await run_round(job)
+
+    assert report["digests"]["weight"] == compute_digest(MODEL["weight"].tobytes())
+    [upload] = list_transfers(report, "upload")
+    assert upload["size"] < MODEL["weight"].size
+    assert report["outcome"]["status"] == "accepted"
