@@ -11,9 +11,9 @@ from testkit.cluster_training import train_on_cluster
 
 async def test_cluster_agrees_with_the_virtual_job(cluster):
     (case,) = generate_cases(1, ["declared-0-*"])
-    settings = {"cohort_size": 300, "quorum": 100, "max_version": 12}
+    settings = {"cohort_size": 300, "quorum": 100, "max_version": 10, "deadline_seconds": 30}
     with threadpool_limits(1):
-        expected = run_arm(case, settings=settings, round_count=12).accuracies
+        expected = run_arm(case, settings=settings, round_count=10).accuracies
         rows = await train_on_cluster(cluster, *create_cluster_job(case, 1, settings, 10), 1)
 
     assert all(row["is_rederived"] for row in rows)
