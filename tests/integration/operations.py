@@ -41,6 +41,7 @@ class Deployment:
         self.directory = directory / "production"
         self.inventory = {
             "data_directory": str(directory / "data"),
+            "min_quorum": DEVICE_COUNT,
             "settings": settings or {},
             "coordinators": {
                 f"c{index}": {"host": choose_loopback_address()}

@@ -8,7 +8,7 @@ from typing import Annotated
 from msgspec import Meta
 from msgspec.structs import astuple
 
-from rookfl.core.config import Settings
+from rookfl.core.config import PositiveInt, Settings
 from rookfl.protocol.config_files import ConfigError
 
 PLUGIN_TIMEOUT_SECONDS = 60.0
@@ -138,6 +138,8 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     coordinators: dict[NodeName, Url]
     # Unset when `etcd_endpoints` names an etcd cluster that is managed elsewhere.
     etcd_member: EtcdMemberConfig | None = None
+    # No job may have a lower quorum. `rookfl deployment generate` sets it.
+    min_quorum: PositiveInt = 1
     plugin_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = PLUGIN_TIMEOUT_SECONDS
 
     def __post_init__(self) -> None:

@@ -9,7 +9,8 @@ from msgspec import Meta
 from rookfl.cluster.config import NodeName
 from rookfl.cluster.node_files import NodeAddress, update_cluster_files
 from rookfl.core.config import merge_tables
-from rookfl.core.settings import Settings
+from rookfl.core.privacy.floor import DEPLOYMENT_MIN_QUORUM
+from rookfl.core.settings import PositiveInt, Settings
 
 Port = Annotated[int, Meta(ge=1, le=65_532)]
 
@@ -38,6 +39,7 @@ class Inventory(Settings, frozen=True):
     aggregators: Annotated[dict[NodeName, AggregatorHost], Meta(min_length=1)]
     # Each node's data is in the subdirectory with its name.
     data_directory: str = "/var/lib/rookfl"
+    min_quorum: PositiveInt = DEPLOYMENT_MIN_QUORUM
     # Keys of every node file. A node's own `settings` take precedence.
     settings: dict[str, Any] = {}  # noqa: RUF012
 
@@ -47,6 +49,8 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
 
     def create_address(name: str, node: CoordinatorHost | AggregatorHost) -> NodeAddress:
         settings = {"data_directory": f"{inventory.data_directory}/{name}", **inventory.settings}
+        if isinstance(node, CoordinatorHost):
+            settings.setdefault("min_quorum", inventory.min_quorum)
         return NodeAddress(
             name,
             str(ipaddress.ip_address(node.host)),

@@ -23,6 +23,7 @@ from rookfl.core.manifest import decode_manifest
 from rookfl.core.migrations import check_config_format, downgrade_config, upgrade_config
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizer_plugins import check_plugin
+from rookfl.core.privacy.floor import find_floor_violation
 from rookfl.core.privacy.rules import find_forbidden_change
 from rookfl.core.publication import Publication, create_initial_version, derive_rollback
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
@@ -71,9 +72,10 @@ class JobCommands:
         self, job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
     ) -> None:
         """Publish version 0. Repeating the call with the same arguments succeeds."""
-        _check_config(config)
+        snapshot = await self._view.read()
+        _check_config(config, snapshot.min_quorum)
         await self._check_plugin(config)
-        if (await self._view.read()).format_version < config.format_version:
+        if snapshot.format_version < config.format_version:
             try:
                 config = downgrade_config(config)
             except ValueError as error:
@@ -136,7 +138,7 @@ class JobCommands:
                 check_config_format(config)
             except (ConfigError, ValueError) as error:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
-            _check_config(config)
+            _check_config(config, self._view.snapshot.min_quorum)
             if reason := find_forbidden_change(job.config, config):
                 raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
             if config.control_variates != job.config.control_variates:
@@ -276,7 +278,9 @@ def check_job_capacity(snapshot: Snapshot) -> None:
         )
 
 
-def _check_config(config: JobConfig) -> None:
+def _check_config(config: JobConfig, min_quorum: int) -> None:
+    if reason := find_floor_violation(config, min_quorum):
+        raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
     if (size := len(msgspec.json.encode(config))) > MAX_CONFIG_SIZE:
         message = f"config has {size} bytes; the limit is {MAX_CONFIG_SIZE}"
         raise RefusalError(ErrorCode.OVERSIZED_BODY, message)

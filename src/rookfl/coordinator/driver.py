@@ -26,6 +26,7 @@ from rookfl.core.evaluation import count_invalid_values, summarize_metrics
 from rookfl.core.manifest import decode_manifest
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.outliers import choose_relaxation
+from rookfl.core.privacy.floor import find_floor_violation
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.publication import InvalidRoundError, Publication, derive_version
 from rookfl.core.rounds import Phase, Round
@@ -122,6 +123,8 @@ class JobDriver:
 
     async def _open_round(self, snapshot: Snapshot, job: Job, selecting: Round) -> None:
         config = job.config
+        if reason := find_floor_violation(config, snapshot.min_quorum):
+            raise JobBlockedError(reason)
         opens_at = opening.get_opening_time(config, selecting, job.ended_rounds, job.blocked_reason)
         if self._view.get_time() < opens_at:
             return None

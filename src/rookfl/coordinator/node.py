@@ -30,6 +30,7 @@ from rookfl.storage.view import ClusterView
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until cancelled. An unexpected error in a background task ends the process."""
     async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
+        runtime.view.min_quorum = config.min_quorum
         operator_token = runtime.key_rings[Secret.OPERATOR_TOKEN]
         store = BlobStore(config.data_directory / "blobs")
         coordinator = Coordinator(

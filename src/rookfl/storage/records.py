@@ -60,6 +60,7 @@ class Heartbeat(Struct, frozen=True):
     # By job: why this aggregator takes none of its shards.
     job_failures: dict[str, str] = {}
     available_disk_bytes: int | None = None
+    min_quorum: int = 1
 
 
 class Job(ExtensibleRecord, frozen=True, kw_only=True):

@@ -41,6 +41,11 @@ class Snapshot:
         versions = (heartbeat.format_version for heartbeat in self.heartbeats.values())
         return min(versions, default=MIN_NODE_FORMAT_VERSION)
 
+    @property
+    def min_quorum(self) -> int:
+        """The highest of any coordinator, so that no election or crash lowers it."""
+        return max((heartbeat.min_quorum for heartbeat in self.heartbeats.values()), default=1)
+
     def get_ready_nodes(self, role: Role | None = None) -> dict[str, Node]:
         """Return the live nodes that accept work, by instance. `role` filters them."""
         return {

@@ -41,6 +41,7 @@ class ClusterView:
         self.accepts_work = False
         self.jobs_with_candidates: list[str] = []
         self.thinned_until: dict[str, float] = {}
+        self.min_quorum = 1
         self.upload_url: str | None = None
         self.job_failures: dict[str, str] = {}
         self.available_disk_bytes: int | None = None
@@ -175,6 +176,7 @@ class ClusterView:
             FORMAT_VERSION,
             self.job_failures,
             self.available_disk_bytes,
+            self.min_quorum,
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
