@@ -66,7 +66,14 @@ async def evaluate_versions(operator, config, scenario, compute_accuracies):
 
 
 async def train_on_cluster(
-    cluster, config, scenario, model, compute_accuracies, process_count, kills_nodes=False
+    cluster,
+    config,
+    scenario,
+    model,
+    compute_accuracies,
+    process_count,
+    kills_nodes=False,
+    **simulation_options,
 ):
     """Return one row per version. `config` and `scenario` are in simulated seconds."""
     config = structs.replace(
@@ -85,7 +92,9 @@ async def train_on_cluster(
     async with HttpTransport() as transport, asyncio.TaskGroup() as tasks:
         operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
         await operator.create_job(JOB_ID, config, encode_tensors(model))
-        simulation = tasks.create_task(Simulation(scenario, target, process_count).run())
+        simulation = tasks.create_task(
+            Simulation(scenario, target, process_count, **simulation_options).run()
+        )
         if kills_nodes:
             tasks.create_task(kill_nodes(cluster, operator, config))
         rows = await evaluate_versions(operator, config, scenario, compute_accuracies)

@@ -10,25 +10,28 @@ from rookfl.core.tensors import flatten_tensors
 from rookfl.simulator.model import parse_sgd_settings
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.text.corpus import BUILT_IN_CORPUS, count_targets, load_corpus
+from rookfl.simulator.text.corpus import BUILT_IN_CORPUS, count_targets
 from rookfl.simulator.text.models import ARCHITECTURES, draw_batches
 from rookfl.simulator.text.phones import WRITER_GROUP, draw_windows
+from rookfl.simulator.workloads import TextWorkload
 from testkit.virtual_job import LocalUpdate, VirtualJob
 
 _CHUNK_SIZE = 8
+# The close rule reads the mean loss. If every phone measured it, a run would take a fifth longer.
+_METRICS_INTERVAL = 4
 
 
-class TextTask:
+class TextTask(TextWorkload):
     """The results do not depend on `thread_count`."""
 
     def __init__(self, preset, seed=1, split="validation", corpus=BUILT_IN_CORPUS, thread_count=1):
-        self.architecture, self.seed = ARCHITECTURES[preset], seed
-        self.corpus = load_corpus(corpus, self.architecture.vocabulary_size)
+        super().__init__(ARCHITECTURES[preset], corpus)
+        self.seed = seed
         self.population = Population(Scenario(seed=seed, groups=(WRITER_GROUP,)))
         self._split, self._thread_count = split, thread_count
 
     def create_job(self, config, job_type=VirtualJob):
-        return job_type(config, self.architecture.create_model(self.seed), self, self, self.seed)
+        return job_type(config, self.create_model(self.seed), self, self, self.seed)
 
     def draw_invitations(self, round_id, count):
         population, random = self.population, Random(f"invitations/{self.seed}/{round_id}")
@@ -46,18 +49,16 @@ class TextTask:
         return _map_in_threads(train, arguments, self._thread_count)
 
     def compute_accuracies(self, model):
-        parameters = flatten_tensors(model)
-        return [
-            100 * self.architecture.compute_accuracy(parameters, windows)
-            for windows in self.corpus.held_out_sets[self._split].values()
-        ]
+        return super().compute_accuracies(model, self._split)
 
     def _train_phone(self, base, settings, index, invitation):
         phone, behavior, _ = invitation
         windows = draw_windows(self.corpus, self.population, phone)
         batches = draw_batches(windows, settings, behavior.training_seed)
         delta = self.architecture.compute_delta(base, batches, settings)
-        return LocalUpdate(index, delta, count_targets(windows))
+        has_metrics = index % _METRICS_INTERVAL == 0
+        metrics = {"loss": self.architecture.compute_loss(base, windows[:1])} if has_metrics else {}
+        return LocalUpdate(index, delta, count_targets(windows), metrics)
 
 
 def _map_in_threads(function, arguments, thread_count):

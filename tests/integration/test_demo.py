@@ -61,3 +61,13 @@ def test_signal_stops_every_process(start_demo, tmp_path, send_signal, signal_nu
     assert [child.pid for child in descendants if identify_process(child.pid)] == []
     assert "Traceback" not in process.stderr.read()
     assert list(tmp_path.iterdir()) == []
+
+
+def test_demo_on_real_text_ends_with_suggestions(start_demo):
+    process = start_demo("--rounds", "1", "--corpus", "built-in")
+    output, errors = process.communicate()
+    assert process.returncode == 0, errors
+    assert "Chit-Chat dataset" in output
+    assert "1 published and 1 verified" in output
+    suggestions = [line.split(" -> ")[1].split(" | ") for line in output.splitlines()[-6:]]
+    assert [len(set(words)) for words in suggestions] == [3] * 6

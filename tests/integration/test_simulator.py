@@ -253,3 +253,32 @@ def test_model_command_does_not_overwrite_a_file(tmp_path):
     second_run = subprocess.run([*command, "--large"], capture_output=True, text=True)
     assert "File exists" in second_run.stderr
     assert command[-1].read_bytes() == encode_tensors(create_model("small", seed=1))
+
+
+@pytest.mark.parametrize(("architecture", "has_controls"), [("transformer", False), ("lstm", True)])
+async def test_phones_train_a_keyboard_model_on_a_corpus_file(
+    operator, job_id, create_job, start_simulator, tmp_path, architecture, has_controls
+):
+    corpus_file, model_file = tmp_path / "corpus.csv", tmp_path / "model.safetensors"
+    rows = [f"{user},{'Thank you. See them soon! ' * 10}" for user in range(30)]
+    corpus_file.write_text("\n".join(["user,text", *rows]))
+
+    def run_command(*arguments):
+        return subprocess.check_output([*ROOKFL, *arguments, model_file])
+
+    run_command("model", "--architecture", architecture)
+    keys = {"cohort_size": 50, "quorum": 20, "goal_count": 20, "max_version": 12}
+    await create_job(decode_tensors(model_file.read_bytes()), control_variates=has_controls, **keys)
+    counters = read_counters(start_simulator("available_count = 80", "--corpus", corpus_file))
+    assert counters["accepted_count"] == await verify_versions(operator, job_id, 12)
+    model_file.write_bytes(await operator.get_model(job_id, 12))
+    result = json.loads(run_command("evaluate", "--corpus", corpus_file, "--json"))
+    assert result["accuracy"] > 50
+    assert result["suggestions"]["see them"][0] == "soon"
+
+
+async def test_corpus_needs_a_keyboard_model(create_job, start_simulator):
+    await create_job(FOREIGN_MODEL)
+    process = start_simulator("", "--corpus", "built-in")
+    assert "rookfl model --architecture lstm" in process.communicate(timeout=240)[1]
+    assert process.returncode == 1

@@ -111,5 +111,5 @@ def test_accuracy_ignores_special_tokens():
 
 
 def test_other_model_is_refused():
-    with pytest.raises(IncompatibleJobError, match="lstm-small"):
+    with pytest.raises(IncompatibleJobError, match="--architecture lstm"):
         find_architecture(create_model("small", 1))

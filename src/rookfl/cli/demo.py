@@ -10,6 +10,12 @@ import typer
 
 from rookfl.cli.child_processes import manage_child_processes
 from rookfl.cli.options import CommandError, JsonOption
+from rookfl.cli.text_options import (
+    ArchitectureName,
+    ArchitectureOption,
+    CorpusOption,
+    print_suggestions,
+)
 
 
 def run_demo(
@@ -22,6 +28,8 @@ def run_demo(
             help="Number of versions to publish. Default: depends on the number of cores.",
         ),
     ] = None,
+    corpus_name: CorpusOption = None,
+    architecture: ArchitectureOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Start a cluster and simulated phones, train a model, and verify every version."""
@@ -33,8 +41,16 @@ def run_demo(
     from rookfl.cluster.local import LocalCluster
     from rookfl.core.verification import VerificationError
     from rookfl.simulator.simulation import SimulationError
+    from rookfl.simulator.text.models import ARCHITECTURES
+    from rookfl.simulator.workloads import TextWorkload
 
-    plan = create_demo_plan(len(os.sched_getaffinity(0)), round_count)
+    text = None
+    if corpus_name is not None:
+        preset = f"{architecture or ArchitectureName.LSTM}-small"
+        text = TextWorkload(ARCHITECTURES[preset], corpus_name)
+    elif architecture:
+        raise CommandError("--architecture requires --corpus")
+    plan = create_demo_plan(len(os.sched_getaffinity(0)), round_count, text)
     with (
         manage_child_processes(),
         DemoDisplay(plan, use_stderr=as_json) as display,
@@ -58,3 +74,6 @@ def run_demo(
             f"each with at least {result.min_update_count:,} updates. "
             f"Held-out accuracy: {result.initial_accuracy:.1f}% to {result.accuracy:.1f}%."
         )
+        if result.suggestions:
+            typer.echo("\nThe model's suggestions for the next word:")
+            print_suggestions(result.suggestions)

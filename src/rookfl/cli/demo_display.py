@@ -9,8 +9,10 @@ from rich.progress import BarColumn, MofNCompleteColumn, Progress, TextColumn
 from rookfl.cli.demo_plan import DemoPlan
 from rookfl.cluster.local import LocalCluster
 from rookfl.protocol.operator import JobStatus
+from rookfl.simulator.text.corpus import BUILT_IN_CORPUS
+from rookfl.simulator.text.sources import CREDITS
 
-_HEADER = "VERSION  SECONDS  UPDATES  ACCURACY  WORST DIALECT  VERIFIED"
+_HEADER = "VERSION  SECONDS  UPDATES  ACCURACY  {:>13}  VERIFIED"
 
 
 class DemoDisplay:
@@ -39,6 +41,9 @@ class DemoDisplay:
             f"Transfers are paced as for an 8 MB model, at {plan.scenario.time_scale:.3g} times "
             "real time."
         )
+        if plan.workload.corpus_name == BUILT_IN_CORPUS:
+            for source, credit in CREDITS.items():
+                self._console.print(f"Source {source}: {credit}.")
         self._progress.start()
         return self
 
@@ -46,11 +51,12 @@ class DemoDisplay:
         self._progress.stop()
 
     def print_cluster(self, cluster: LocalCluster) -> None:
+        worst_column = "WORST SOURCE" if self._plan.workload.corpus_name else "WORST DIALECT"
         # The output may end up in a log, so it names the token's command and not the token.
         self._console.print(
             f"Dashboard: {cluster.operator_urls[0]}/dashboard/\nSign in with the output of: "
             f"rookfl secret show monitoring.token --cluster {shlex.quote(str(cluster.directory))}"
-            f"\n\n{_HEADER}"
+            f"\n\n{_HEADER.format(worst_column)}"
         )
 
     def show_job(self, job: JobStatus) -> None:

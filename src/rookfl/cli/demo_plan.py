@@ -3,7 +3,9 @@
 from dataclasses import dataclass
 
 from rookfl.core.config import JobConfig, WhitenedConfig
-from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.scenario import Group, Scenario
+from rookfl.simulator.text.phones import WRITER_GROUP
+from rookfl.simulator.workloads import SyntheticWorkload, TextWorkload, Workload
 
 _COHORT_SIZE = 6000
 _QUORUM = 3000
@@ -22,9 +24,12 @@ class DemoPlan:
     node_timeout_seconds: float
     job: JobConfig
     scenario: Scenario
+    workload: Workload
 
 
-def create_demo_plan(core_count: int, round_count: int | None) -> DemoPlan:
+def create_demo_plan(
+    core_count: int, round_count: int | None, text: TextWorkload | None
+) -> DemoPlan:
     # Up to 16 cores, a round is limited by CPU time, and its duration grows by this factor.
     slowdown = max(1.0, 16 / core_count)
     round_count = round_count or max(5, round(35 / slowdown))
@@ -53,5 +58,7 @@ def create_demo_plan(core_count: int, round_count: int | None) -> DemoPlan:
             ramp_up_seconds=30,
             session_seconds=86_400,
             emulated_model_size=_EMULATED_MODEL_SIZE,
+            groups=(WRITER_GROUP if text else Group(),),
         ),
+        workload=text or SyntheticWorkload("small", Scenario()),
     )

@@ -13,17 +13,16 @@ from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.tensors import decode_tensors, encode_tensors
-from rookfl.simulator.language import Language
-from rookfl.simulator.model import compute_accuracies, create_model
 from rookfl.simulator.participation import Target
 from rookfl.simulator.simulation import Simulation
+from rookfl.simulator.workloads import TextWorkload
 
 _JOB_ID = "keyboard"
 _POLL_INTERVAL_SECONDS = 0.2
 _MAX_ATTEMPT_COUNT = 5
 
 
-class DemoResult(Struct, frozen=True):
+class DemoResult(Struct, frozen=True, omit_defaults=True):
     """Accuracies are in percent. Counts exclude the initial version."""
 
     published_count: int
@@ -31,6 +30,7 @@ class DemoResult(Struct, frozen=True):
     min_update_count: int
     initial_accuracy: float
     accuracy: float
+    suggestions: dict[str, list[str]] | None = None
 
 
 async def train_demo_model(
@@ -39,10 +39,12 @@ async def train_demo_model(
     # BLAS threads spin while they wait, which would take cores from the cluster.
     threadpool_limits(1)
     target = Target(cluster.device_urls, _JOB_ID, cluster.device_key)
-    simulation = Simulation(plan.scenario, target, plan.simulator_process_count)
+    simulation = Simulation(
+        plan.scenario, target, plan.simulator_process_count, corpus_name=plan.workload.corpus_name
+    )
     async with HttpTransport() as transport:
         operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
-        model_content = encode_tensors(create_model("small", plan.scenario.seed))
+        model_content = encode_tensors(plan.workload.create_model(plan.scenario.seed))
         await operator.create_job(_JOB_ID, plan.job, model_content)
         try:
             async with asyncio.TaskGroup() as tasks:
@@ -57,25 +59,27 @@ async def train_demo_model(
 async def _check_versions(
     plan: DemoPlan, operator: OperatorClient, display: DemoDisplay
 ) -> DemoResult:
-    held_out_set = Language(plan.scenario.language_seed).generate_held_out_set()
+    workload = plan.workload
     blob_cache: dict[str, bytes] = {}
     verifications, accuracies = [], []
     for version in range(plan.round_count + 1):
         await _wait_for_version(plan, operator, display, version)
         verification = await operator.verify_version(_JOB_ID, version, blob_cache)
         model = decode_tensors(await operator.get_model(_JOB_ID, version))
-        dialect_accuracies = await asyncio.to_thread(compute_accuracies, model, held_out_set)
+        dialect_accuracies = await asyncio.to_thread(workload.compute_accuracies, model)
         verifications.append(verification)
         accuracies.append(statistics.fmean(dialect_accuracies))
         display.print_version(
             version, verification.update_count, accuracies[-1], min(dialect_accuracies)
         )
+    suggestions = workload.suggest_words(model) if isinstance(workload, TextWorkload) else None
     return DemoResult(
         published_count=(await operator.get_job(_JOB_ID)).latest.version,
         verified_count=sum(verification.is_rederived for verification in verifications[1:]),
         min_update_count=min(verification.update_count for verification in verifications[1:]),
         initial_accuracy=round(accuracies[0], 2),
         accuracy=round(accuracies[-1], 2),
+        suggestions=suggestions,
     )
 
 

@@ -8,6 +8,7 @@ from rookfl.cli import (
     backup,
     demo,
     deployment,
+    evaluate,
     job,
     model,
     openapi,
@@ -22,6 +23,7 @@ from rookfl.cli.options import CommandError
 from rookfl.cluster.errors import ClusterError
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ProtocolError
+from rookfl.simulator.text.records import CorpusError
 
 app = typer.Typer(
     help="Fault-tolerant coordinator for synchronous cross-device federated training.",
@@ -43,6 +45,7 @@ app.command("verify")(verify.verify_job)
 app.command("token")(token.print_token)
 app.command("openapi")(openapi.print_description)
 app.command("model")(model.write_model)
+app.command("evaluate")(evaluate.evaluate_model)
 app.command("simulate")(simulate.simulate_phones)
 app.command("demo")(demo.run_demo)
 
@@ -50,5 +53,5 @@ app.command("demo")(demo.run_demo)
 def run_cli() -> None:
     try:
         app(prog_name="rookfl")
-    except (ClusterError, CommandError, ConfigError, OSError, ProtocolError) as error:
+    except (ClusterError, CommandError, ConfigError, CorpusError, OSError, ProtocolError) as error:
         sys.exit(f"error: {error}")

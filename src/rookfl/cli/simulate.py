@@ -21,6 +21,7 @@ from rookfl.cli.options import (
     JsonOption,
     resolve_device_connection,
 )
+from rookfl.cli.text_options import CorpusOption
 from rookfl.protocol.config_files import read_config
 
 if TYPE_CHECKING:
@@ -41,6 +42,7 @@ def simulate_phones(
             help="Each phone calls FUNCTION(model, settings, phone). Default: the built-in model.",
         ),
     ] = None,
+    corpus_name: CorpusOption = None,
     process_count: Annotated[
         int | None,
         typer.Option(
@@ -76,6 +78,8 @@ def simulate_phones(
     scenario = read_config(scenario_file, Scenario)
     if training_function is not None:
         scenario = msgspec.structs.replace(scenario, training_function=training_function)
+    if corpus_name is not None and (scenario.training_function or scenario.deltas != "trained"):
+        raise CommandError('--corpus excludes a training function and deltas = "synthetic"')
     # A console script's path lacks the working directory. The processes inherit `sys.path`.
     if scenario.training_function:
         sys.path.append(str(Path.cwd()))
@@ -86,6 +90,7 @@ def simulate_phones(
         Target(connection.urls, job_id, connection.secret, connection.ca_file),
         process_count or min(len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT),
         indices,
+        corpus_name,
     )
     try:
         with manage_child_processes(), contextlib.suppress(KeyboardInterrupt):

@@ -4,11 +4,22 @@ import asyncio
 import pkgutil
 import traceback
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from numpy.typing import NDArray
 
 from rookfl.client.drift import DriftCorrection
-from rookfl.client.training import Update, create_arguments, create_update, encode_delta
-from rookfl.core.tensors import Tensors, get_schema
+from rookfl.client.training import (
+    AssignedTraining,
+    TrainingResult,
+    Update,
+    create_arguments,
+    create_update,
+    encode_delta,
+)
+from rookfl.core.tensors import Tensors, flatten_tensors, get_schema, split_vector
 from rookfl.protocol.device import Assignment
 from rookfl.simulator.model import (
     check_model,
@@ -21,6 +32,9 @@ from rookfl.simulator.model import (
 )
 from rookfl.simulator.population import Behavior, Phone, Population
 from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.simulator.text.corpus import Corpus, count_targets
+from rookfl.simulator.text.models import draw_batches, find_architecture
+from rookfl.simulator.text.phones import draw_windows
 
 # One forward pass of a batch. Over thousands of phones the mean is precise enough.
 _EVALUATED_EXAMPLE_COUNT = 16
@@ -69,11 +83,35 @@ class TrainedDeltaSource(DeltaSource):
         if not training.controls:
             delta = train_model(model, examples, settings, seed)
             return Update(encode_delta(delta, assignment, seed + 1), phone.example_count, metrics)
-        trained = {name: tensor.copy() for name, tensor in base.items()}
-        drift = DriftCorrection(trained, training, lambda: compute_gradients(base, examples))
-        for indices in iterate_batches(len(examples), settings, seed):
-            drift.apply_step(compute_gradients(trained, examples[indices]), settings.learning_rate)
+        batches = [examples[indices] for indices in iterate_batches(len(examples), settings, seed)]
+        drift = _train_with_controls(base, training, compute_gradients, examples, batches)
         result = drift.create_result(phone.example_count, metrics)
+        return create_update(result, model, assignment, seed + 1)
+
+
+class TextDeltaSource(TrainedDeltaSource):
+    def __init__(self, population: Population, corpus: Corpus) -> None:
+        super().__init__(population)
+        self._corpus = corpus
+
+    def _train_phone(
+        self, model: Tensors, assignment: Assignment, phone: Phone, seed: int
+    ) -> Update | None:
+        base, training = create_arguments(model, assignment)
+        architecture, parameters = find_architecture(base), flatten_tensors(base)
+        windows = draw_windows(self._corpus, self._population, phone)
+        metrics = architecture.compute_metrics(parameters, windows)
+        settings = parse_sgd_settings(assignment.training)
+        batches = draw_batches(windows, settings, seed)
+        if training.controls:
+            drift = _train_with_controls(
+                base, training, architecture.compute_gradients, windows, batches
+            )
+            result = drift.create_result(count_targets(windows), metrics)
+        else:
+            delta = architecture.compute_delta(parameters, batches, settings)
+            tensors = split_vector(delta, architecture.schema)
+            result = TrainingResult(tensors, count_targets(windows), is_delta=True, metrics=metrics)
         return create_update(result, model, assignment, seed + 1)
 
 
@@ -125,8 +163,25 @@ class SyntheticDeltaSource(DeltaSource):
         return Update(content, phone.example_count)
 
 
+def _train_with_controls(
+    base: Tensors,
+    training: AssignedTraining,
+    compute_batch_gradients: Callable[[Tensors, NDArray[Any]], Tensors],
+    examples: NDArray[Any],
+    batches: list[NDArray[Any]],
+) -> DriftCorrection:
+    learning_rate = parse_sgd_settings(training).learning_rate
+    trained = {name: tensor.copy() for name, tensor in base.items()}
+    drift = DriftCorrection(trained, training, lambda: compute_batch_gradients(base, examples))
+    for batch in batches:
+        drift.apply_step(compute_batch_gradients(trained, batch), learning_rate)
+    return drift
+
+
 def create_delta_source(population: Population) -> DeltaSource:
     if function_name := population.scenario.training_function:
         return UserDeltaSource(population, function_name)
+    if population.corpus:
+        return TextDeltaSource(population, population.corpus)
     is_trained = population.scenario.deltas == "trained"
     return TrainedDeltaSource(population) if is_trained else SyntheticDeltaSource(population)

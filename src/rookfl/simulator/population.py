@@ -5,12 +5,16 @@ import math
 from bisect import bisect
 from random import Random
 from statistics import NormalDist
+from typing import TYPE_CHECKING
 
 import numpy as np
 from msgspec import Struct
 
 from rookfl.simulator.language import Categorical, Examples, Language
 from rookfl.simulator.scenario import MAX_EXAMPLE_COUNT, Distribution, Group, Scenario
+
+if TYPE_CHECKING:
+    from rookfl.simulator.text.corpus import Corpus
 
 _LINK_CLASS_BOUNDS_MBIT_PER_SECOND = (2, 5, 12)
 # A phone derives its link class from a noisy measurement of its link quality.
@@ -67,7 +71,10 @@ class Behavior(Struct, frozen=True):
 
 
 class Population:
-    def __init__(self, scenario: Scenario) -> None:
+    """With a `corpus`, the phones have its text instead of the synthetic language's."""
+
+    def __init__(self, scenario: Scenario, corpus: "Corpus | None" = None) -> None:
+        self.corpus = corpus
         self.scenario = scenario
         self.language = Language(scenario.language_seed, scenario.language)
         self._group_mix = Categorical([group.share for group in scenario.groups])

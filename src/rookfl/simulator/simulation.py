@@ -9,12 +9,17 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
 from rookfl.client.transport import HttpTransport
+from rookfl.core.control_variates import split_controls
+from rookfl.core.tensors import decode_tensors
 from rookfl.protocol.file_limit import raise_file_limit
 from rookfl.simulator import worker
 from rookfl.simulator.counters import Counters, sum_counters
+from rookfl.simulator.model import IncompatibleJobError
 from rookfl.simulator.participation import Target
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
+from rookfl.simulator.text.corpus import Corpus, load_corpus
+from rookfl.simulator.text.models import find_architecture
 
 _STOP_TIMEOUT_SECONDS = 20.0
 
@@ -35,7 +40,7 @@ class Simulation:
     """Runs the processes in `process_indices`, by default all, out of `process_count`.
 
     Machines that use the same `scenario` and `process_count` with disjoint `process_indices`
-    simulate one population together.
+    simulate one population together. `corpus_name` selects real text, as in `load_corpus`.
     """
 
     def __init__(
@@ -44,8 +49,10 @@ class Simulation:
         target: Target,
         process_count: int,
         process_indices: range | None = None,
+        corpus_name: str | None = None,
     ) -> None:
         self._scenario = scenario
+        self._corpus_name = corpus_name
         self._target = target
         self._process_count = process_count
         self._process_indices = process_indices or range(process_count)
@@ -57,7 +64,7 @@ class Simulation:
 
     async def run(self) -> None:
         """Run until the job finishes or the call is cancelled. No worker outlives the call."""
-        await self._check_target()
+        corpus = await self._prepare_job()
         raise_file_limit()
         # OpenBLAS and PyTorch would start a thread per core in every process.
         os.environ["OPENBLAS_NUM_THREADS"] = os.environ["OMP_NUM_THREADS"] = "1"
@@ -65,7 +72,7 @@ class Simulation:
         multiprocessing.set_forkserver_preload([worker.__name__])
         try:
             for process_index in self._process_indices:
-                self._start_worker(process_index)
+                self._start_worker(process_index, corpus)
                 await asyncio.sleep(0)
             await self._has_ended.wait()
         finally:
@@ -79,19 +86,31 @@ class Simulation:
                     f"{process.process.name} exited with code {process.process.exitcode}"
                 )
 
-    async def _check_target(self) -> None:
-        """Report a wrong URL, key or job ID before any process starts."""
+    async def _prepare_job(self) -> Corpus | None:
+        """Report a wrong URL, key, job ID, model or corpus before any process starts."""
         async with HttpTransport(self._target.ca_file) as transport:
             phone = Population(self._scenario).derive_phone(0)
-            await self._target.create_client(phone, transport).get_latest_version()
+            client = self._target.create_client(phone, transport)
+            version = await client.get_latest_version()
+            if self._corpus_name is None:
+                return None
+            content = await client.download_model(version)
+        try:
+            architecture = find_architecture(split_controls(decode_tensors(content))[0])
+        except IncompatibleJobError as error:
+            raise SimulationError(str(error)) from error
+        corpus = load_corpus(self._corpus_name, architecture.vocabulary_size)
+        # Otherwise every process would compile the kernels during the first round.
+        await asyncio.to_thread(architecture.compile_kernels)
+        return corpus
 
-    def _start_worker(self, process_index: int) -> None:
+    def _start_worker(self, process_index: int, corpus: Corpus | None) -> None:
         context = multiprocessing.get_context("forkserver")
         connection, child_connection = context.Pipe()
         slot_indices = range(process_index, self._scenario.available_count, self._process_count)
         process = context.Process(
             target=worker.run_worker,
-            args=(self._scenario, self._target, slot_indices, child_connection),
+            args=(self._scenario, corpus, self._target, slot_indices, child_connection),
             name=f"simulator process {process_index}",
             daemon=True,
         )

@@ -18,6 +18,7 @@ from rookfl.simulator.participation import Target
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.scheduler import Scheduler
+from rookfl.simulator.text.corpus import Corpus
 
 _REPORT_INTERVAL_SECONDS = 0.5
 # Without it, receipts that are in transit at the stop would be missing from the counters.
@@ -31,13 +32,19 @@ class Report:
     error_message: str | None = None
 
 
-def run_worker(scenario: Scenario, target: Target, slot_indices: range, parent: Connection) -> None:
+def run_worker(
+    scenario: Scenario,
+    corpus: Corpus | None,
+    target: Target,
+    slot_indices: range,
+    parent: Connection,
+) -> None:
     """Run until the job finishes, a signal arrives, or `parent` sends a message or closes."""
-    uvloop.run(_run_slots(scenario, target, slot_indices, parent))
+    uvloop.run(_run_slots(Population(scenario, corpus), target, slot_indices, parent))
 
 
 async def _run_slots(
-    scenario: Scenario, target: Target, slot_indices: range, parent: Connection
+    population: Population, target: Target, slot_indices: range, parent: Connection
 ) -> None:
     # Idle pooled connections need file descriptors too.
     max_task_count = raise_file_limit() // 2
@@ -50,7 +57,7 @@ async def _run_slots(
             parent.send(report)
 
     try:
-        scheduler = Scheduler(Population(scenario), target, transport, slot_indices, max_task_count)
+        scheduler = Scheduler(population, target, transport, slot_indices, max_task_count)
     except TrainingFunctionError as import_error:
         send_report(Report(Counters(), is_final=True, error_message=str(import_error)))
         return

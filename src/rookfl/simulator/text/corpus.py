@@ -30,6 +30,7 @@ _HELD_OUT_FRACTION = 0.1
 _HELD_OUT_WINDOW_COUNT = 4608
 _STYLE_WORD_COUNT = 128
 _STYLE_GROUP_COUNT = 3
+_PREFIX_COUNT = 6
 # Scripts without spaces have one token per character.
 _UNSPACED = r"\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}"
 _WORD = rf"[\p{{L}}\p{{M}}\p{{N}}--[{_UNSPACED}]]+"
@@ -60,6 +61,19 @@ class Corpus:
         first, last = self.author_bounds[author - 1 : author + 1].tolist()
         start = max(first, min(center - example_count // 2, last - example_count - 1))
         return create_windows(self.tokens[start : min(last, start + example_count + 1)])
+
+    def find_common_prefixes(self) -> list[str]:
+        """Return the most common two-word starts of a sentence in each part of the corpus."""
+        prefixes: dict[str, None] = {}
+        for part in np.array_split(self.tokens, _PREFIX_COUNT):
+            pairs = part[np.flatnonzero(part[:-2] == BOUNDARY)[:, None] + np.arange(1, 3)]
+            counts = Counter(
+                " ".join(self.vocabulary[token] for token in pair)
+                for pair in pairs[(pairs >= FIRST_WORD).all(axis=1)].tolist()
+            )
+            unused = (prefix for prefix, _ in counts.most_common() if prefix not in prefixes)
+            prefixes |= dict.fromkeys(itertools.islice(unused, 1))
+        return list(prefixes)
 
 
 def split_words(text: str) -> list[str]:
@@ -120,6 +134,12 @@ def create_corpus(records: Iterable[Record], vocabulary_size: int) -> Corpus:
             name: _sample_windows([tokens[user] for user in group], len(groups))
             for name, group in groups.items()
         }
+        for name, windows in held_out_sets[split].items():
+            if windows[:, 1:].max() < FIRST_WORD:
+                raise CorpusError(
+                    f"the {split} users of {name!r} wrote none of the training users' "
+                    f"{len(vocabulary) - FIRST_WORD} most common words; add more of their text"
+                )
     bounds = np.cumsum([0, *map(len, training)])
     return Corpus(vocabulary, np.concatenate(training), bounds, held_out_sets)
 

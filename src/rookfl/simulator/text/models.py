@@ -6,7 +6,15 @@ from types import ModuleType
 import numpy as np
 from msgspec import structs
 
-from rookfl.core.tensors import FloatVector, Schema, Tensors, get_schema, iterate_slices
+from rookfl.core.tensors import (
+    FloatVector,
+    Schema,
+    Tensors,
+    flatten_tensors,
+    get_schema,
+    iterate_slices,
+    split_vector,
+)
 from rookfl.simulator.model import IncompatibleJobError, SgdSettings, iterate_batches
 from rookfl.simulator.text import lstm, transformer
 from rookfl.simulator.text.corpus import (
@@ -43,6 +51,18 @@ class Architecture:
             else:
                 model[name] = generator.normal(0, shape[1] ** -0.5, shape).astype(np.float32)
         return model
+
+    def compile_kernels(self) -> None:
+        parameters = flatten_tensors(self.create_model(0))
+        windows = create_windows(np.zeros(2, np.int32))
+        self.compute_delta(parameters, [windows], SgdSettings())
+        self.compute_loss(parameters, windows)
+
+    def compute_gradients(self, model: Tensors, windows: Windows) -> Tensors:
+        parameters = flatten_tensors(model)
+        gradient = np.zeros_like(parameters)
+        self.add_gradient(parameters, gradient, windows)
+        return split_vector(gradient, self.schema)
 
     def add_gradient(
         self, parameters: FloatVector, total: FloatVector, windows: Windows, scale: float = 1.0
@@ -88,6 +108,13 @@ class Architecture:
             total -= logits[np.arange(len(targets)), targets].sum(dtype=float)
         return float(total) / count_targets(windows)
 
+    def compute_metrics(self, parameters: FloatVector, windows: Windows) -> dict[str, float]:
+        """Evaluate a phone's first window. Over thousands of phones the mean is precise enough."""
+        return {
+            "accuracy": self.compute_accuracy(parameters, windows[:1]),
+            "loss": self.compute_loss(parameters, windows[:1]),
+        }
+
     def suggest_words(
         self, parameters: FloatVector, vocabulary: list[str], prefix: str, count: int = 3
     ) -> list[str]:
@@ -115,8 +142,8 @@ def find_architecture(model: Tensors) -> Architecture:
         if architecture.schema == schema:
             return architecture
     raise IncompatibleJobError(
-        "the job's model cannot train on a corpus; create the job from the output of "
-        f"`rookfl model --preset` with one of {', '.join(ARCHITECTURES)}"
+        "the model is not a keyboard model for real text; create one with "
+        "`rookfl model --architecture lstm` or `--architecture transformer`"
     )
 
 
