@@ -26,18 +26,25 @@ from rookfl.core.rounds import Phase, Round
 from rookfl.core.tensors import compute_digest
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.transactions import Entry, MetadataStore, Reply
 from rookfl.storage.view import ClusterView
 
 UPDATE_COUNT = 3600
 STRATA = [f"region-{index // 4}/{index % 4}" for index in range(32)]
 
 
-class ReadOnlyStore:
+class ReadOnlyStore(MetadataStore):
     def __init__(self, values):
         self._values = {key: records.encode_record(value) for key, value in values.items()}
 
-    async def transact(self, transaction):
-        return {k: v for k, v in self._values.items() if k.startswith(transaction.read_prefix)}
+    async def run_transaction(self, transaction):
+        entries = [
+            Entry(key, value, revision=1)
+            for key_range in transaction.read_ranges
+            for key, value in self._values.items()
+            if key_range.start <= key < key_range.end
+        ]
+        return Reply(entries, revision=1, is_applied=True)
 
 
 def write_versions(directory, version_count):

@@ -23,9 +23,10 @@ from benchmarks.harness import BenchmarkJob, EncodingOption
 from benchmarks.instant_phones import JOB_ID, Phone
 from benchmarks.paced_phones import Timeline, sleep_until
 from rookfl.cluster.local import LocalCluster
-from rookfl.storage.etcd import EtcdStore, Transaction
+from rookfl.storage.etcd import EtcdStore
 from rookfl.storage.records import STATE_PREFIX
 from rookfl.storage.snapshot import decode_snapshot
+from rookfl.storage.transactions import Transaction
 
 _PEAK_UPLOAD_FRACTION = 0.55
 

@@ -4,7 +4,8 @@ import aiohttp
 
 from rookfl.core.manifest import VersionRecord
 from rookfl.storage import records
-from rookfl.storage.etcd import EtcdStore, Transaction
+from rookfl.storage.etcd import EtcdStore
+from rookfl.storage.transactions import Transaction
 from rookfl.storage.view import read_versions
 
 

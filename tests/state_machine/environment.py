@@ -1,6 +1,7 @@
 """In-memory etcd, network and disks around the real aggregator and coordinator logic."""
 
 import asyncio
+import bisect
 import contextvars
 import itertools
 import logging
@@ -12,6 +13,7 @@ from rookfl.coordinator.service import Coordinator
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.storage import records
+from rookfl.storage.transactions import Entry, MetadataStore, Reply
 from rookfl.storage.view import ClusterView
 from tests.state_machine.virtual_loop import Process
 
@@ -54,14 +56,14 @@ class Host:
     service: Aggregator | Coordinator | None = None
 
 
-class Connection:
+class Connection(MetadataStore):
     """A host's `MetadataStore` and `PeerTransport`."""
 
     def __init__(self, environment, name):
         self._environment = environment
         self._name = name
 
-    async def transact(self, transaction):
+    async def run_transaction(self, transaction):
         async def apply():
             return self._environment.apply_transaction(transaction)
 
@@ -96,6 +98,7 @@ class Environment:
         self.rng = rng
         self.anomaly_rate = anomaly_rate
         self.values = {}
+        self.revision, self.key_revisions = 0, {}
         self.blocked_links = set()
         # Called with the values before and after each write, and before each message is delivered.
         self.write_listeners = []
@@ -166,15 +169,26 @@ class Environment:
 
     def apply_transaction(self, transaction):
         before = self.values
-        if all(before.get(key) == value for key, value in transaction.expected.items()):
-            prefixes = tuple(transaction.delete_prefixes)
-            self.values = {k: v for k, v in before.items() if not k.startswith(prefixes)}
-            self.values.update(transaction.puts)
+        is_applied = all(before.get(key) == value for key, value in transaction.expected.items())
+        if is_applied:
+            self.revision += 1
+            self.values = before | transaction.puts
+            self.key_revisions |= dict.fromkeys(transaction.puts, self.revision)
+            if prefixes := tuple(transaction.delete_prefixes):
+                self.values = {k: v for k, v in self.values.items() if not k.startswith(prefixes)}
+            for key in transaction.delete_keys:
+                self.values.pop(key, None)
             if transaction.expected:
                 for listener in self.write_listeners:
                     listener(before, self.values)
-        prefix = transaction.read_prefix
-        return {key: self.values[key] for key in sorted(self.values) if key.startswith(prefix)}
+        keys = sorted(self.values)
+        entries = [
+            Entry(key, self.values[key] if max_value_size else b"", self.key_revisions[key])
+            for start, end, max_value_size, min_revision in transaction.read_ranges
+            for key in keys[bisect.bisect_left(keys, start) : bisect.bisect_left(keys, end)]
+            if self.key_revisions.setdefault(key, self.revision) >= min_revision
+        ]
+        return Reply(entries, self.revision, is_applied)
 
     async def send(self, source, target, handler, timeout_seconds):
         loop = asyncio.get_running_loop()

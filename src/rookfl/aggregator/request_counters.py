@@ -7,8 +7,16 @@ import re
 from collections import defaultdict
 
 from rookfl.protocol import device
-from rookfl.server.activity import Activity, Attempt, AttemptKey, RequestCounts, is_recent_attempt
-from rookfl.storage.snapshot import Snapshot
+from rookfl.server.activity import (
+    MAX_ATTEMPT_COUNT,
+    Activity,
+    Attempt,
+    AttemptKey,
+    RequestCounts,
+    is_recent_attempt,
+    list_expired_attempts,
+)
+from rookfl.storage.records import Job
 from rookfl.storage.view import ClusterView
 
 _UPDATE_PATH_PATTERN = re.compile(
@@ -28,7 +36,7 @@ class RequestCounters:
         self._rounds: dict[AttemptKey, RequestCounts] = {}
         self._changed_at: dict[AttemptKey, int] = {}
         self._sequence = 0
-        view.events.listeners.append(self._discard_old_rounds)
+        view.events.job_listeners.append(self._discard_old_rounds)
 
     def count_download(self, job_id: str) -> None:
         """Count a model whose last byte has been sent. A download names no round."""
@@ -56,9 +64,16 @@ class RequestCounters:
 
     def _modify_round(self, key: AttemptKey) -> RequestCounts:
         self._sequence += 1
+        self._changed_at.pop(key, None)
         self._changed_at[key] = self._sequence
+        if len(self._changed_at) > MAX_ATTEMPT_COUNT:
+            self._discard_round(next(iter(self._changed_at)))
         return self._rounds.setdefault(key, RequestCounts())
 
-    def _discard_old_rounds(self, snapshot: Snapshot) -> None:
-        for key in [key for key in self._rounds if not is_recent_attempt(snapshot, key)]:
-            del self._rounds[key], self._changed_at[key]
+    def _discard_old_rounds(self, job_id: str, before: Job | None, after: Job | None) -> None:
+        for key in list_expired_attempts(before, after):
+            self._discard_round(key)
+
+    def _discard_round(self, key: AttemptKey) -> None:
+        self._rounds.pop(key, None)
+        self._changed_at.pop(key, None)

@@ -21,7 +21,8 @@ from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.etcd import EtcdStore, Transaction
+from rookfl.storage.etcd import EtcdStore
+from rookfl.storage.transactions import Transaction
 from rookfl.storage.view import read_versions
 
 _START_TIMEOUT_SECONDS = 120.0

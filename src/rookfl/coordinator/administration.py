@@ -23,7 +23,6 @@ from rookfl.server.listener import parse_integer
 from rookfl.server.runtime import NodeRuntime
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId
-from rookfl.storage.etcd import Transaction
 from rookfl.storage.peers import PutBlob
 from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
@@ -67,8 +66,7 @@ class AdministrationRoutes:
         if any(records.get_node_name(head.owner) == name for head in heads):
             raise UnavailableError(f"{name} still owns a shard; wait until its round ends")
         keys = [records.NODE_PREFIX + name, records.HEARTBEAT_PREFIX + name]
-        transaction = Transaction(keys[0], snapshot.get_expected(*keys), delete_keys=keys)
-        if keys[0] in await self._runtime.store.transact(transaction):
+        if name in (await self._view.commit(snapshot.get_expected(*keys), {}, (), keys)).nodes:
             raise UnavailableError(f"{name} is running; stop it first")
         logger.info("removed the registration of %s", name)
         return create_json_response({})

@@ -74,6 +74,7 @@ class JobDriver:
         self._reducer = ShardReducer(view, transport)
         self._plugin_process = PluginProcess(plugin_timeout_seconds)
         self._wait_reported_at = 0.0
+        self._had_candidates = False
         self._quorum_reached_at: float | None = None
         self._holders_missing_since: float | None = None
 
@@ -176,6 +177,9 @@ class JobDriver:
     def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
         if job.selecting_round is None:
             return False
+        if self._had_candidates:
+            # Each heartbeat of an aggregator with many jobs lists only some of them.
+            return True
         # A heartbeat takes up to three polls to report the devices that arrive after a round.
         idle_since = max(r.phase_started_at for r in [job.selecting_round, *job.ended_rounds])
         return self._view.get_time() < idle_since + self._view.timeout_seconds or any(
@@ -191,6 +195,7 @@ class JobDriver:
             request = peers.GetCandidates(self._job_id, round_id)
             for reply in await self._call_aggregators(request):
                 candidates |= msgspec.msgpack.decode(reply, type=dict[bytes, str])
+        self._had_candidates = bool(candidates)
         return candidates
 
     async def _call_aggregators(self, request: peers.PeerRequest) -> list[bytes]:

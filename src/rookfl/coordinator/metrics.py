@@ -26,18 +26,24 @@ class CoordinatorCollector(Collector):
         self._history = history
         self._outlier_metrics = OutlierMetrics()
         self._evaluations: dict[tuple[str, str], float] = {}
+        # By the digest of each job's latest manifest, so that a scrape reads only new ones.
+        self._means: dict[str, dict[str, float]] = {}
 
     async def load_evaluations(self) -> None:
         """Read the latest manifests, which `collect` cannot wait for."""
-        evaluations = {}
+        evaluations, means = {}, {}
         for job in self._view.snapshot.jobs.values():
             # The means of a private job have no noise, so only an operator may read them.
             if job.config.privacy:
                 continue
-            if details := await self._history.load_details(job, job.latest.version):
-                for name, summary in details.evaluation.items():
-                    evaluations[job.job_id, name] = summary.mean
-        self._evaluations = evaluations
+            digest = job.latest.manifest_digest
+            if digest in self._means:
+                means[digest] = self._means[digest]
+            elif details := await self._history.load_details(job, job.latest.version):
+                means[digest] = {name: item.mean for name, item in details.evaluation.items()}
+            for name, mean in means.get(digest, {}).items():
+                evaluations[job.job_id, name] = mean
+        self._evaluations, self._means = evaluations, means
 
     def collect(self) -> Iterator[Metric]:
         view, monitor = self._view, self._monitor

@@ -13,6 +13,8 @@ from rookfl.storage.records import Job, Node, ShardHead, get_domain_ranks
 
 _SERVED_VERSION_COUNT = 4
 _ENDED_ROUND_COUNT = 16
+# One transaction writes all heads, so their size must not grow with the number of aggregators.
+_INITIAL_HOLDER_COUNT = 16
 
 
 def create_job(job_id: str, salt: str, config: JobConfig, record: VersionRecord, now: float) -> Job:
@@ -63,7 +65,8 @@ def add_version(job: Job, record: VersionRecord) -> Job:
 def open_round(
     job: Job, selecting: Round, invited_count: int, aggregators: Mapping[str, Node], now: float
 ) -> tuple[Job, list[ShardHead]]:
-    owners = interleave_domains(aggregators)[: job.config.max_shard_count]
+    instances = interleave_domains(aggregators)
+    owners = instances[: job.config.max_shard_count]
     round_ = advance_round(
         selecting,
         Phase.OPEN,
@@ -81,7 +84,7 @@ def open_round(
             round_id=round_.round_id,
             index=index,
             owner=owner,
-            holders=list(aggregators),
+            holders=(instances[index:] + instances[:index])[:_INITIAL_HOLDER_COUNT],
         )
         for index, owner in enumerate(owners)
     ]

@@ -63,6 +63,8 @@ class Attempt(Struct):
 
 # A job ID and a round ID.
 AttemptKey = tuple[str, int]
+# Over all jobs. A node discards the attempt that changed least recently.
+MAX_ATTEMPT_COUNT = 1024
 
 
 class Activity(Struct):
@@ -82,6 +84,15 @@ def is_recent_attempt(snapshot: Snapshot, key: AttemptKey) -> bool:
     job = snapshot.jobs.get(key[0])
     rounds = list_recent_rounds(job) if job else []
     return bool(rounds) and rounds[0].round_id <= key[1] <= rounds[-1].round_id
+
+
+def list_expired_attempts(before: Job | None, after: Job | None) -> list[AttemptKey]:
+    """Return the attempts that a change of a job's record has removed from it."""
+    if before is None:
+        return []
+    retained_ids = {round_.round_id for round_ in list_recent_rounds(after)} if after else set()
+    round_ids = (round_.round_id for round_ in list_recent_rounds(before))
+    return [(before.job_id, round_id) for round_id in round_ids if round_id not in retained_ids]
 
 
 def merge_attempts(first: Attempt, second: Attempt) -> Attempt:

@@ -1,7 +1,7 @@
 """The keys and values that the cluster keeps in etcd. Values are MessagePack.
 
-Every node reads all keys under `STATE_PREFIX` several times a second, so large or numerous
-values live outside it.
+Every node keeps a copy of all keys under `STATE_PREFIX`, so large or numerous values live
+outside it.
 """
 
 from collections import Counter
@@ -26,6 +26,23 @@ NODE_PREFIX = "state/nodes/"
 HEARTBEAT_PREFIX = "state/heartbeats/"
 JOB_PREFIX = "state/jobs/"
 SHARD_PREFIX = "state/shards/"
+CHANGE_PREFIX = "changes/"
+
+# Of the values that one transaction compares and writes. etcd accepts 1.5 MiB, keys included.
+MAX_TRANSACTION_SIZE = 1500 * 1024
+# By prefix. Valid settings stay below these, which let a reader bound the size of a reply.
+_MAX_VALUE_SIZES = {
+    HEARTBEAT_PREFIX: 24 * 1024,
+    SHARD_PREFIX: 48 * 1024,
+    NODE_PREFIX: 48 * 1024,
+    "versions/": 2 * 1024,
+    "invitations/": MAX_TRANSACTION_SIZE,
+    "": 128 * 1024,
+}
+
+
+class OversizedRecordError(ValueError):
+    """A write would exceed a size limit, and was not sent to etcd."""
 
 
 class Leader(Struct, frozen=True):
@@ -169,7 +186,7 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     owner: str
     sequence: int = 0
     digest: str | None = None
-    # The instances that hold the checkpoint. Before the first one: those alive at the opening.
+    # The instances that hold the checkpoint. Before the first one: some that were ready.
     holders: list[str]
     update_count: int = 0
     stratum_update_counts: dict[str, int] = msgspec.field(default_factory=dict)
@@ -180,6 +197,10 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def key(self) -> str:
         return format_shard_key(self.job_id, self.index)
+
+
+def get_max_value_size(key: str) -> int:
+    return next(size for prefix, size in _MAX_VALUE_SIZES.items() if key.startswith(prefix))
 
 
 def encode_record(record: object) -> bytes:

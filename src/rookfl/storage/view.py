@@ -11,12 +11,13 @@ from rookfl.core.config import FORMAT_VERSION
 from rookfl.core.manifest import VersionRecord
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import records
-from rookfl.storage.etcd import MetadataStore, Transaction
 from rookfl.storage.events import SnapshotEvents
 from rookfl.storage.liveness import ClusterClock, FailureDetector
 from rookfl.storage.records import Heartbeat, Invitation, Job, Node, encode_record
+from rookfl.storage.replica import Changes, StateReplica
 from rookfl.storage.signals import wait_for_event
 from rookfl.storage.snapshot import Snapshot, update_snapshot
+from rookfl.storage.transactions import MetadataStore, Transaction
 
 logger = logging.getLogger(__name__)
 
@@ -52,7 +53,10 @@ class ClusterView:
         self._loop = asyncio.get_running_loop()
         self._clock = ClusterClock(self._loop.time())
         self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
+        self._replica = StateReplica(store)
         self._lock = asyncio.Lock()
+        # Commits queue here, so that a heartbeat waits for at most one of them.
+        self._commit_lock = asyncio.Lock()
         self._read_requested = asyncio.Event()
         self._started_count = 0
         self._snapshot_number = 0
@@ -74,7 +78,7 @@ class ClusterView:
         while True:
             self._read_requested.clear()
             try:
-                await self.commit({}, self._create_heartbeat())
+                await self._run_transaction(Transaction((), puts=self._create_heartbeat()))
             except UnavailableError:
                 await asyncio.sleep(RETRY_SECONDS)
                 continue
@@ -115,14 +119,20 @@ class ClusterView:
         expected: Mapping[str, bytes | None],
         puts: Mapping[str, object],
         delete_prefixes: Sequence[str] = (),
+        delete_keys: Sequence[str] = (),
     ) -> Snapshot:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
         encoded = {key: encode_record(record) for key, record in puts.items()}
-        transaction = Transaction(records.STATE_PREFIX, expected, encoded, delete_prefixes)
+        async with self._commit_lock:
+            return await self._run_transaction(
+                Transaction((), expected, encoded, delete_prefixes, delete_keys)
+            )
+
+    async def _run_transaction(self, writes: Transaction) -> Snapshot:
         async with self._lock:
             self._started_count += 1
             try:
-                values = await self.store.transact(transaction)
+                changes = await self._replica.run_transaction(writes, self.snapshot)
             except UnavailableError as error:
                 if self._error is None:
                     logger.warning("lost the connection to etcd: %s", error)
@@ -130,7 +140,7 @@ class ClusterView:
                 self._error = error
                 self.changed.notify()
                 raise
-            self._adopt_values(values)
+            self._adopt_changes(changes)
             return self.snapshot
 
     async def read_version(self, job: Job, version: int) -> VersionRecord:
@@ -159,7 +169,7 @@ class ClusterView:
             raise UnavailableError(f"round {round_id} of job {job_id!r} has ended")
         return msgspec.msgpack.decode(content, type=Invitation)
 
-    def _create_heartbeat(self) -> dict[str, object]:
+    def _create_heartbeat(self) -> dict[str, bytes]:
         # Before the first read the cluster time is unknown, and writing it would overwrite this
         # node's last heartbeat, which may hold the highest time. After an error, a node whose
         # requests reach etcd but whose replies are lost must not look alive.
@@ -181,17 +191,14 @@ class ClusterView:
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
             puts[records.NODE_PREFIX + node.name] = node
-        return puts
+        return {key: encode_record(record) for key, record in puts.items()}
 
-    def _adopt_values(self, values: Mapping[str, bytes]) -> None:
+    def _adopt_changes(self, changes: Changes) -> None:
         if self._error is not None:
             logger.info("connected to etcd")
             self._error = None
         previous = self.snapshot
-        keys = {**previous.values, **values}
-        snapshot = update_snapshot(
-            previous, {k: values.get(k) for k in keys if values.get(k) != previous.values.get(k)}
-        )
+        snapshot = update_snapshot(previous, changes)
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
         self._clock.observe_heartbeats(snapshot.heartbeats.values(), self._loop.time())

@@ -1,14 +1,15 @@
 """A coordinator's copy of the monitoring records. No I/O and no clock."""
 
 from rookfl.server.activity import (
+    MAX_ATTEMPT_COUNT,
     Activity,
     Attempt,
     AttemptKey,
     Event,
-    is_recent_attempt,
+    list_expired_attempts,
     merge_attempts,
 )
-from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.records import Job
 
 MAX_EVENT_COUNT = 200
 
@@ -31,8 +32,11 @@ class ActivityStore:
     def merge_attempt(self, key: AttemptKey, attempt: Attempt) -> None:
         merged = merge_attempts(self.attempts.get(key, Attempt()), attempt)
         if merged != self.attempts.get(key):
+            self._discard_attempt(key)
             self.attempts[key] = merged
             self._record_change(key)
+        if len(self.attempts) > MAX_ATTEMPT_COUNT:
+            self._discard_attempt(next(iter(self.attempts)))
 
     def merge_event(self, key: str, event: Event) -> None:
         """Keep the earliest observation: an observer that was cut off notices a change late."""
@@ -43,9 +47,9 @@ class ActivityStore:
             oldest = min(self.events, key=lambda name: self.events[name].unix_time)
             del self.events[oldest], self._changed_at[oldest]
 
-    def discard_old_attempts(self, snapshot: Snapshot) -> None:
-        for key in [key for key in self.attempts if not is_recent_attempt(snapshot, key)]:
-            del self.attempts[key], self._changed_at[key]
+    def discard_old_attempts(self, job_id: str, before: Job | None, after: Job | None) -> None:
+        for key in list_expired_attempts(before, after):
+            self._discard_attempt(key)
 
     def get_activity(self, sequence: int) -> Activity:
         """Return the records that changed after `sequence`."""
@@ -55,6 +59,10 @@ class ActivityStore:
             {key: attempt for key, attempt in self.attempts.items() if changed_at[key] > sequence},
             {key: event for key, event in self.events.items() if changed_at[key] > sequence},
         )
+
+    def _discard_attempt(self, key: AttemptKey) -> None:
+        self.attempts.pop(key, None)
+        self._changed_at.pop(key, None)
 
     def _record_change(self, key: AttemptKey | str) -> None:
         self.sequence += 1

@@ -46,6 +46,7 @@ class ActivityMonitor:
         self._sequences: dict[str, int] = {}
         self._load_records()
         view.events.listeners.append(self._observe_snapshot)
+        view.events.job_listeners.append(self.store.discard_old_attempts)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as task_group:
@@ -71,17 +72,17 @@ class ActivityMonitor:
                 self._record_event(change)
             self._count_ended_rounds(before, snapshot)
         self.observed_at = now
-        self.store.discard_old_attempts(snapshot)
-        for job_id, heads in snapshot.shard_heads.items():
-            if heads != before.shard_heads.get(job_id):
+        for job_id in snapshot.changed_job_ids:
+            heads = snapshot.shard_heads.get(job_id)
+            if heads and heads != before.shard_heads.get(job_id):
                 update_counts = snapshot.get_stratum_update_counts(job_id)
                 abort_count = snapshot.get_progress(job_id).abort_count
                 attempt = Attempt(abort_count, stratum_update_counts=update_counts)
                 self.store.merge_attempt((job_id, heads[0].round_id), attempt)
 
     def _count_ended_rounds(self, before: Snapshot, after: Snapshot) -> None:
-        for job_id, job in after.jobs.items():
-            for round_ in reversed(job.ended_rounds):
+        for job_id in after.jobs.keys() & after.changed_job_ids:
+            for round_ in reversed(after.jobs[job_id].ended_rounds):
                 if job_id in before.jobs and before.jobs[job_id].has_round_ended(round_.round_id):
                     break
                 self.round_counts[job_id, round_.phase] += 1

@@ -1,0 +1,120 @@
+"""What a round costs among many stored and active jobs.
+
+Usage: python -m benchmarks.many_jobs --stored-count 1000 --active-count 20
+Compare it with `--stored-count 1 --active-count 1`. The model is tiny and the cohort small, so
+coordination is nearly all of the cost. A third each of the inactive jobs is paused, stopped, and
+running without devices.
+"""
+
+import asyncio
+import statistics
+import time
+
+import numpy as np
+import typer
+import uvloop
+
+from benchmarks.harness import create_job_config, report_summary, start_cluster
+from benchmarks.server_meter import ServerMeter
+from rookfl.client import AsyncDeviceClient, HttpTransport, OperatorClient, issue_device_token
+from rookfl.core.config import AverageConfig
+from rookfl.core.tensors import decode_tensors, encode_tensors
+
+COHORT_SIZE = 8
+ONES = encode_tensors({"w": np.ones(16, np.float32)})
+# Until then, a new job without devices still polls for them.
+SETTLING_SECONDS = 10
+
+
+async def create_jobs(operator, active_ids, inactive_ids, settings_size):
+    config = create_job_config(
+        COHORT_SIZE,
+        selection_window_seconds=0.2,
+        optimizer=AverageConfig(),
+        adaptive_clipping=False,
+        training={"notes": "x" * settings_size},
+    )
+    request_slots = asyncio.Semaphore(8)
+
+    async def create_job(job_id, command=None):
+        async with request_slots:
+            await operator.create_job(job_id, config, ONES)
+            if command:
+                await command(job_id)
+
+    commands = [operator.pause_job, operator.stop_job, None]
+    await asyncio.gather(
+        *map(create_job, active_ids),
+        *(create_job(job_id, commands[index % 3]) for index, job_id in enumerate(inactive_ids)),
+    )
+
+
+async def run_rounds(cluster, transport, job_id, round_count, training_seconds, delay_seconds):
+    """Return the time between each two consecutive assignments of the whole cohort."""
+    tokens = (issue_device_token(cluster.device_key, str(index)) for index in range(COHORT_SIZE))
+    clients = [AsyncDeviceClient(cluster.device_urls, job_id, token, transport) for token in tokens]
+
+    async def run_device(client):
+        assigned_times = []
+        for _ in range(round_count):
+            assignment = await client.wait_for_assignment()
+            assigned_times.append(time.perf_counter())
+            await asyncio.sleep(training_seconds)
+            await client.upload_update(assignment, ONES, 1)
+            client.completed_round_id = assignment.round_id
+        return assigned_times
+
+    await asyncio.sleep(delay_seconds)
+    return np.diff(np.max(await asyncio.gather(*map(run_device, clients)), axis=0)).tolist()
+
+
+async def measure_rounds(
+    cluster, stored_count, active_count, settings_size, round_count, training_seconds
+):
+    job_ids = [f"job-{index}" for index in range(stored_count)]
+    active_ids, meter = job_ids[:active_count], ServerMeter(cluster)
+    async with HttpTransport() as transport:
+        operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+        await create_jobs(operator, active_ids, job_ids[active_count:], settings_size)
+        await asyncio.sleep(SETTLING_SECONDS)
+        idle_start = meter.get_cpu_seconds()
+        await asyncio.sleep(SETTLING_SECONDS)
+        load_start = meter.get_cpu_seconds()
+        delays = np.linspace(0, training_seconds, active_count, endpoint=False)
+        durations = await asyncio.gather(
+            *(
+                run_rounds(cluster, transport, job_id, round_count, training_seconds, delay)
+                for job_id, delay in zip(active_ids, delays, strict=True)
+            )
+        )
+        cpu_seconds = meter.get_cpu_seconds() - load_start
+        is_verified = len(await operator.list_jobs()) == stored_count
+        for job_id in active_ids:
+            await operator.wait_for_version(job_id, round_count, timeout_seconds=60)
+            model = decode_tensors(await operator.get_model(job_id, round_count))
+            is_verified &= np.allclose(model["w"], 1 + round_count)
+    round_seconds = np.ravel(durations)
+    return {
+        "idle_cores": round((load_start - idle_start) / SETTLING_SECONDS, 3),
+        "cpu_seconds_per_round": round(cpu_seconds / (active_count * round_count), 4),
+        "mean_round_seconds": round(statistics.fmean(round_seconds), 3),
+        "max_round_seconds": round(round_seconds.max(), 3),
+        "verified": is_verified,
+    }
+
+
+def run_benchmark(
+    stored_count: int = 1000,
+    active_count: int = 20,
+    settings_size: int = 6000,
+    round_count: int = 12,
+    training_seconds: float = 2.0,
+) -> None:
+    with start_cluster(aggregator_count=3) as cluster:
+        arguments = stored_count, active_count, settings_size, round_count, training_seconds
+        summary = uvloop.run(measure_rounds(cluster, *arguments))
+    report_summary(summary)
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)
