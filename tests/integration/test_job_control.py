@@ -140,6 +140,9 @@ async def test_repeated_idempotency_key_rolls_back_once(create_job):
     arguments = job, "POST", "rollback", b'{"version": 0}', {"Idempotency-Key": "first"}
     replies = await asyncio.gather(*(send_command(*arguments) for _ in range(4)))
     assert [reply.json["latest"]["version"] for reply in replies] == [2] * 4
+    for _ in range(20):
+        await job.operator.resume_job(job.job_id)
+    assert (await send_command(*arguments)).json["latest"]["version"] == 2
 
 
 async def test_prune_deletes_old_models_everywhere_and_keeps_the_chain(create_job, cluster):
