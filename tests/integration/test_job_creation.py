@@ -7,7 +7,11 @@ import pytest
 from rookfl.client import RefusalError
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.core.tensors import decode_tensors, encode_tensors
+from rookfl.storage.records import LEADER_KEY
+from rookfl.storage.transactions import Transaction
 from tests.integration.harness import INITIAL_MODEL, Job, create_config, encode_values
+from tests.integration.test_isolation import connect_store
+from tests.integration.test_state_replica import create_registration
 
 
 @pytest.mark.parametrize("dtype", [np.float16, ml_dtypes.bfloat16, np.float64])
@@ -89,18 +93,22 @@ async def test_creation_is_idempotent_and_never_replaces_a_job(create_job):
     assert await job.wait_for_values(1) == {"a": [2, 3], "b": [11]}
 
 
-async def test_job_that_would_overflow_an_etcd_reply_is_refused(
+async def test_state_that_would_overflow_the_reply_to_a_format_2_node_is_refused(
     create_cluster, create_job, transport, tmp_path
 ):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2, domain_count=2)
-    config = create_config(1, 1, training={"notes": "x" * 15_000})
+    config = create_config(2, 2, training={"notes": "x" * 15_000})
     first_job = Job(cluster, transport)
     await first_job.create(config)
-    with pytest.raises(RefusalError, match="another cluster"):
+    async with connect_store(cluster) as store:
+        await store.transact(Transaction(LEADER_KEY, puts=create_registration("old", 2)))
+    with pytest.raises(RefusalError, match="until every node is upgraded"):
         for _ in range(300):
             await Job(cluster, transport).create(config)
     other_job, directory = await create_job(cohort_size=1, quorum=1), tmp_path / "backup"
     await back_up_job(other_job.operator, other_job.job_id, directory)
-    with pytest.raises(RefusalError, match="another cluster"):
+    with pytest.raises(RefusalError, match="until every node is upgraded"):
+        await first_job.operator.update_config(first_job.job_id, {"training": {"more": "x"}})
+    with pytest.raises(RefusalError, match="every node"):
         await restore_job(first_job.operator, other_job.job_id, directory, 0, last_round_id=10)
     assert (await first_job.operator.stop_job(first_job.job_id)).state == "stopped"

@@ -38,7 +38,7 @@ async def store(cluster):
 
 
 def create_registration(instance, format_version):
-    node = records.Node("node", instance, "coordinator", "", "", "")
+    node = records.Node("node", instance, "aggregator", "", "", "")
     heartbeat = records.Heartbeat(instance, 0.0, False, [], format_version=format_version)
     puts = {records.NODE_PREFIX + "node": node, records.HEARTBEAT_PREFIX + "node": heartbeat}
     return {key: records.encode_record(record) for key, record in puts.items()}

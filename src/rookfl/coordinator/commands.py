@@ -47,10 +47,10 @@ from rookfl.storage.view import ClusterView
 
 logger = logging.getLogger(__name__)
 
-# Every node reads the configuration with each heartbeat.
+# Every transition of a round writes the configuration.
 MAX_CONFIG_SIZE = 16 * 1024
 
-# One reply holds all job records, and the gateway of etcd 3.4.16 refuses a reply above 4 MiB.
+# A node of format 2 reads all job records in one reply, which etcd 3.4.16 limits to 4 MiB.
 _MAX_TOTAL_RECORD_SIZE = 3 * 2**20
 # A new record grows to almost this size with its recent versions and rounds.
 _RESERVED_RECORD_SIZE = 8 * 1024
@@ -139,6 +139,8 @@ class JobCommands:
             except (ConfigError, ValueError) as error:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
             _check_config(config, self._view.snapshot.min_quorum)
+            if _get_config_size(config) > _get_config_size(job.config):
+                check_job_capacity(self._view.snapshot)
             if reason := find_forbidden_change(job.config, config):
                 raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
             if config.control_variates != job.config.control_variates:
@@ -268,19 +270,25 @@ class JobCommands:
 
 
 def check_job_capacity(snapshot: Snapshot) -> None:
+    if snapshot.format_version >= 3:
+        return
     sizes = (len(snapshot.values[records.JOB_PREFIX + job_id]) for job_id in snapshot.jobs)
     total_size = sum(max(size, _RESERVED_RECORD_SIZE) for size in sizes)
     if total_size >= _MAX_TOTAL_RECORD_SIZE:
         raise RefusalError(
             ErrorCode.INVALID_REQUEST,
             f"the records of the cluster's {len(snapshot.jobs)} jobs reserve {total_size} bytes; "
-            f"the limit is {_MAX_TOTAL_RECORD_SIZE}, so a further job needs another cluster",
+            f"the limit is {_MAX_TOTAL_RECORD_SIZE} until every node is upgraded from 0.3.0",
         )
+
+
+def _get_config_size(config: JobConfig) -> int:
+    return len(msgspec.json.encode(config))
 
 
 def _check_config(config: JobConfig, min_quorum: int) -> None:
     if reason := find_floor_violation(config, min_quorum):
         raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-    if (size := len(msgspec.json.encode(config))) > MAX_CONFIG_SIZE:
+    if (size := _get_config_size(config)) > MAX_CONFIG_SIZE:
         message = f"config has {size} bytes; the limit is {MAX_CONFIG_SIZE}"
         raise RefusalError(ErrorCode.OVERSIZED_BODY, message)

@@ -45,7 +45,7 @@ async def call_hedged(
                 try:
                     results.append(task.result())
                 except UnavailableError as error:
-                    errors.append(error.message)
+                    errors.append(error.detail or error.message)
         return results
     finally:
         for task in running:
