@@ -18,6 +18,7 @@ from rookfl.storage.records import decode_job, encode_record
 PRIVACY = PrivacyConfig(epsilon=5, delta=1e-8)
 CONFIGS = [
     JobConfig(),
+    JobConfig(cohort_size=1, max_cohort_size=1),
     JobConfig(cohort_size=10, deadline_seconds=7.0),
     JobConfig(cohort_size=65_536, quorum=60_000),
     JobConfig(optimizer=AdamConfig(learning_rate=0.5), adaptive_clipping=False),

@@ -56,7 +56,7 @@ _FORMAT_2_IMPLIED_SETTINGS: Fields = {
 }
 
 # A conversion never replaces these settings, even if they equal a default.
-_FIXED_KEYS = {"quorum", "privacy"}
+_FIXED_KEYS = {"cohort_size", "max_cohort_size", "quorum", "privacy"}
 _FIXED_PRIVATE_KEYS = _FIXED_KEYS | {"max_example_count"}
 _CONFIG_KEYS = ("config", "next_config")
 
@@ -76,7 +76,7 @@ def upgrade_config(config: JobConfig) -> JobConfig:
 
 def downgrade_config(config: JobConfig) -> JobConfig:
     """The inverse of `upgrade_config`. Raises `ValueError` for a setting that format 2 lacks."""
-    defaults = structs.asdict(JobConfig(privacy=config.privacy, cohort_size=1))
+    defaults = structs.asdict(JobConfig(**{key: getattr(config, key) for key in _FIXED_KEYS}))
     settings = _create_format_2_defaults(config.privacy) | _get_chosen_settings(config, defaults)
     downgraded = JobConfig(**settings, format_version=2)
     check_config_format(downgraded)
