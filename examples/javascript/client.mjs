@@ -56,6 +56,7 @@ export class DeviceClient {
   #transport;
   #jobPath;
   #profile;
+  #appVersion;
 
   /** Save `client.state` for each job, and pass it as `state` after the app restarts. */
   constructor({ entryUrls, jobId, token, state, ...profile }) {
@@ -63,6 +64,7 @@ export class DeviceClient {
     this.#transport = new Transport(entryUrls, token);
     this.#jobPath = `/v1/jobs/${encodeURIComponent(jobId)}`;
     this.#profile = { locale, link_class: linkClass, attributes, encodings };
+    this.#appVersion = profile.appVersion ?? "";
     this.state = { highest_version: 0, completed_round_id: 0, ...state };
   }
 
@@ -173,13 +175,17 @@ export class DeviceClient {
     const updateId = formatHex(crypto.getRandomValues(new Uint8Array(16)));
     const ticketHeaders = { "Rookfl-Ticket": assignment.ticket };
     const reportedMetrics = Object.entries(metrics).filter(
-      ([name, value]) => assignment.metrics.includes(name) && Number.isFinite(value),
+      ([name, value]) =>
+        assignment.metrics.includes(name) &&
+        // JSON has null for a non-finite value, which the job then counts as invalid.
+        (Number.isFinite(value) || (typeof value === "number" && assignment.metric_ranges?.[name])),
     );
     const headers = {
       ...ticketHeaders,
       "Rookfl-Update-Id": updateId,
       "Rookfl-Base-Version": assignment.model.version,
       "Rookfl-Base-Digest": assignment.model.digest,
+      "Rookfl-App-Version": this.#appVersion,
       "Rookfl-Example-Count": exampleCount,
       "Rookfl-Metrics": JSON.stringify(Object.fromEntries(reportedMetrics)),
     };

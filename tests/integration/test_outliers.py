@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from rookfl.client import AsyncDeviceClient, Outcome, TrainingResult
 from tests.integration.harness import Job, create_config, encode_values, send_request
+from tests.releases import create_release_prefix
 from tests.waiting import WAIT_TIMEOUT_SECONDS
 
 MODEL = {"w": np.random.default_rng(0).normal(0, 1, 400)}
@@ -119,6 +121,19 @@ async def test_rejection_is_final_also_at_the_next_owner(create_cluster, transpo
     assert await job.get_update_ids(1) == [receipt.update_id]
     [outlier] = (await job.operator.get_manifest(job.job_id, 1)).outliers
     assert outlier.cause == "weights"
+
+
+async def test_sdk_of_the_previous_release_reports_the_refusal_and_continues(create_job):
+    job = await create_job(1, 1, MODEL)
+    script = Path(__file__).with_name("released_faulty_device.py")
+    arguments = job.job_id, job.devices[0].token, *job.cluster.device_urls
+    command = [*create_release_prefix(), sys.executable, script, *arguments]
+    output = await asyncio.to_thread(
+        subprocess.check_output, command, text=True, timeout=WAIT_TIMEOUT_SECONDS
+    )
+    refusal, acceptance = output.splitlines()
+    assert refusal.startswith("refused outlier_update: ")
+    assert acceptance == "accepted None"
 
 
 async def test_invalid_app_version_is_refused(create_job):
