@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from rookfl.cluster.file_lock import lock_file
 from rookfl.core.config import Encoding
 from rookfl.core.manifest import decode_manifest, encode_manifest
+from rookfl.core.model_step import apply_mean_delta
 from rookfl.core.optimizers import compute_effective_update_count
-from rookfl.core.publication import _apply_mean_delta
+from rookfl.core.tensor_roles import decode_model
 from rookfl.core.tensor_scales import expand_tensor_scales
 from rookfl.core.tensors import decode_tensors, encode_tensors, get_schema
 from rookfl.protocol import device as wire
@@ -97,7 +98,8 @@ def replace_model(history, entries):
     )
     mean = total / (sum(entry.weight for entry in entries) * plan.unit_scale) / factors
     count = compute_effective_update_count([entry.weight for entry in entries])
-    model, _ = _apply_mean_delta(run.config, decode_tensors(history.models[0]), {}, mean, 1, count)
+    base, roles = decode_model(run.config, history.models[0])
+    model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count)
     return change_model(history, 1, model)
 
 
@@ -420,7 +422,7 @@ def test_repeated_noise_is_caught(private_history):
 
 def test_private_plan_cannot_change_which_tensors_count_in_the_norm(private_history):
     [run] = private_history.select_events(Run)
-    plan = replace(decode_manifest(private_history.manifests[1]).plan, tensor_scales={})
+    plan = replace(decode_manifest(private_history.manifests[1]).plan, frozen_tensors=())
 
     def clip_all_tensors(entry):
         norm = float(np.linalg.norm(decode_delta(create_body(run, entry.update_id)).astype(float)))

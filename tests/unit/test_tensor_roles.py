@@ -139,6 +139,13 @@ def test_upgraded_job_averages_its_statistics_and_keeps_its_momentum():
     assert values == {"bn._variance": [8 - 2 - 1], "w": [8 - 4 - (1 + 0.5 * 4)]}
 
 
+def test_upgraded_job_repairs_a_negative_variance():
+    config, model = downgrade_config(create_config()), create_model({"bn._variance": 1, "scale": 1})
+    second, _ = publish_delta(create_initial_version("job", config, model), [-3, -3])
+    _, values = publish_delta(second, [-1, -1], upgrade_config(config))
+    assert values == {"bn._variance": abs(1 - 3), "scale": 1 - 3 - 1}
+
+
 def test_unfrozen_tensor_restarts_the_optimizer():
     config = create_config(optimizer=AdamConfig(), frozen_tensors=("a",))
     first = create_initial_version("job", config, create_model({"a": [0], "b": [0]}))

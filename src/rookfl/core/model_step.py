@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from rookfl.core import optimizers, tensors
 from rookfl.core.config import JobConfig
 from rookfl.core.control_variates import is_control
-from rookfl.core.optimizer_config import AdamConfig, AverageConfig
+from rookfl.core.optimizer_config import AdamConfig, AverageConfig, WhitenedConfig
 from rookfl.core.optimizer_interface import OptimizerError, Vector
 from rookfl.core.role_inference import Roles, get_lower_bound
 from rookfl.core.tensors import Schema, Tensors
@@ -36,10 +36,11 @@ def convert_state(
     """Return the optimizer's state for `schema`, or None if the optimizer must start afresh."""
     if schema == previous_schema:
         return state
-    # Each of their moments is one flat vector.
-    is_flat = isinstance(config.optimizer, AdamConfig | AverageConfig)
-    if not (is_flat and schema and schema.keys() < previous_schema.keys()):
+    if not (schema and schema.keys() < previous_schema.keys()):
         return None
+    if not isinstance(config.optimizer, AdamConfig | AverageConfig):
+        # Its state has separate entries for each tensor.
+        return state if isinstance(config.optimizer, WhitenedConfig) else None
     spans = [span for name, span in tensors.iterate_slices(previous_schema) if name in schema]
     return {key: np.concatenate([moment[span] for span in spans]) for key, moment in state.items()}
 
@@ -86,8 +87,15 @@ def _restrict_step(
         is_averaged = tensors.matches_any_pattern(name, config.averaged_tensors)
         is_variance = is_averaged and name.endswith(_FORMAT_2_VARIANCE_SUFFIXES)
         return np.where(tensor + step < 0, 0, step) if is_variance else step
-    bound = None if is_control(name) else get_lower_bound(name, roles[name], model)
-    return step if bound is None else np.where((tensor >= 0) & (tensor + step < bound), 0, step)
+    bound = get_lower_bound(name, roles[name], model)
+    if bound is None or is_control(name) or not tensors.is_float_tensor(tensor):
+        return step
+    is_invalid = tensor + step < bound
+    if get_lower_bound(name, "trained", model) is None:
+        # The name is unclear, so a negative value is no variance or scale.
+        is_invalid &= tensor >= 0
+    # The value keeps its magnitude. That repairs one that format 2 has made negative.
+    return np.where(is_invalid, np.abs(tensor) - tensor, step)
 
 
 def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
