@@ -25,6 +25,7 @@ _STEP_TOLERANCE = 2.0**-20
 # The server may sum the squares of a delta in any order.
 _SCALE_TOLERANCE = 1e-9
 _CHUNK_LENGTH = 2**16
+_STATISTIC_PATTERNS = ("*running_mean", "*running_var")
 
 
 @dataclass(frozen=True)
@@ -239,11 +240,12 @@ class ReferenceModel:
 
     def _compute_step(self, mean: np.ndarray, count: float) -> tuple[np.ndarray, dict]:
         """Return the change to the float tensors, and the next moments."""
-        shapes, is_optimized = {}, self._is_float.copy()
+        shapes, is_optimized = {}, self._get_trainable_mask()
+        averaged_patterns = *_STATISTIC_PATTERNS, *self._config.averaged_tensors
         for name, tensor in self._tensors.items():
-            if any(fnmatch.fnmatchcase(name, item) for item in self._config.averaged_tensors):
+            if any(fnmatch.fnmatchcase(name, item) for item in averaged_patterns):
                 is_optimized[self._spans[name]] = False
-            elif tensor.dtype.kind == "f":
+            elif tensor.dtype.kind == "f" and is_optimized[self._spans[name]].all():
                 shapes[name] = tensor.shape
         step = np.where(self._is_float, mean, 0)
         step[is_optimized], moments = compute_reference_step(

@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from rookfl.cluster.file_lock import lock_file
+from rookfl.core.clipping import compute_unit_scale
 from rookfl.core.config import Encoding
 from rookfl.core.manifest import decode_manifest, encode_manifest
 from rookfl.core.model_step import apply_mean_delta
@@ -96,7 +97,8 @@ def replace_model(history, entries):
         * np.rint(decode_delta(create_body(run, entry.update_id)) * factors * entry.scale)
         for entry in entries
     )
-    mean = total / (sum(entry.weight for entry in entries) * plan.unit_scale) / factors
+    unit_scale = compute_unit_scale(run.config, plan, entries)
+    mean = total / (sum(entry.weight for entry in entries) * unit_scale) / factors
     count = compute_effective_update_count([entry.weight for entry in entries])
     base, roles = decode_model(run.config, history.models[0])
     model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count)
