@@ -39,9 +39,10 @@ def check_verdict(
     if norm > base_norm / 3 and np.count_nonzero(base) >= 256 and np.ptp(base):
         distance = np.linalg.norm(delta - base) / base_norm
     # A positive excess fails the test.
-    excesses = {"weights": 0.5 - distance} if rule.relaxation != "all" else {}
+    excesses = {}
+    if rule.relaxation != "all" and norm >= rule.min_weights_norm:
+        excesses["weights"] = 0.5 - distance
     if limits:
-        excesses["weights"] = min(0.5 - distance, norm / limits.min_weights_norm - 1)
         excesses |= {"density": density - limits.max_density, "norm": norm / limits.max_norm - 1}
     if abs(entry.density - density) > _TOLERANCE:
         return [f"{entry.update_id} has density {entry.density}; expected {density}"]

@@ -159,9 +159,14 @@ def test_minority_that_fills_the_quorum_does_not_exclude_the_majority():
 @pytest.mark.parametrize("device_count", [3, 38])
 def test_model_that_equals_an_honest_delta_keeps_training(device_count):
     job = Job(np.zeros(VALUE_COUNT, np.float32), quorum=device_count)
-    rejections = [job.run_attempt(device_count * [NOISE]) for _ in range(4)]
-    assert sum(map(bool, rejections)) == (device_count == 3)
-    assert job.values == pytest.approx(job.latest.record.version * NOISE, abs=1e-6)
+    deltas = device_count * [NOISE]
+    job.run_attempt(deltas)
+    first_version = job.latest
+    assert [job.run_attempt(deltas) for _ in range(2)] == [{}, {}]
+    # A rollback discards the norms that show such a delta to be ordinary.
+    job.roll_back(first_version)
+    assert [job.run_attempt(deltas) for _ in range(3)] == [{"weights": device_count}, {}, {}]
+    assert job.values == pytest.approx(3 * NOISE, abs=1e-6)
 
 
 def test_fleet_that_sends_weights_from_the_start_never_changes_the_model():

@@ -32,6 +32,8 @@ class OutlierRule(Struct, frozen=True):
     limits: OutlierLimits | None
     # Whether every update is scaled to one norm (`clipping.py`).
     is_normalized: bool
+    # That of the previous round's limits, also if the round does not apply the others.
+    min_weights_norm: float
 
 
 class OutlierEntry(Struct, frozen=True):

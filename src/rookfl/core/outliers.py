@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec import structs
 
 from rookfl.core import kernels
 from rookfl.core.clipping import compute_quantiles
@@ -34,7 +35,7 @@ _MIN_BASE_DISTANCE = 0.5
 # With fewer devices, quartiles do not tell an outlier from an honest minority.
 _MIN_INVITED_COUNT = 20
 # Both are relative to the third quartile of the norms.
-_MAX_NORM_RATIO, _MIN_WEIGHTS_NORM_RATIO = 20.0, 2.0
+_MAX_NORM_RATIO, _MIN_WEIGHTS_NORM_RATIO = 20.0, 1.5
 # Gaussian noise has a density of 0.80, and uniform noise of 0.87.
 _MIN_NOISE_DENSITY = 0.65
 _MIN_DENSITY_MARGIN = 0.15
@@ -90,7 +91,7 @@ def find_outlier_cause(
         return None
     limits, distance = rule.limits, update.base_distance
     is_near_base = distance is not None and distance < _MIN_BASE_DISTANCE
-    if is_near_base and (limits is None or update.norm >= limits.min_weights_norm):
+    if is_near_base and update.norm >= rule.min_weights_norm:
         return "weights"
     if limits and update.density > limits.max_density:
         return "density"
@@ -122,11 +123,12 @@ def create_outlier_rule(
 ) -> OutlierRule | None:
     if not config.reject_outliers:
         return None
+    rule = OutlierRule(relaxation, None, False, limits.min_weights_norm if limits else 0.0)
     if invited_count < _MIN_INVITED_COUNT:
-        return OutlierRule(relaxation, None, is_normalized=False)
+        return rule
     if relaxation == "none" and limits and limits.training_digest == _digest_training(config):
-        return OutlierRule(relaxation, limits, is_normalized=False)
-    return OutlierRule(relaxation, None, is_normalized=config.adaptive_clipping)
+        return structs.replace(rule, limits=limits)
+    return structs.replace(rule, is_normalized=config.adaptive_clipping)
 
 
 def compute_outlier_limits(
