@@ -204,9 +204,13 @@ def get_max_value_size(key: str) -> int:
 
 
 def encode_record(record: object) -> bytes:
-    if isinstance(record, ExtensibleRecord):
-        record = export_record(record)
-    return msgspec.msgpack.encode(record)
+    if not isinstance(record, ExtensibleRecord):
+        return msgspec.msgpack.encode(record)
+    fields = export_record(record)
+    if isinstance(record, ShardHead) and not record.outlier_counts:
+        # An owner of format 2 compares its own encoding of the head, so a new key stops it.
+        del fields["outlier_counts"]
+    return msgspec.msgpack.encode(fields)
 
 
 def decode_record(content: bytes, record_type: type[Record]) -> Record:
