@@ -110,6 +110,17 @@ async def assert_equal_updates(job, report):
     assert model["mask"].all()
 
 
+async def test_both_clients_declare_their_stratum(create_job):
+    job = await create_job(2, 2, encode_tensors(MODEL), stratum_attributes=("tier", "model"))
+    job.devices[0].set_locale("iw_IL.UTF-8")
+    job.devices[0].client.attributes = {"model": "iPhone14,2", "tier": None}
+    report = await run_round(
+        job, locale="en-US-u-mu-celsius", linkClass=2, attributes={"tier": "low"}
+    )
+    strata = [entry.stratum for entry in await get_entries(job, report)]
+    assert strata == ["he-il/0//iPhone14,2", "en-us/2/low/"]
+
+
 async def test_float32_update_has_the_digest_of_the_python_update(create_job):
     job = await create_job(2, 2, encode_tensors(MODEL), min_metric_group_size=2)
     report = await run_round(job)
