@@ -10,16 +10,12 @@ import numpy as np
 
 from experiments.torch_tasks import TASKS, TorchTask
 from rookfl.core import tensors
-from rookfl.core.accumulator import Accumulator, NonFiniteUpdateError
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig, WhitenedConfig
-from rookfl.core.manifest import decode_manifest
-from rookfl.core.publication import InvalidRoundError, create_initial_version, derive_version
-from rookfl.core.tensor_scales import expand_tensor_scales
-from rookfl.core.weighting import create_plan
-from rookfl.protocol.encodings import decode_quantized, encode_quantized
+from rookfl.simulator.population import Population
+from rookfl.simulator.scenario import DropoutConfig, Group, Scenario
 from testkit.cache import cache_on_disk
+from testkit.virtual_job import LocalUpdate, VirtualJob
 
-STRATUM = "en/0"
 ROUND_COUNT = 60
 UPDATE_COUNTS = (3, 30, 300)
 PRETRAINING_STEP_COUNTS = (0, 150, 2000)
@@ -38,52 +34,34 @@ def pretrain_model(task_name, step_count):
     return task.train_centrally(step_count) if step_count else task.get_model()
 
 
-def sum_updates(task, model, config, plan, generator):
-    base = decode_quantized(encode_quantized(model, config.download_encoding))
-    scales = expand_tensor_scales(plan.tensor_scales, tensors.get_schema(model))
-    accumulator = Accumulator(scales.size)
-    for index in range(config.cohort_size):
-        delta = task.compute_delta(base, generator, config.assigned_training)
-        content = encode_quantized(delta, config.assigned_upload_encoding, (), generator)
-        accumulator.add_update(
-            scales * tensors.flatten_tensors(decode_quantized(content)),
-            config,
-            plan,
-            pseudonym=str(index),
-            update_id="",
-            stratum=STRATUM,
-            example_count=1,
-        )
-    return accumulator
+class UniformPhones:
+    """A population and a task: equally fast phones that never drop out, each with new data."""
+
+    def __init__(self, task_name):
+        self._task, self._generator = TorchTask(task_name, seed=0), np.random.default_rng(0)
+        population = Population(Scenario(groups=(Group(dropout=DropoutConfig(rate=0)),)))
+        phone = population.derive_phone(0)
+        self._invitation = phone, population.draw_behavior(phone, 1), None
+
+    def draw_invitations(self, round_id, count):
+        return [self._invitation] * count
+
+    def train_phones(self, base, training, invitations, round_id):
+        for index in range(len(invitations)):
+            delta = self._task.compute_delta(base, self._generator, training)
+            yield LocalUpdate(index, tensors.flatten_tensors(delta), example_count=1)
+
+    def compute_accuracies(self, model):
+        return [self._task.compute_accuracy(model)]
 
 
 @cache_on_disk
 def train_federated(task_name, pretraining_step_count, update_count, optimizer):
-    """Return the test accuracy of every version. A run that diverges ends with zeros."""
-    task, model = TorchTask(task_name, seed=0), pretrain_model(task_name, pretraining_step_count)
+    """Return the initial test accuracy, then that of each attempt, or 0 if it was abandoned."""
+    phones, model = UniformPhones(task_name), pretrain_model(task_name, pretraining_step_count)
     config = JobConfig(cohort_size=update_count, quorum=update_count, optimizer=optimizer)
-    latest, generator = create_initial_version("torch", config, model), np.random.default_rng(0)
-    accuracies = np.zeros(ROUND_COUNT + 1)
-    accuracies[0] = task.compute_accuracy(model)
-    for round_id in range(1, ROUND_COUNT + 1):
-        state = decode_manifest(latest.blobs[latest.record.manifest_digest]).learning_state
-        plan = create_plan(config, state, {STRATUM: update_count})
-        try:
-            accumulator = sum_updates(task, model, config, plan, generator)
-            latest = derive_version(
-                latest.record,
-                latest.blobs,
-                round_id=round_id,
-                config=config,
-                plan=plan,
-                total=accumulator.total,
-                entries=accumulator.entries.values(),
-            )
-        except (NonFiniteUpdateError, InvalidRoundError):
-            break
-        model = tensors.decode_tensors(latest.blobs[latest.record.model_digest])
-        accuracies[round_id] = task.compute_accuracy(model)
-    return accuracies
+    attempts = VirtualJob(config, model, phones, phones, seed=0).run_attempts(ROUND_COUNT)
+    return np.ravel([phones.compute_accuracies(model), *(a.accuracies or [0] for a in attempts)])
 
 
 def run_experiment():

@@ -22,8 +22,8 @@ def count_encoded_bytes(parameter_count, encoding):
 class Codec:
     """Rounds a model to the nearest codes or, with a `generator`, deltas stochastically."""
 
-    def __init__(self, schema, encoding, generator=None):
-        names = () if encoding == "float32" else select_quantized_tensors(schema, ())
+    def __init__(self, schema, encoding, generator=None, exact_tensors=()):
+        names = () if encoding == "float32" else select_quantized_tensors(schema, exact_tensors)
         spans = [(span.start, span.stop) for name, span in iterate_slices(schema) if name in names]
         self._spans, self._encoding, self._uniforms = np.array(spans), encoding, None
         if spans and generator and encoding != "float16":

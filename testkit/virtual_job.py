@@ -1,5 +1,6 @@
 """Trains a job in one process, with the cluster's `core` functions and a virtual clock."""
 
+import functools
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from typing import Any, NamedTuple, Protocol
@@ -18,9 +19,11 @@ from rookfl.core.outliers import choose_relaxation, create_base_vector
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.publication import InvalidRoundError, create_initial_version, derive_version
 from rookfl.core.selection import format_stratum
-from rookfl.core.tensor_scales import expand_tensor_scales
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.tensor_scales import add_tensor_rules, expand_tensor_scales, get_sum_schema
 from rookfl.core.tensors import FloatVector, Tensors
 from rookfl.core.weighting import create_plan
+from rookfl.protocol.encodings import find_exact_tensors
 from rookfl.simulator.model import parse_sgd_settings
 from rookfl.simulator.population import Behavior, Phone
 from testkit import timeline
@@ -79,7 +82,8 @@ class VirtualJob:
 
     def set_latest(self, publication):
         self.latest = publication
-        self.model = tensors.decode_tensors(publication.blobs[publication.record.model_digest])
+        content = publication.blobs[publication.record.model_digest]
+        self.model, self._roles = decode_model(self.config, content)
         self.manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
 
     def run_attempts(self, attempt_count):
@@ -89,7 +93,7 @@ class VirtualJob:
         config = self.config
         invitations = self.population.draw_invitations(round_id, self._cohort_size)
         strata = [format_stratum(phone.locale, phone.link_class) for phone, _, _ in invitations]
-        plan = self.create_plan(Counter(strata))
+        plan = add_tensor_rules(self.create_plan(Counter(strata)), config, self.model, self._roles)
 
         sizes = [
             count_encoded_bytes(timeline.PARAMETER_COUNT, name)
@@ -152,9 +156,14 @@ class VirtualJob:
         """Yield each phone's `LocalUpdate` as an aggregator would decode it."""
         config, schema = self.config, tensors.get_schema(self.model)
         base = tensors.flatten_tensors(self.model).astype(np.float32)
-        Codec(schema, config.download_encoding).apply_encoding(base)
+        find_exact = functools.partial(find_exact_tensors, config, self.model, self._roles)
+        Codec(schema, config.download_encoding, None, find_exact(is_download=True)).apply_encoding(
+            base
+        )
         generator = np.random.default_rng([self.seed, self.latest.record.version])
-        codec = Codec(schema, config.assigned_upload_encoding, generator)
+        codec = Codec(
+            schema, config.assigned_upload_encoding, generator, find_exact(is_download=False)
+        )
         for update in self.task.train_phones(
             tensors.split_vector(base, schema), config.assigned_training, invitations, round_id
         ):
@@ -162,12 +171,16 @@ class VirtualJob:
             yield update
 
     def sum_updates(self, round_id, plan, invitations, strata, arrival_times):
-        schema = tensors.get_schema(self.model)
+        model_schema = tensors.get_schema(self.model)
+        schema = get_sum_schema(plan, model_schema)
+        spans = [span for name, span in tensors.iterate_slices(model_schema) if name in schema]
         accumulator = Accumulator(
             tensors.count_parameters(schema), create_base_vector(plan, self.model)
         )
         factors = expand_tensor_scales(plan.tensor_scales, schema)
         for index, delta, example_count, metrics in self.iterate_uploads(round_id, invitations):
+            if plan.frozen_tensors:
+                delta = np.concatenate([delta[span] for span in spans])
             try:
                 accumulator.queue_update(
                     wrap_vector(delta * factors if plan.tensor_scales else delta),

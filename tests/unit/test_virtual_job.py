@@ -1,0 +1,45 @@
+import numpy as np
+import pytest
+
+from rookfl.core.config import AverageConfig, JobConfig
+from rookfl.core.tensors import flatten_tensors
+from rookfl.simulator.population import Population
+from rookfl.simulator.scenario import Scenario
+from testkit.virtual_job import LocalUpdate, VirtualJob
+
+POPULATION = Population(Scenario())
+
+
+class ConstantPhones:
+    """Every phone adds 0.25 to every value."""
+
+    def draw_invitations(self, round_id, count):
+        phones = map(POPULATION.derive_phone, range(count))
+        return [(phone, POPULATION.draw_behavior(phone, round_id), None) for phone in phones]
+
+    def train_phones(self, base, training, invitations, round_id):
+        for index in range(len(invitations)):
+            yield LocalUpdate(index, np.full_like(flatten_tensors(base), 0.25), example_count=3)
+
+    def compute_accuracies(self, model):
+        return [float(model["weight"].mean())]
+
+
+def create_job(**settings):
+    model = {name: np.zeros(2000, np.float32) for name in ("table", "weight")}
+    config = JobConfig(cohort_size=100, optimizer=AverageConfig(), **settings)
+    return VirtualJob(config, model, ConstantPhones(), ConstantPhones(), seed=1)
+
+
+def test_rounds_add_the_mean_delta_to_every_tensor_that_is_not_frozen():
+    job = create_job(quorum=20, frozen_tensors=("table",))
+    means = [attempt.accuracies[0] for attempt in job.run_attempts(3)]
+    assert means == pytest.approx([0.25, 0.5, 0.75], rel=1e-3)
+    assert not job.model["table"].any()
+
+
+def test_attempt_below_the_quorum_is_abandoned_and_the_next_cohort_grows():
+    job = create_job(quorum=90)
+    abandoned, published = job.run_attempts(2)
+    assert (abandoned.invited_count, abandoned.accuracies) == (100, None)
+    assert (published.invited_count, job.latest.record.version) == (200, 1)
