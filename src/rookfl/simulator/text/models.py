@@ -110,10 +110,10 @@ class Architecture:
 
     def compute_metrics(self, parameters: FloatVector, windows: Windows) -> dict[str, float]:
         """Evaluate a phone's first window. Over thousands of phones the mean is precise enough."""
-        return {
-            "accuracy": self.compute_accuracy(parameters, windows[:1]),
-            "loss": self.compute_loss(parameters, windows[:1]),
-        }
+        metrics = {"loss": self.compute_loss(parameters, windows[:1])}
+        if windows[0, 1:].max() >= FIRST_WORD:
+            metrics["accuracy"] = self.compute_accuracy(parameters, windows[:1])
+        return metrics
 
     def suggest_words(
         self, parameters: FloatVector, vocabulary: list[str], prefix: str, count: int = 3
