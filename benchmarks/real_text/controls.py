@@ -13,6 +13,27 @@ from rookfl.core.tensors import flatten_tensors
 from testkit.virtual_job import VirtualJob
 
 RELEASE_CONFIG = downgrade_config(JobConfig())
+# Epochs, learning rate and weight decay. The run that is best on validation authors counts.
+BASELINE_SETTINGS = [(12, 0.02, 0.03)]
+# Each key's value for the LSTM, then for the transformer.
+_FEDADAM_VALUES = {
+    "local_rate": (0.457, 0.2),
+    "max_step_count": (5, 5),
+    "max_example_count": (27, 32),
+    "learning_rate": (0.0362, 0.05),
+    "embedding_factor": (5.16, 3),
+    "vector_factor": (0.85, 1.5),
+    "beta1": (0.773, 0.7),
+    "beta2": (0.953, 0.9),
+    "warmup_rounds": (5, 4),
+    "decay_rounds": (110, 100),
+    "min_rate_fraction": (0.0959, 0.1),
+    "average_power": (7.86, 12),
+}
+FEDADAM_SETTINGS = {
+    preset: {key: values[index] for key, values in _FEDADAM_VALUES.items()}
+    for index, preset in enumerate(["lstm-small", "transformer-small"])
+}
 
 
 def create_fedadam_job(task, settings):
