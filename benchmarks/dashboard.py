@@ -27,6 +27,7 @@ from rookfl.core.tensors import compute_digest
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.transactions import Entry, MetadataStore, Reply
+from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
 
 UPDATE_COUNT = 3600
@@ -100,7 +101,7 @@ async def measure_page(directory, versions):
     )
     node = records.Node("coordinator-0", "coordinator-0:0", "coordinator", "", "", "")
     view = ClusterView(ReadOnlyStore(values), node, timeout_seconds=600)
-    history = VersionHistory(view, BlobStore(directory))
+    history = VersionHistory(view, VersionIndex(view.store, None), BlobStore(directory))
     page = DashboardPage(view, ActivityMonitor(view, None, directory / "activity"), history)
     job = (await view.commit({}, {})).jobs["model"]
     task = asyncio.create_task(history.run())

@@ -17,10 +17,12 @@ from benchmarks import harness, instant_phones
 from benchmarks.harness import BenchmarkJob
 from benchmarks.instant_phones import JOB_ID, Behavior
 from rookfl.cluster.local import LocalCluster
+from rookfl.core.config import RetentionConfig
 
 _COHORT_SIZE = 8
 _ABANDON_INTERVAL = 10
 _SAMPLE_COUNT = 10
+_VERIFICATION_INTERVAL = 100
 
 
 def get_disk_bytes(directory: Path) -> dict[str, int]:
@@ -28,7 +30,7 @@ def get_disk_bytes(directory: Path) -> dict[str, int]:
     for path in directory.rglob("*"):
         kind = "blob" if "blobs" in path.parts else "log" if path.suffix == ".log" else "other_disk"
         try:
-            sizes[f"{kind}_bytes"] += path.stat().st_size if path.is_file() else 0
+            sizes[f"{kind}_bytes"] += 512 * path.stat().st_blocks
         except FileNotFoundError:  # The coordinator has pruned it.
             continue
     return sizes
@@ -48,43 +50,77 @@ async def sample_resources(job: BenchmarkJob) -> dict[str, int]:
     }
 
 
+async def forecast_growth_bytes(job: BenchmarkJob, version_count: int) -> int:
+    """Return the cluster's own forecast for the rest of the run, over all coordinators."""
+    await job.operator.update_config(JOB_ID, {"max_version": version_count})
+    status = await job.operator.get_job(JOB_ID)
+    return len(job.cluster.coordinator_names) * status.disk.year_growth_bytes
+
+
+async def measure_restart_seconds(cluster: LocalCluster) -> float:
+    await asyncio.to_thread(cluster.stop_node, cluster.coordinator_names[0])
+    started_at = time.monotonic()
+    await asyncio.to_thread(cluster.start)
+    return round(time.monotonic() - started_at, 1)
+
+
 async def measure_endurance(
-    cluster: LocalCluster, round_count: int, parameter_count: int
+    cluster: LocalCluster, round_count: int, parameter_count: int, has_retention: bool
 ) -> dict[str, Any]:
-    config = harness.create_job_config(_COHORT_SIZE, selection_window_seconds=0.001)
-    phones_by_version, samples, durations = {}, [], []
+    config = harness.create_job_config(
+        _COHORT_SIZE,
+        selection_window_seconds=0.001,
+        retention=RetentionConfig() if has_retention else None,
+    )
+    numbers = range(1, round_count + 1)
+    abandoned_numbers = numbers[_ABANDON_INTERVAL // 2 - 1 :: _ABANDON_INTERVAL]
+    version_count = round_count - len(abandoned_numbers)
+    phones_by_version, samples, durations, version, is_verified = {}, [], [], 0, True
     async with harness.start_job(cluster, config, parameter_count, 1) as job:
-        for number in range(1, round_count + 1):
-            is_abandoned = number % _ABANDON_INTERVAL == _ABANDON_INTERVAL // 2
-            upload_count = 1 if is_abandoned else _COHORT_SIZE - 1
+        for number in numbers:
+            upload_count = 1 if number in abandoned_numbers else _COHORT_SIZE - 1
             counts = {Behavior.UPLOAD: upload_count, Behavior.ABORT: _COHORT_SIZE - upload_count}
             phones = instant_phones.create_phones(0, number, counts)
             started_at = time.monotonic()
             # The phones get their assignments only once the previous round has ended.
             await job.run_load(instant_phones.run_phones, phones)
             durations.append(time.monotonic() - started_at)
-            if not is_abandoned:
-                phones_by_version[len(phones_by_version) + 1] = phones
+            if number not in abandoned_numbers:
+                version += 1
+                phones_by_version[version] = phones
+            # Each model is checked before the policy deletes it.
+            if number % _VERIFICATION_INTERVAL == 0 or number == round_count:
+                await job.operator.wait_for_version(JOB_ID, version, 60)
+                is_verified = is_verified and await job.verify_versions(phones_by_version)
+                phones_by_version.clear()
             if number % (round_count // _SAMPLE_COUNT) == 0:
                 round_ms = round(1000 * statistics.median(durations))
                 samples.append({"round": number, "round_ms": round_ms})
                 samples[-1] |= await sample_resources(job)
                 print(json.dumps(samples[-1]), flush=True)
                 durations.clear()
-        await job.operator.wait_for_version(JOB_ID, len(phones_by_version), 60)
-        is_verified = await job.verify_versions(phones_by_version)
-    # The first sample is still part of the warm-up.
-    growth = {key: samples[-1][key] - samples[1][key] for key in samples[1]}
-    return {"version_count": len(phones_by_version), "growth": growth, "verified": is_verified}
+                # The first sample is still part of the warm-up.
+                if len(samples) == 2:
+                    forecast_bytes = await forecast_growth_bytes(job, version_count + 1)
+    return {
+        "version_count": version_count,
+        "growth": {key: samples[-1][key] - samples[1][key] for key in samples[1]},
+        "forecast_blob_growth_bytes": forecast_bytes,
+        "restart_seconds": await measure_restart_seconds(cluster),
+        "verified": is_verified,
+    }
 
 
 def run_benchmark(
     round_count: Annotated[int, typer.Option("--rounds", min=_SAMPLE_COUNT)] = 3000,
     parameter_count: Annotated[int, typer.Option(min=1024)] = 4096,
+    has_retention: Annotated[bool, typer.Option("--retention/--no-retention")] = True,
 ) -> None:
     """Measure the growth of memory, descriptors, etcd, disk and round time."""
     with harness.start_cluster(3) as cluster:
-        summary = asyncio.run(measure_endurance(cluster, round_count, parameter_count))
+        summary = asyncio.run(
+            measure_endurance(cluster, round_count, parameter_count, has_retention)
+        )
     harness.report_summary(summary)
 
 

@@ -49,6 +49,30 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has under 10% free. Prune old models or add space."
+      - alert: RookflDiskFillingUp
+        expr: min(rookfl_disk_full_forecast_seconds) < 7 * 86400
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A coordinator's disk will be full in {{ $value | humanizeDuration }}. Set a retention policy."
+      - alert: RookflDiskLow
+        expr: rookfl_disk_low == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has reached min_free_disk_bytes and takes no new work."
+      - alert: RookflEtcdAlmostFull
+        expr: rookfl_etcd_used_bytes / rookfl_etcd_quota_bytes > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The etcd member of {{ $labels.instance }} uses over 70% of its quota."
+      - alert: RookflEtcdOutOfSpace
+        expr: max(rookfl_etcd_out_of_space) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: etcd refuses writes (NOSPACE). The runbook has the steps.
       - alert: RookflDescriptorsAlmostExhausted
         expr: process_open_fds{job="rookfl"} / process_max_fds > 0.7
         for: 5m

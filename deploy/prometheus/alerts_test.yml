@@ -19,6 +19,7 @@ tests:
       - {series: 'rookfl_last_round_updates{job_id="model"}', values: 3600x60}
       - {series: 'rookfl_request_errors_total{code="non_finite_update"}', values: 0+10x60}
       - {series: rookfl_disk_free_bytes, values: 50x60}
+      - {series: rookfl_disk_full_forecast_seconds, values: 3000000x60}
       - {series: rookfl_disk_size_bytes, values: 100x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 45m, exp_samples: []}
@@ -36,6 +37,11 @@ tests:
       - {series: 'rookfl_event_loop_lag_seconds_bucket{le="+Inf"}', values: 0+240x60}
       - {series: rookfl_overload_seconds_total, values: 0+50x60}
       - {series: rookfl_disk_free_bytes, values: 5x60}
+      - {series: rookfl_disk_full_forecast_seconds, values: 86400x60}
+      - {series: rookfl_disk_low, values: 1x60}
+      - {series: rookfl_etcd_used_bytes, values: 80x60}
+      - {series: rookfl_etcd_quota_bytes, values: 100x60}
+      - {series: rookfl_etcd_out_of_space, values: 1x60}
       - {series: rookfl_disk_size_bytes, values: 100x60}
       - {series: 'process_open_fds{job="rookfl"}', values: 75x60}
       - {series: 'process_max_fds{job="rookfl"}', values: 100x60}
@@ -53,4 +59,4 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 45m
         exp_samples:
-          - {labels: "{}", value: 16}
+          - {labels: "{}", value: 20}

@@ -1,6 +1,8 @@
 """Each coordinator's blob directory converges to the published history."""
 
 import asyncio
+import contextlib
+import gzip
 
 import pytest
 
@@ -24,11 +26,11 @@ def get_job_directory(job, name):
 
 def list_intact_blobs(directory):
     blobs = set()
-    for path in directory.glob("*/*"):
-        try:
-            blobs.add((int(path.parent.name), path.name, compute_digest(path.read_bytes())))
-        except FileNotFoundError:
-            continue
+    for path in directory.glob("[0-9]*/*"):
+        with contextlib.suppress(FileNotFoundError):
+            content = path.read_bytes()
+            content = gzip.decompress(content) if path.suffix == ".gz" else content
+            blobs.add((int(path.parent.name), path.stem, compute_digest(content)))
     return blobs
 
 
@@ -48,7 +50,7 @@ async def test_corrupt_and_deleted_blobs_are_repaired_without_a_read(create_job)
     first, second, _ = (get_job_directory(job, name) for name in job.cluster.coordinator_names)
     for directory in (first, second):
         (directory / "1" / records[1].model_digest).write_bytes(b"corrupt")
-    (first / "0" / records[0].manifest_digest).unlink()
+    (first / "0" / f"{records[0].manifest_digest}.gz").unlink()
 
     await wait_for_blobs(job, [record.digests for record in records])
     assert (await job.operator.verify_version(job.job_id, 1)).is_rederived

@@ -2,11 +2,13 @@
 
 import aiohttp
 
+from rookfl.coordinator.transitions import create_job
+from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
 from rookfl.storage import records
 from rookfl.storage.etcd import EtcdStore
 from rookfl.storage.transactions import Transaction
-from rookfl.storage.view import read_versions
+from rookfl.storage.versions import VersionIndex
 
 
 async def test_history_of_more_than_4_mib_is_read_completely(cluster):
@@ -23,4 +25,5 @@ async def test_history_of_more_than_4_mib_is_read_completely(cluster):
 
         for latest_version in (0, 999, 1000, 11_998):
             expected = versions[: latest_version + 1]
-            assert await read_versions(store, "job", latest_version) == expected
+            job = create_job("job", "", JobConfig(), versions[latest_version], 0.0)
+            assert await VersionIndex(store, None).read_all_versions(job) == expected

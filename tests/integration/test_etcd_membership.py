@@ -11,6 +11,7 @@ import aiohttp
 import psutil
 import pytest
 from aiohttp import web
+from msgspec import structs
 
 from rookfl.cluster.etcd_admin import EtcdAdmin, MembershipError
 from rookfl.cluster.etcd_member import EtcdMember
@@ -73,6 +74,10 @@ class MemberGroup:
                 if argument in process.cmdline():
                     return process
         return None
+
+    def change_member_config(self, index, **changes):
+        member = structs.replace(self.configs[index].etcd_member, **changes)
+        self.configs[index] = structs.replace(self.configs[index], etcd_member=member)
 
     def get_directory(self, index):
         return MemberDirectory(self.configs[index])
@@ -238,6 +243,56 @@ async def test_member_with_corrupt_file_rejoins(create_group, pattern, offset):
     await group.start_members(0)
     assert await group.get_member_id(0) != previous_id
     await group.assert_recovered(0)
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        "panic: invalid downgrade; server version is lower than determined cluster version",
+        "panic: a failure that no release of etcd has reported yet",
+    ],
+)
+async def test_panic_without_evidence_of_corruption_keeps_the_data(
+    create_group, tmp_path, caplog, message
+):
+    group = await create_group()
+    previous_id, config = await group.get_member_id(0), group.configs[0]
+    await group.kill_members(0)
+    binary = tmp_path / "panicking-etcd"
+    binary.write_text(f"#!/bin/sh\necho '{message}'\nexit 2\n")
+    binary.chmod(0o755)
+    group.change_member_config(0, binary=binary)
+    group.spawn_members(0)
+    await wait_until(lambda: caplog.text.count("exited with code 2") >= 4)
+    await group.kill_members(0)
+    assert group.get_directory(0).has_etcd_data()
+
+    group.configs[0] = config
+    await group.start_members(0)
+    assert await group.get_member_id(0) == previous_id
+    await group.assert_recovered(0)
+
+
+async def test_database_shrinks_after_keys_are_deleted(create_group):
+    group = await create_group(should_start=False)
+    for index in range(3):
+        group.change_member_config(index, quota_bytes=2**25)
+    await group.start_members(0, 1, 2)
+    await group.write_key(0)
+    for _ in range(8):
+        await group.call_gateway(0, "kv/put", {"key": "AQ==", "value": "AAAA" * 2**18})
+    reply = await group.call_gateway(0, "kv/deleterange", {"key": "AQ=="})
+    await group.create_admin(0).compact_history(reply["header"]["revision"])
+
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        for index in range(3):
+            while (
+                int((await group.call_gateway(index, "maintenance/status", {}))["dbSize"]) > 2**20
+            ):
+                # etcd counts freed pages at its next commit.
+                await group.write_key(index)
+                await asyncio.sleep(0.2)
+            await group.assert_complete_data(index)
 
 
 async def test_removed_member_rejoins(create_group):

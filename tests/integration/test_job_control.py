@@ -157,7 +157,7 @@ async def test_prune_deletes_old_models_everywhere_and_keeps_the_chain(create_jo
     expected_names = [record.manifest_digest] * len(cluster.coordinator_names)
     pattern = f"**/blobs/{job.job_id}/1/*"
     await wait_until(
-        lambda: [path.name for path in cluster.directory.glob(pattern)] == expected_names
+        lambda: [path.stem for path in cluster.directory.glob(pattern)] == expected_names
     )
     for command in (job.operator.get_model, job.operator.roll_back_job):
         with pytest.raises(RefusalError, match="pruned"):

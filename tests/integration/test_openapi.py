@@ -10,6 +10,7 @@ import openapi_spec_validator
 import pytest
 
 from rookfl.client import RefusalError, Response, TrainingResult
+from rookfl.cluster.archive import DirectoryArchive
 from rookfl.protocol import administration, device, operator
 from rookfl.protocol.openapi import format_description
 from tests.integration.harness import Job, create_config, encode_values, send_request
@@ -90,7 +91,7 @@ def test_description_is_valid_and_has_every_path():
     }
 
 
-async def test_every_operation_matches_the_description(cluster, transport):
+async def test_every_operation_matches_the_description(cluster, transport, tmp_path):
     transport = ValidatingTransport(transport)
     job = Job(cluster, transport)
     await job.create(create_config(2, 1, min_metric_group_size=1), {"w": [1]})
@@ -116,7 +117,11 @@ async def test_every_operation_matches_the_description(cluster, transport):
 
     for command in (client.pause_job, client.resume_job, client.stop_job):
         await command(job_id)
-    await client.roll_back_job(job_id, 0)
+    for _ in range(3):
+        await client.roll_back_job(job_id, 0)
+    await client.pin_version(job_id, 0)
+    await client.unpin_version(job_id, 0)
+    await client.archive_manifests(job_id, 1, DirectoryArchive(tmp_path))
     await client.prune_job(job_id, 0)
     for read in (client.list_jobs, client.get_cluster, client.get_credentials):
         await read()
@@ -126,6 +131,7 @@ async def test_every_operation_matches_the_description(cluster, transport):
     with pytest.raises(RefusalError):
         await client.restore_job(job_id, administration.Restore(backup, 9, "0" * 32))
     await client.remove_node("absent")
+    await client.delete_job(job_id)
 
     assert [name for name, statuses in transport.statuses.items() if not statuses] == []
     assert transport.statuses["downloadModel"] >= {200, 206}

@@ -20,9 +20,9 @@ MODEL = {"w": [0] * SIZE}
 UPDATE = {"w": [1] * SIZE}
 
 
-def create_private_config(round_count, min_separation=None):
+def create_private_config(round_count, min_separation=None, **changes):
     privacy = PrivacyConfig(5, 1e-8, round_count, min_separation)
-    return create_config(3, 2, privacy=privacy, clip_norm=2.0, max_example_count=1)
+    return create_config(3, 2, privacy=privacy, clip_norm=2.0, max_example_count=1, **changes)
 
 
 async def open_round(job, device_ids):
@@ -63,8 +63,8 @@ async def test_limit_and_noise_survive_leader_crashes(tmp_path, transport):
             cohorts.append(await publish_round(job, "abcdefghi", version))
             record = await job.operator.get_version(job.job_id, version)
             # The leader that died had stored its result, so a second noise would add blobs.
-            pattern = f"**/blobs/{job.job_id}/{version}/{'?' * 64}"
-            assert {path.name for path in tmp_path.glob(pattern)} == set(record.digests)
+            pattern = f"**/blobs/{job.job_id}/{version}/{'?' * 64}*"
+            assert {path.stem for path in tmp_path.glob(pattern)} == set(record.digests)
             assert trigger_file.with_suffix(".reached").read_text() == point
             await wait_until(lambda: len(cluster.get_process_ids()) < len(cluster.node_names))
             await asyncio.to_thread(cluster.start)

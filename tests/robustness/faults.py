@@ -256,7 +256,7 @@ class FaultInjector:
                     file.seek(0)
                     file.write(content)
                 # A coordinator notices corruption when it reads the blob.
-                undo.callback(self._cluster.request_blob, name, job_id, version, path.name)
+                undo.callback(self._cluster.request_blob, name, job_id, version, path.stem)
             self._lost_blobs += [(name, version, item) for item in self._follower.digests[version]]
 
     def _check_latest_copies(self) -> None:

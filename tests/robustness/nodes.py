@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import hashlib
 import os
 import re
 import shutil
@@ -25,6 +24,7 @@ from rookfl.cluster.node_files import NODE_FILE, NodeAddress, write_cluster_file
 from rookfl.core.rounds import Phase
 from rookfl.protocol.config_files import read_table
 from rookfl.protocol.errors import ProtocolError
+from rookfl.storage.blobs import BlobId, BlobStore
 from tests.robustness.network import Network
 
 _FIRST_PORT = 7000
@@ -144,10 +144,8 @@ class IsolatedCluster(LocalCluster):
         return self._get_disk(name) / "blobs" / job_id / str(version)
 
     def has_blob(self, name: str, job_id: str, version: int, digest: str) -> bool:
-        with contextlib.suppress(FileNotFoundError):
-            content = (self.get_blob_directory(name, job_id, version) / digest).read_bytes()
-            return hashlib.sha256(content).hexdigest() == digest
-        return False
+        store = BlobStore(self._get_disk(name) / "blobs")
+        return store.read_blob(BlobId(job_id, version, digest)) is not None
 
     def request_blob(self, name: str, job_id: str, version: int, digest: str) -> None:
         urls = [self.read_node_config(name).listener.url]

@@ -13,6 +13,7 @@ from rookfl.coordinator.service import Coordinator
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.storage import records
+from rookfl.storage.blobs import BlobId
 from rookfl.storage.transactions import Entry, MetadataStore, Reply
 from rookfl.storage.view import ClusterView
 from tests.state_machine.virtual_loop import Process
@@ -30,7 +31,7 @@ class MemoryDisk:
         self.is_full = False
         self.failing_job_id = None
 
-    def write_blob(self, blob_id, content):
+    def write_blob(self, blob_id, content, compress_json=True):
         if self.is_full or blob_id.job_id == self.failing_job_id:
             raise OSError("No space left on device")
         self.blobs[blob_id] = bytes(content)
@@ -38,7 +39,21 @@ class MemoryDisk:
     def read_blob(self, blob_id):
         return self.blobs.get(blob_id)
 
-    def retain_blobs(self, job_id, version, digests):
+    def list_job_ids(self):
+        return [blob_id.job_id for blob_id in self.blobs]
+
+    def delete_generations(self, job_id, before_generation):
+        for blob_id in list(self.blobs):
+            if blob_id.job_id == job_id and blob_id.generation < before_generation:
+                del self.blobs[blob_id]
+
+    def read_progress(self, job_id, generation):
+        return self.blobs.get(BlobId(job_id, 0, "progress", generation), b"")
+
+    def write_progress(self, job_id, generation, content):
+        self.write_blob(BlobId(job_id, 0, "progress", generation), content)
+
+    def retain_blobs(self, job_id, version, digests, generation=0):
         blob_ids = [key for key in self.blobs if (key.job_id, key.version) == (job_id, version)]
         for blob_id in blob_ids:
             if blob_id.digest not in digests:

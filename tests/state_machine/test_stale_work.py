@@ -48,13 +48,13 @@ def test_pruned_model_is_not_reported_as_lost(caplog):
             await host.view.changed.wait()
         for task in tasks:
             task.cancel()
-        await host.service.commands.prune_models(JOB_ID, "key", 1)
+        await host.service.retention.prune_models(JOB_ID, "key", 1)
         await asyncio.sleep(5)
         blob_id = BlobId(JOB_ID, 0, record.model_digest)
         assert await host.service.replicator.is_blob_lost(blob_id)
 
         # The scrubber makes this call if it chose the blob before the prune.
-        await host.service._recovery._restore_blob(record, blob_id)
+        await host.service._recovery._restore_blob(blob_id, record)
 
     run_scenario(check_cluster)
     assert "intact copy" not in caplog.text

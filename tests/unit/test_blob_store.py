@@ -32,3 +32,24 @@ def test_only_unlisted_blobs_of_the_given_version_are_deleted(tmp_path):
     assert store.retain_blobs("job", 1, [listed.digest, "0" * 64]) == {listed.digest}
     assert store.read_blob(unlisted) is None
     assert store.read_blob(unpublished) == b"unlisted"
+
+
+def test_json_is_stored_compressed_under_the_digest_of_its_plain_bytes(tmp_path):
+    store, content = BlobStore(tmp_path), b'{"updates":[%s0]}' % (b'{"unknown_field":1},' * 1000)
+    blob_id = write_blob(store, 1, content)
+    [path] = (tmp_path / "job" / "1").iterdir()
+    assert path.stat().st_size < len(content) / 10
+    assert store.read_blob(blob_id) == content
+    assert store.retain_blobs("job", 1, [blob_id.digest]) == {blob_id.digest}
+    stored = path.read_bytes()
+    for damaged in (b"", stored[:-9], stored[:12] + bytes(8) + stored[20:]):
+        path.write_bytes(damaged)
+        assert store.read_blob(blob_id) is None
+
+
+def test_deleting_a_generation_keeps_equal_blobs_of_the_next(tmp_path):
+    store = BlobStore(tmp_path)
+    shared, old = write_blob(store, 0, b"model"), write_blob(store, 1, b"old")
+    store.write_blob(BlobId("job", 0, shared.digest, generation=1), b"model")
+    BlobStore(tmp_path).delete_generations("job", before_generation=1)
+    assert [store.read_blob(shared), store.read_blob(old)] == [b"model", None]

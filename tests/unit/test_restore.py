@@ -12,6 +12,7 @@ from rookfl.core.privacy.config import PrivacyConfig
 from rookfl.core.publication import create_initial_version, derive_rollback
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.storage.records import encode_record
+from rookfl.storage.tombstones import Tombstone
 
 NEW_SALT = "1" * 32
 
@@ -38,7 +39,7 @@ def test_restored_job_has_a_new_salt_and_skips_round_ids(privacy, expected_state
     backup, _ = create_history(
         JobConfig(privacy=privacy, adaptive_clipping=False, max_example_count=1), version_count=1
     )
-    job = _create_restored_job("job", Restore(backup, 70, NEW_SALT), now=0.0)
+    job = _create_restored_job("job", Restore(backup, 70, NEW_SALT), Tombstone(), None, now=0.0)
     assert (job.state, job.salt) == (expected_state, NEW_SALT)
     assert job.last_round_id > 70
 
@@ -55,7 +56,7 @@ def test_inconsistent_backup_is_refused(job_id, indices, expected_message):
     backup, _ = create_history(JobConfig(), version_count=3)
     backup = JobBackup(backup.job_record, [backup.versions[index] for index in indices])
     with pytest.raises(ValueError, match=expected_message):
-        _create_restored_job(job_id, Restore(backup, 70, NEW_SALT), now=0.0)
+        _create_restored_job(job_id, Restore(backup, 70, NEW_SALT), Tombstone(), None, now=0.0)
 
 
 async def test_backup_ends_at_the_last_complete_version(tmp_path):

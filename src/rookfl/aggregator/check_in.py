@@ -31,6 +31,7 @@ from rookfl.storage.view import ClusterView
 _RETURN_FACTOR = 10
 # The width of a retry window, as a fraction of the selection window.
 _RETRY_WINDOW_FRACTION = 0.05
+_MAX_IDLE_WINDOW_COUNT = 10
 # Per second and aggregator. A job with fewer check-ins does not cause an overload, and may need
 # every slot to fill its cohort.
 _MIN_THINNED_RATE = 50
@@ -189,6 +190,8 @@ class CheckInService:
         self, job: Job, job_key: bytes, device_id: str, last_slot: float
     ) -> float | None:
         """Return the time until the device counts, or None if it has no slot in the selection."""
+        if self._view.get_time() < job.earliest_selection_time:
+            return None
         if job.config.check_in_period_seconds == 0:
             return 0.0
         if job.selecting_round is None:
@@ -206,7 +209,11 @@ class CheckInService:
     def _get_retry_window(self, job: Job, next_slot: float) -> RetryWindow:
         window_seconds = job.config.selection_window_seconds
         if job.config.check_in_period_seconds == 0:
-            return RetryWindow(window_seconds / 2, window_seconds)
+            idle_seconds = max(0.0, job.earliest_selection_time - self._view.get_time())
+            # The limit lets devices notice a shorter interval.
+            max_seconds = _MAX_IDLE_WINDOW_COUNT * window_seconds
+            delay_seconds = 0.0 if job.active_round else min(idle_seconds, max_seconds)
+            return RetryWindow(delay_seconds + window_seconds / 2, delay_seconds + window_seconds)
         delay_seconds = max(0.0, next_slot - self._view.get_time())
         return RetryWindow(delay_seconds, delay_seconds + _RETRY_WINDOW_FRACTION * window_seconds)
 

@@ -52,6 +52,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
         ):
             monitoring.connections = table.connections
             task_group.create_task(monitoring.metrics.run())
+            task_group.create_task(runtime.monitor_disk())
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.spill_stalled_bodies())
             task_group.create_task(buffers.arrays.release_memory())

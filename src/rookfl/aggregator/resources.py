@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass, field
+from functools import partial
 
 from async_lru import alru_cache
 
@@ -17,6 +18,7 @@ from rookfl.protocol.updates import get_max_update_size
 from rookfl.storage.blobs import BlobId
 from rookfl.storage.peers import GetBlob, PeerTransport, fetch_content
 from rookfl.storage.records import Invitation, Job
+from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
 
 # For each kind of data: of one job that has rounds, or of all other jobs together.
@@ -68,18 +70,20 @@ class JobResources:
         self._view = view
         self._transport = transport
         self._cluster_key = cluster_key
+        view.cluster_key_id = derive_key(cluster_key, "key ID")[:8].hex()
+        self.versions = VersionIndex(view.store, partial(_fetch_blob, view, transport))
         self._ticket_keys = ticket_keys
         self._job_caches: dict[str, _Cache] = {}
         self._shared_cache = _Cache(view, transport)
         view.events.job_listeners.append(self._update_cache)
 
     def get_job_key(self, job: Job) -> bytes:
-        return _derive_job_key(self._cluster_key, job)
+        return _derive_job_key(self._cluster_key, job.job_id, job.pseudonym_salt or job.salt)
 
     def get_ticket_keys(self, job: Job) -> list[bytes]:
         """Unlike the job key, these rotate."""
         keys = self._ticket_keys.get_keys()
-        return [derive_key(_derive_job_key(key, job), "ticket") for key in keys]
+        return [derive_key(_derive_job_key(key, job.job_id, job.salt), "ticket") for key in keys]
 
     async def load_model(self, job_id: str, record: VersionRecord) -> bytes:
         return await self._get_cache(job_id).load_model(job_id, record)
@@ -154,7 +158,9 @@ class _Cache:
         return await asyncio.to_thread(quantize_model)
 
     async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
-        content = await self._fetch_blob(BlobId(job_id, record.version, record.manifest_digest))
+        content = await _fetch_blob(
+            self._view, self._transport, BlobId(job_id, record.version, record.manifest_digest)
+        )
         return {entry.pseudonym: entry for entry in decode_manifest(content).updates}
 
     async def _fetch_round(self, job_id: str, round_id: int) -> RoundContext:
@@ -164,9 +170,9 @@ class _Cache:
         content = await self.load_model(job_id, job.latest)
         return await asyncio.to_thread(_create_context, job, invitation, content)
 
-    async def _fetch_blob(self, blob_id: BlobId) -> bytes:
-        coordinators = self._view.snapshot.get_coordinators()
-        return await fetch_content(self._transport, coordinators, GetBlob(blob_id))
+
+async def _fetch_blob(view: ClusterView, transport: PeerTransport, blob_id: BlobId) -> bytes:
+    return await fetch_content(transport, view.snapshot.get_coordinators(), GetBlob(blob_id))
 
 
 def _create_context(job: Job, invitation: Invitation, content: bytes) -> RoundContext:
@@ -191,5 +197,5 @@ def _get_copy_settings(config: JobConfig) -> _CopySettings:
     return _CopySettings(tuple(getattr(config, key) for key in keys), config)
 
 
-def _derive_job_key(key: bytes, job: Job) -> bytes:
-    return derive_key(key, f"job {job.job_id} {job.salt}")
+def _derive_job_key(key: bytes, job_id: str, salt: str) -> bytes:
+    return derive_key(key, f"job {job_id} {salt}")

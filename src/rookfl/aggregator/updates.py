@@ -177,7 +177,7 @@ class UpdateService:
 
     async def _find_published_update(self, job: Job, ticket: Ticket) -> Receipt:
         if job.latest.version > ticket.base_version:
-            record = await self._view.read_version(job, ticket.base_version + 1)
+            record = await self._resources.versions.read_version(job, ticket.base_version + 1)
             if record.round_id == ticket.round_id:
                 entries = await self._resources.load_entries(job.job_id, record)
                 if entry := entries.get(ticket.pseudonym):

@@ -1,15 +1,18 @@
 """`rookfl backup`: copy jobs to a directory, and restore them into a new cluster."""
 
 import asyncio
+from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from rookfl.cli.node import ConfigArgument
-from rookfl.cli.operator_session import operator_command
+from rookfl.cli.operator_session import NamedJobArgument, operator_command
 from rookfl.cli.options import CommandError
+from rookfl.cli.output import format_size
 from rookfl.protocol.config_files import read_config
+from rookfl.protocol.errors import RefusalError
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -18,6 +21,9 @@ if TYPE_CHECKING:
 app = typer.Typer(help="Back up and restore jobs.", no_args_is_help=True)
 
 DirectoryArgument = Annotated[Path, typer.Argument(file_okay=False, help="The backup directory.")]
+ExistingDirectoryArgument = Annotated[
+    Path, typer.Argument(exists=True, file_okay=False, help="The backup directory.")
+]
 
 
 @app.command("create")
@@ -25,9 +31,62 @@ DirectoryArgument = Annotated[Path, typer.Argument(file_okay=False, help="The ba
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
     """Copy every job of a running cluster. A later run copies only what is new."""
     from rookfl.cluster.backup import back_up_job
+    from rookfl.cluster.errors import ClusterError
 
-    jobs = await client.list_jobs()
-    _report_backups([await back_up_job(client, job.job_id, directory) for job in jobs])
+    backup_files, errors = [], []
+    for job in await client.list_jobs():
+        # One job that cannot be saved, or that is being deleted, must not cost the others' backups.
+        try:
+            backup_files.append(await back_up_job(client, job.job_id, directory))
+        except (ClusterError, RefusalError) as error:
+            errors.append(str(error))
+    _report_backups(backup_files, errors)
+
+
+@app.command("expire")
+def expire_backup(
+    directory: ExistingDirectoryArgument,
+    job_id: NamedJobArgument,
+    before_version: Annotated[
+        int | None, typer.Option("--before", min=0, help="Only in the versions below this one.")
+    ] = None,
+    keep_models: Annotated[
+        bool, typer.Option("--keep-models", help="Only sums, and optimizer and privacy states.")
+    ] = False,
+    is_whole_job: Annotated[
+        bool, typer.Option("--all", help="Everything of the job, archived manifests included.")
+    ] = False,
+) -> None:
+    """Delete from a backup what the cluster had already deleted when it was last backed up."""
+    from rookfl.cluster.backup import delete_backup, expire_blobs
+
+    if not is_whole_job:
+        freed_bytes = expire_blobs(directory, job_id, before_version, keep_models)
+        typer.echo(f"Job {job_id}: freed {format_size(freed_bytes)}")
+    elif before_version is not None or keep_models:
+        raise typer.BadParameter("--all excludes --before and --keep-models")
+    else:
+        delete_backup(directory, job_id)
+        typer.echo(f"Job {job_id}: deleted from {directory}")
+
+
+@app.command("fetch")
+def fetch_saved_model(
+    directory: ExistingDirectoryArgument,
+    job_id: NamedJobArgument,
+    version: Annotated[int, typer.Option(min=0)],
+    output_file: Annotated[Path, typer.Option("--output", "-o", dir_okay=False)],
+) -> None:
+    """Write one saved model to a file, without a cluster."""
+    from rookfl.cluster.archive import DirectoryArchive
+    from rookfl.cluster.backup import read_backup
+
+    for record in read_backup(directory, job_id).backup.versions[version : version + 1]:
+        if content := DirectoryArchive(directory).read_blob(job_id, version, record.model_digest):
+            output_file.write_bytes(content)
+            typer.echo(f"Wrote version {version} to {output_file}")
+            return
+    raise CommandError(f"{directory} has no intact model of version {version} of job {job_id!r}")
 
 
 @app.command("salvage")
@@ -68,15 +127,22 @@ async def restore_backup(
         f"Job {job_id} is {job.state} at version {job.latest.version}, "
         f"which has the model of version {saved_version}"
     )
+    if job.config.privacy and job.state == "stopped":
+        typer.echo(
+            "A private job continues only if it was not stopped, no version was lost, and the "
+            "aggregators have the cluster.key that the backup records"
+        )
 
 
-def _report_backups(backup_files: "list[BackupFile]") -> None:
+def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str] = ()) -> None:
     for backup_file in backup_files:
         job = backup_file.job
         typer.echo(
             f"Job {job.job_id}: saved up to version {backup_file.backup.versions[-1].version}; "
             f"last version {job.latest.version}, last round {job.last_round_id}"
         )
+    if errors:
+        raise CommandError("; ".join(errors))
     if not backup_files:
         raise CommandError("there is no job to back up")
     if missing_blobs := [blob for file in backup_files for blob in file.missing_blobs]:

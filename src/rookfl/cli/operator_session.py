@@ -26,6 +26,8 @@ T = TypeVar("T")
 JobIdArgument = Annotated[
     str | None, typer.Argument(help="The job. Optional if the cluster has exactly one.")
 ]
+# A command that cannot be undone never implies its job.
+NamedJobArgument = Annotated[str, typer.Argument(help="The job.")]
 
 # Longer than a leader election, and short enough to report a stopped cluster promptly.
 _RETRY_TIMEOUT_SECONDS = 10.0

@@ -38,3 +38,9 @@ def create_progress() -> "Progress":
         redirect_stdout=sys.stdout.isatty(),
         disable=not sys.stderr.isatty(),
     )
+
+
+def format_size(byte_count: int) -> str:
+    from rich.filesize import decimal
+
+    return decimal(byte_count)

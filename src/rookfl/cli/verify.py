@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable
+from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -16,7 +17,7 @@ from rookfl.cli.options import CommandError, JsonOption
 from rookfl.cli.output import create_progress, print_json
 
 if TYPE_CHECKING:
-    from rookfl.client.operator import OperatorClient
+    from rookfl.client.operator import Archive, OperatorClient
     from rookfl.core.verification import VerificationResult
 
 
@@ -38,12 +39,28 @@ async def verify_job(
             "--version", metavar="N|FIRST-LAST", help="One version or a range. Default: all."
         ),
     ] = None,
+    archive_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--archive",
+            exists=True,
+            file_okay=False,
+            help="An archive or a backup, for the blobs that the cluster no longer has.",
+        ),
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Re-derive each version from its parent, its stored sum and its manifest."""
+    from rookfl.cluster.archive import DirectoryArchive
+
+    archive = DirectoryArchive(archive_directory) if archive_directory else None
     selected_versions = None if version_range is None else parse_version_range(version_range)
     job = await client.get_job(await resolve_job_id(client, job_id))
-    versions = selected_versions or range(job.latest.version + 1)
+    first_version = 0
+    if job.first_manifest_version and not (archive or selected_versions):
+        first_version = min(job.first_manifest_version + 1, job.latest.version)
+        typer.echo(f"warning: the versions below {first_version} need --archive", err=True)
+    versions = selected_versions or range(first_version, job.latest.version + 1)
     if versions[-1] > job.latest.version:
         raise CommandError(
             f"version {versions[-1]} is not published; "
@@ -51,7 +68,7 @@ async def verify_job(
         )
     with create_progress() as progress:
         tracked = progress.track(versions, description="Verifying")
-        report = await _verify_versions(client, job.job_id, tracked, is_quiet=as_json)
+        report = await _verify_versions(client, job.job_id, tracked, archive, is_quiet=as_json)
     if as_json:
         print_json(report)
     else:
@@ -74,7 +91,11 @@ def parse_version_range(text: str) -> range:
 
 
 async def _verify_versions(
-    client: "OperatorClient", job_id: str, versions: Iterable[int], is_quiet: bool
+    client: "OperatorClient",
+    job_id: str,
+    versions: Iterable[int],
+    archive: "Archive | None",
+    is_quiet: bool,
 ) -> VerificationReport:
     from rookfl.client.transport import TransportError
     from rookfl.core.verification import VerificationError
@@ -84,7 +105,7 @@ async def _verify_versions(
     blob_cache: dict[str, bytes] = {}
     for version in versions:
         try:
-            result = await client.verify_version(job_id, version, blob_cache)
+            result = await client.verify_version(job_id, version, blob_cache, archive)
         except TransportError:
             # An unreachable cluster says nothing about the version.
             raise

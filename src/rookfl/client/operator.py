@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Callable, Mapping, Sequence
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Protocol, TypeVar
 from urllib.parse import quote
 
 import aiohttp
@@ -26,6 +26,20 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _POLL_INTERVAL_SECONDS = 0.1
+
+
+class Archive(Protocol):
+    """Blobs off the cluster, such as a `rookfl.cluster.archive.DirectoryArchive`. Methods block."""
+
+    def read_blob(self, job_id: str, version: int, digest: str) -> bytes | None:
+        """Return None unless the archive has an intact copy."""
+
+    def write_blob(self, job_id: str, version: int, digest: str, content: bytes) -> None:
+        """Return once `content` is durable."""
+
+
+class _ParentLink(msgspec.Struct):
+    parent_manifest_digest: str | None
 
 
 class OperatorClient:
@@ -72,8 +86,42 @@ class OperatorClient:
         return await self._send_command("POST", wire.ROLLBACK_PATH, job_id, wire.Rollback(version))
 
     async def prune_job(self, job_id: str, before_version: int) -> JobStatus:
-        """Delete the models of the versions below `before_version`. Their manifests stay."""
+        """Delete the unpinned models below `before_version`. Their manifests stay."""
         return await self._send_command("POST", wire.PRUNE_PATH, job_id, wire.Prune(before_version))
+
+    async def pin_version(self, job_id: str, version: int) -> JobStatus:
+        """Exempt the model of `version` from pruning and from the retention policy."""
+        return await self._send_command("POST", wire.PIN_PATH, job_id, wire.Pin(version))
+
+    async def unpin_version(self, job_id: str, version: int) -> JobStatus:
+        """The retention policy, if there is one, may delete the model at once."""
+        return await self._send_command("POST", wire.UNPIN_PATH, job_id, wire.Pin(version))
+
+    async def archive_manifests(
+        self, job_id: str, before_version: int, archive: Archive
+    ) -> JobStatus:
+        """Store the manifests below `before_version` in `archive`, then delete the cluster's."""
+        job = await self.get_job(job_id)
+        if before_version <= job.first_manifest_version:
+            return job
+        last = await self.get_version(job_id, before_version - 1)
+        digest = last.manifest_digest
+        for version in reversed(range(job.first_manifest_version, before_version)):
+            content = await asyncio.to_thread(archive.read_blob, job_id, version, digest)
+            if content is None:
+                content = await self.get_blob(job_id, version, digest)
+                await asyncio.to_thread(archive.write_blob, job_id, version, digest, content)
+            digest = msgspec.json.decode(content, type=_ParentLink).parent_manifest_digest or ""
+        request = wire.Archive(before_version, last.manifest_digest)
+        return await self._send_command("POST", wire.ARCHIVE_PATH, job_id, request)
+
+    async def delete_job(self, job_id: str) -> None:
+        """Delete a stopped or finished job with all its versions, pinned ones included."""
+        path = format_job_path(wire.JOB_PATH, job_id)
+        headers = {wire.IDEMPOTENCY_KEY_HEADER: secrets.token_hex(16)}
+        await self._client.fetch_message(
+            "DELETE", path, object, self._retry_timeout_seconds, headers
+        )
 
     async def get_job(self, job_id: str) -> JobStatus:
         return await self._fetch_status("GET", format_job_path(wire.JOB_PATH, job_id))
@@ -157,11 +205,16 @@ class OperatorClient:
         return await self.get_version(job_id, version)
 
     async def verify_version(
-        self, job_id: str, version: int, blob_cache: dict[str, bytes] | None = None
+        self,
+        job_id: str,
+        version: int,
+        blob_cache: dict[str, bytes] | None = None,
+        archive: Archive | None = None,
     ) -> "VerificationResult":
         """Check `version` against its parent on this machine. Raises `VerificationError`.
 
         Calls for consecutive versions that share a `blob_cache` download each blob once.
+        `archive` supplies the blobs that the cluster no longer has.
         """
         # The import loads numba, which devices do not need.
         from rookfl.core.verification import verify_version
@@ -172,20 +225,27 @@ class OperatorClient:
         for digest in blobs.keys() - set(parent.digests if parent else ()):
             del blobs[digest]
         for source in filter(None, (parent, record)):
-            await self._add_blobs(job_id, source, blobs)
+            await self._add_blobs(job_id, source, blobs, archive)
         restored = None
         if parent and record.sum_digest is None:
             rollback_version = decode_manifest(blobs[record.manifest_digest]).rollback_version
             restored = await self.get_version(job_id, rollback_version or 0)
         return await asyncio.to_thread(verify_version, record, parent, blobs, restored)
 
-    async def _add_blobs(self, job_id: str, record: VersionRecord, blobs: dict[str, bytes]) -> None:
+    async def _add_blobs(
+        self, job_id: str, record: VersionRecord, blobs: dict[str, bytes], archive: Archive | None
+    ) -> None:
         """Add the blobs of `record` to `blobs`, except for pruned ones."""
         for digest in set(record.digests) - blobs.keys():
             try:
                 blobs[digest] = await self.get_blob(job_id, record.version, digest)
             except RefusalError as error:
-                if digest == record.manifest_digest or error.code != ErrorCode.NOT_FOUND:
+                if error.code != ErrorCode.NOT_FOUND:
+                    raise
+                arguments = job_id, record.version, digest
+                if archive and (content := await asyncio.to_thread(archive.read_blob, *arguments)):
+                    blobs[digest] = content
+                elif digest == record.manifest_digest:
                     raise
 
     async def _send_command(self, method: str, path: str, job_id: str, body: object) -> JobStatus:

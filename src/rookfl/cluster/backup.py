@@ -18,6 +18,7 @@ from rookfl.cluster.file_lock import lock_file
 from rookfl.cluster.private_files import write_private_file
 from rookfl.core.manifest import VersionRecord, decode_manifest
 from rookfl.core.publication import derive_rollback
+from rookfl.core.retention import prune_models
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import JobStatus
@@ -28,13 +29,17 @@ from rookfl.storage.records import Job, decode_job, encode_record
 MAX_LOST_VERSION_COUNT = 100_000
 
 _CONCURRENT_UPLOAD_COUNT = 8
+_LOCK_FILE = "backup.lock"
+# The job record lists each model that precedes a gap.
+_MAX_RESTORED_KEPT_COUNT = 1024
 
 # Returns None if the source lacks the blob.
 BlobSource = Callable[[BlobId], Awaitable[bytes | None]]
 
 
 class BackupFile(Struct, frozen=True):
-    format_version: Literal[1]
+    # From 2 on, manifests are compressed.
+    format_version: Literal[1, 2]
     backup: JobBackup
     # The models and manifests that the source should have had, and lacked.
     missing_blobs: list[BlobId]
@@ -54,22 +59,33 @@ async def back_up_job(client: OperatorClient, job_id: str, directory: Path) -> B
                 raise
             return None
 
-    return await write_backup(await client.get_backup(job_id), fetch_blob, directory)
+    return await write_backup(await client.get_backup(job_id), fetch_blob, directory, is_live=True)
 
 
-async def write_backup(backup: JobBackup, fetch_blob: BlobSource, directory: Path) -> BackupFile:
-    """Add what `directory` lacks. An interruption leaves the previous backup complete."""
+async def write_backup(
+    backup: JobBackup, fetch_blob: BlobSource, directory: Path, *, is_live: bool = False
+) -> BackupFile:
+    """Add what `directory` lacks, and delete nothing. An interruption leaves it restorable.
+
+    A source that `is_live` lacks only the blobs that it has pruned during this call.
+    """
     job = decode_job(backup.job_record)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # noqa: ASYNC240
-    with lock_file(directory / "backup.lock"):
+    with lock_file(directory / _LOCK_FILE):
         store = BlobStore(directory / "blobs")
+        store.delete_temporary_files()
         path = directory / f"{job.job_id}.json"
         saved_versions = read_backup(directory, job.job_id).backup.versions if path.exists() else []
+
+        def check_history(versions: list[VersionRecord]) -> None:
+            if versions[: len(saved_versions)] != saved_versions:
+                raise ClusterError(
+                    f"{path} holds versions that job {job.job_id!r} lacks; use another directory"
+                )
+
+        check_history(backup.versions)
         versions, missing_blobs = await _copy_blobs(job, backup.versions, fetch_blob, store)
-        if versions[: len(saved_versions)] != saved_versions:
-            raise ClusterError(
-                f"{path} holds versions that job {job.job_id!r} lacks; use another directory"
-            )
+        check_history(versions)
         job = structs.replace(
             job,
             first_model_version=min(job.first_model_version, versions[-1].version),
@@ -81,10 +97,16 @@ async def write_backup(backup: JobBackup, fetch_blob: BlobSource, directory: Pat
                 first_version = max(job.first_sum_version, blob_id.version + 1)
                 job = structs.replace(job, first_sum_version=first_version)
                 missing_blobs.remove(blob_id)
-        backup_file = BackupFile(1, JobBackup(encode_record(job), versions), missing_blobs)
+        pruned = {b for b in missing_blobs if b.digest == versions[b.version].model_digest}
+        if is_live and pruned:
+            pruned_versions = {blob_id.version for blob_id in pruned}
+            saved_models = set(range(max(pruned_versions))) - pruned_versions
+            retained = prune_models(job.retained, max(pruned_versions) + 1, saved_models)
+            job = job.replace_retained(retained)
+            missing_blobs = [blob_id for blob_id in missing_blobs if blob_id not in pruned]
+        backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
+        backup_file = BackupFile(2, backup, missing_blobs)
         write_private_file(path, msgspec.json.encode(backup_file).decode())
-        for record in versions:
-            store.retain_blobs(job.job_id, record.version, job.get_retained_digests(record))
     return backup_file
 
 
@@ -93,10 +115,11 @@ async def _copy_blobs(
 ) -> tuple[list[VersionRecord], list[BlobId]]:
     """Return the versions up to the last complete one, and their blobs that the source lacks."""
     versions, missing_blobs = list(versions), []
+    unpruned_job = structs.replace(job, first_model_version=0, first_sum_version=0)
     for record in reversed(versions.copy()):
         is_last = record == versions[-1]
         absent_blobs = []
-        for digest in record.digests if is_last else job.get_retained_digests(record):
+        for digest in (unpruned_job if is_last else job).get_retained_digests(record):
             blob_id = BlobId(job.job_id, record.version, digest)
             if await asyncio.to_thread(store.read_blob, blob_id) is not None:
                 continue
@@ -124,6 +147,68 @@ def read_backup(directory: Path, job_id: str) -> BackupFile:
     return backup_file
 
 
+def expire_blobs(
+    directory: Path, job_id: str, before_version: int | None = None, keep_models: bool = False
+) -> int:
+    """Delete what the cluster had deleted at the last backup. Return the number of bytes freed.
+
+    Manifests stay, because `directory` may be their archive.
+    """
+    with lock_file(directory / _LOCK_FILE):
+        backup_file, store = read_backup(directory, job_id), BlobStore(directory / "blobs")
+        job, freed_bytes = backup_file.job, 0
+        for record in backup_file.backup.versions[:before_version]:
+            digests = record.permanent_digests if keep_models else [record.manifest_digest]
+            digests += job.get_retained_digests(record)
+            sizes = store.list_blobs(job_id, record.version)
+            store.retain_blobs(job_id, record.version, digests)
+            freed_bytes += sum(sizes[digest] for digest in sizes.keys() - {"", *digests})
+    return freed_bytes
+
+
+def delete_backup(directory: Path, job_id: str) -> None:
+    with lock_file(directory / _LOCK_FILE):
+        read_backup(directory, job_id)
+        BlobStore(directory / "blobs").delete_generations(job_id, 1)
+        (directory / f"{job_id}.json").unlink()
+
+
+def _adopt_saved_blobs(backup_file: BackupFile, store: BlobStore) -> Job:
+    """Return the job with the models and sums that the backup has, even if they were pruned."""
+    job, versions = backup_file.job, backup_file.backup.versions
+    model_versions, first_model_version, first_sum_version = [], 0, job.first_sum_version
+    unpruned_job = structs.replace(job, first_model_version=0)
+    for record in versions:
+        absent_digests = {
+            digest
+            for digest in unpruned_job.get_retained_digests(record)
+            - store.list_blobs(job.job_id, record.version).keys()
+            if BlobId(job.job_id, record.version, digest) not in backup_file.missing_blobs
+        }
+        if lost_digests := absent_digests.intersection(job.get_retained_digests(record)):
+            blob_id = BlobId(job.job_id, record.version, min(lost_digests))
+            raise ClusterError(f"the backup has no intact copy of {blob_id}")
+        if record.model_digest in absent_digests:
+            first_model_version = record.version + 1
+        else:
+            model_versions.append(record.version)
+        if absent_digests - set(record.permanent_digests):
+            first_sum_version = record.version + 1
+    older_versions = [version for version in model_versions if version < first_model_version]
+    kept_versions = {
+        *older_versions[-_MAX_RESTORED_KEPT_COUNT:],
+        *{*job.kept_versions[:_MAX_RESTORED_KEPT_COUNT], *job.pinned_versions}.intersection(
+            older_versions
+        ),
+    }
+    return structs.replace(
+        job,
+        first_model_version=first_model_version,
+        kept_versions=tuple(sorted(kept_versions)),
+        first_sum_version=first_sum_version,
+    )
+
+
 async def restore_job(
     client: OperatorClient, job_id: str, directory: Path, last_version: int, last_round_id: int
 ) -> JobStatus:
@@ -142,6 +227,7 @@ async def restore_job(
             f"above the backup's version {saved.version}"
         )
     store = BlobStore(directory / "blobs")
+    job = await asyncio.to_thread(_adopt_saved_blobs, backup_file, store)
 
     def read_blob(blob_id: BlobId) -> bytes:
         if (content := store.read_blob(blob_id)) is None:
@@ -170,9 +256,9 @@ async def restore_job(
             publication = derive_rollback(
                 versions[-1], manifest, job.config, saved.version, model, version <= last_version
             )
-            for digest in publication.record.digests:
+            for digest in job.get_retained_digests(publication.record):
                 await client.restore_blob(job_id, version, digest, publication.blobs[digest])
             versions.append(publication.record)
             manifest_content = publication.blobs[publication.record.manifest_digest]
-    backup = JobBackup(backup_file.backup.job_record, versions)
+    backup = structs.replace(backup_file.backup, job_record=encode_record(job), versions=versions)
     return await client.restore_job(job_id, Restore(backup, last_round_id, secrets.token_hex(16)))

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import re
+import time
 from collections.abc import Awaitable, Callable
 
 import aiohttp
@@ -18,6 +19,8 @@ _MAINTENANCE_TIMEOUT_SECONDS = 300.0
 # which a disarmed alarm does not return at once.
 _UNUSED_FRACTION = 0.1
 _RECOVERED_FRACTION = 0.9
+# Repeated defragmentations leave the member free for this many times their duration.
+_PAUSE_FACTOR = 4
 
 _logger = logging.getLogger(__name__)
 
@@ -72,15 +75,16 @@ class EtcdSpace:
             # No node reads an old revision. etcd refuses to repeat another member's compaction.
             with contextlib.suppress(MembershipError):
                 await admin.compact_history(status.header.revision)
-            if self._is_fragmented(status):
-                await self._defragment_database(admin, status)
-            elif status.used_bytes >= (_RECOVERED_FRACTION - _UNUSED_FRACTION) * self.quota_bytes:
-                _logger.error(
-                    "etcd refuses writes (NOSPACE): %d bytes are in use, and "
-                    "etcd_member.quota_bytes is %d",
-                    status.used_bytes,
-                    self.quota_bytes,
-                )
+            _logger.error(
+                "etcd refuses writes (NOSPACE): its database has %d bytes, and "
+                "etcd_member.quota_bytes is %d",
+                status.database_bytes,
+                self.quota_bytes,
+            )
+            # Only a write updates `used_bytes`, so it does not show what the compaction has freed.
+            started_at = time.monotonic()
+            await self._defragment_database(admin, status)
+            await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - started_at))
 
     def _is_fragmented(self, status: MemberStatus) -> bool:
         return status.database_bytes - status.used_bytes > _UNUSED_FRACTION * self.quota_bytes

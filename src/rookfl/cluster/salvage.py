@@ -22,8 +22,9 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
 from rookfl.storage.etcd import EtcdStore
+from rookfl.storage.snapshot import Snapshot, update_snapshot
 from rookfl.storage.transactions import Transaction
-from rookfl.storage.view import read_versions
+from rookfl.storage.versions import VersionIndex
 
 _START_TIMEOUT_SECONDS = 120.0
 _REQUEST_TIMEOUT_SECONDS = 10.0
@@ -36,17 +37,26 @@ async def salvage_jobs(config: CoordinatorConfig, directory: Path) -> list[Backu
     if config.etcd_member is None or not MemberDirectory(config).has_etcd_data():
         raise ClusterError(f"{config.name} has no etcd data in {config.data_directory}")
     _check_members_are_stopped(config.etcd_member)
-    backups = []
-    async with _serve_copy(config, config.etcd_member) as store:
-        for job_record in (await store.transact(Transaction(records.JOB_PREFIX))).values():
-            job = records.decode_job(job_record)
-            versions = await read_versions(store, job.job_id, job.latest.version)
-            backups.append(JobBackup(job_record, versions))
     blobs = BlobStore(config.data_directory / "blobs")
 
     async def read_blob(blob_id: BlobId) -> bytes | None:
         return blobs.read_blob(blob_id)
 
+    async def read_page(blob_id: BlobId) -> bytes:
+        if (content := blobs.read_blob(blob_id)) is None:
+            raise ClusterError(f"{config.name} has no intact copy of the version page {blob_id}")
+        return content
+
+    backups = []
+    async with _serve_copy(config, config.etcd_member) as store:
+        values = await store.transact(Transaction(records.STATE_PREFIX))
+        snapshot = update_snapshot(Snapshot(), values)
+        if snapshot.unreadable_jobs:
+            raise ClusterError(f"this release cannot read the jobs {snapshot.unreadable_jobs}")
+        for job in snapshot.jobs.values():
+            versions = await VersionIndex(store, read_page).read_all_versions(job)
+            job_record = records.encode_record(job)
+            backups.append(JobBackup(job_record, versions, snapshot.get_cluster_key_id()))
     return [await write_backup(backup, read_blob, directory) for backup in backups]
 
 

@@ -7,12 +7,10 @@ import msgspec
 from aiohttp import web
 from msgspec import structs
 
-from rookfl.cluster.config import CoordinatorConfig
 from rookfl.coordinator import transitions
 from rookfl.coordinator.commands import check_job_capacity
 from rookfl.coordinator.replication import BlobReplicator
 from rookfl.core.manifest import VersionRecord
-from rookfl.core.rounds import Phase, Round
 from rookfl.core.tensors import compute_digest
 from rookfl.protocol import administration
 from rookfl.protocol.administration import JobBackup, Restore
@@ -23,9 +21,9 @@ from rookfl.server.listener import parse_integer
 from rookfl.server.runtime import NodeRuntime
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobId
-from rookfl.storage.peers import PutBlob
 from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.tombstones import Tombstone, read_tombstone
 
 logger = logging.getLogger(__name__)
 
@@ -35,11 +33,9 @@ _VERSIONS_PER_TRANSACTION = 100
 
 class AdministrationRoutes:
     def __init__(self, runtime: NodeRuntime, replicator: BlobReplicator) -> None:
-        assert isinstance(runtime.config, CoordinatorConfig)
         self._runtime = runtime
         self._view = runtime.view
         self._replicator = replicator
-        self._peer_urls = list(runtime.config.coordinators.values())
 
     def create_routes(self) -> list[web.RouteDef]:
         return [
@@ -79,8 +75,11 @@ class AdministrationRoutes:
     async def _get_backup(self, request: web.Request) -> web.Response:
         self._runtime.check_readiness()
         job = await self._view.read_job(request.match_info["job_id"])
-        versions = await self._view.read_all_versions(job.job_id)
-        backup = JobBackup(records.encode_record(job), versions[: job.latest.version + 1])
+        versions = await self._replicator.versions.read_all_versions(job)
+        if (await self._view.read_job(job.job_id)).salt != job.salt:
+            raise UnavailableError(f"job {job.job_id!r} was deleted and created again meanwhile")
+        key_id = self._view.snapshot.get_cluster_key_id()
+        backup = JobBackup(records.encode_record(job), versions, key_id)
         return create_json_response(backup)
 
     async def _put_restored_blob(self, request: web.Request) -> web.Response:
@@ -92,23 +91,31 @@ class AdministrationRoutes:
         if job_id in (await self._read_snapshot()).jobs:
             raise _create_exists_error(job_id)
         # On all coordinators, because a majority could lose a disk before the job is created.
-        put = PutBlob(BlobId(job_id, version, digest), memoryview(content))
-        await asyncio.gather(*(self._runtime.transport.call(url, put) for url in self._peer_urls))
+        tombstone, _ = await read_tombstone(self._view.store, job_id)
+        blob_id = BlobId(job_id, version, digest, tombstone.next_generation)
+        await self._replicator.store_on_all(blob_id, content)
         return create_json_response({})
 
     async def _post_restore(self, request: web.Request) -> web.Response:
         job_id = parse_job_id(request.match_info["job_id"])
+        snapshot = await self._read_snapshot()
+        # A coordinator of format 2 would drop `pseudonym_salt`.
+        key_id = snapshot.get_cluster_key_id() if snapshot.format_version >= 3 else None
+        tombstone, expected = await read_tombstone(self._view.store, job_id)
         try:
             restore = msgspec.json.decode(await request.read(), type=Restore)
-            job = _create_restored_job(job_id, restore, self._view.get_time())
+            job = _create_restored_job(job_id, restore, tombstone, key_id, self._view.get_time())
         except (ValueError, KeyError, TypeError, RecursionError) as error:
             message = f"the backup is invalid: {error}"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+        if snapshot.format_version < job.format_version:
+            message = f"the backup has format {job.format_version}; upgrade every node first"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         if job_id not in (await self._read_snapshot()).jobs:
             check_job_capacity(self._view.snapshot)
-            for digest in job.latest.digests:
-                await self._replicator.read_blob(BlobId(job_id, job.latest.version, digest))
-            await self._commit_job(job, restore.backup.versions)
+            for digest in job.get_retained_digests(job.latest):
+                await self._replicator.read_blob(job.create_blob_id(job.latest.version, digest))
+            await self._commit_job(job, restore.backup.versions, expected)
         stored_job = self._view.snapshot.jobs.get(job_id)
         if stored_job is None:
             raise UnavailableError(f"another restore of job {job_id!r} is running")
@@ -117,11 +124,13 @@ class AdministrationRoutes:
         logger.info("job %s: restored at version %d", job_id, job.latest.version)
         return create_json_response({})
 
-    async def _commit_job(self, job: Job, versions: list[VersionRecord]) -> None:
+    async def _commit_job(
+        self, job: Job, versions: list[VersionRecord], expected: dict[str, bytes | None]
+    ) -> None:
         job_key, fence_key = records.JOB_PREFIX + job.job_id, f"restores/{job.job_id}/"
         # Without the fence, two restores at once could mix their version records.
-        await self._view.commit({job_key: None}, {fence_key: job.salt})
-        expected = {job_key: None, fence_key: records.encode_record(job.salt)}
+        await self._view.commit(expected | {job_key: None}, {fence_key: job.salt})
+        expected = expected | {job_key: None, fence_key: records.encode_record(job.salt)}
         for start in range(0, len(versions), _VERSIONS_PER_TRANSACTION):
             puts = {
                 records.format_version_key(job.job_id, record.version): record
@@ -135,7 +144,9 @@ class AdministrationRoutes:
         return await self._view.read()
 
 
-def _create_restored_job(job_id: str, restore: Restore, now: float) -> Job:
+def _create_restored_job(
+    job_id: str, restore: Restore, tombstone: Tombstone, cluster_key_id: str | None, now: float
+) -> Job:
     job, versions = records.decode_job(restore.backup.job_record), restore.backup.versions
     if job.job_id != job_id:
         raise ValueError(f"it holds job {job.job_id!r}")
@@ -145,22 +156,35 @@ def _create_restored_job(job_id: str, restore: Restore, now: float) -> Job:
         raise ValueError(f"it does not end with a model of version {job.latest.version} or later")
     if restore.last_round_id < max(job.last_round_id, versions[-1].round_id):
         raise ValueError(f"last_round_id is {restore.last_round_id}; the job had later rounds")
-    reason = "the job was restored from a backup"
-    marker = Round(restore.last_round_id + 1, Phase.ABANDONED, now, abandon_reason=reason)
-    # The devices that contributed after the backup are unknown, so no participation limit holds.
-    is_stopped = job.requested_state == "stopped" or job.is_private
+    # After lost versions, the last one is new.
+    last_old_version = versions[-1].version - (versions[-1] != job.latest)
+    if tombstone.salt_digest == job.salt_digest and tombstone.last_version > last_old_version:
+        raise ValueError(
+            f"the job was deleted at version {tombstone.last_version}; raise last_version"
+        )
+    # The participation limit holds only if the participants of every published round are known,
+    # and if devices keep their tags.
+    is_continuable = not job.is_private or (
+        versions[-1] == job.latest
+        and cluster_key_id is not None
+        and cluster_key_id == restore.backup.cluster_key_id
+    )
+    is_paused = is_continuable and job.requested_state != "stopped"
     restored_job = structs.replace(
         job,
         # Tickets and privacy noise from before the restore must never be valid or used again.
         salt=restore.salt,
+        pseudonym_salt=(job.pseudonym_salt or job.salt) if job.is_private else None,
+        generation=tombstone.next_generation,
         recent_versions=versions[-1:],
-        active_round=None,
-        selecting_round=None,
-        ended_rounds=[marker],
-        requested_state="stopped" if is_stopped else "paused",
+        version_page_count=0,
+        requested_state="paused" if is_paused else "stopped",
         idempotency_keys=(),
+        blocked_reason=None,
     )
-    return transitions.apply_requests(restored_job, now)
+    last_round_id = max(restore.last_round_id, tombstone.last_round_id)
+    reason = "the job was restored from a backup"
+    return transitions.skip_round_ids(restored_job, last_round_id, reason, now)
 
 
 def _create_exists_error(job_id: str) -> RefusalError:

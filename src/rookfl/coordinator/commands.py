@@ -40,9 +40,9 @@ from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
 from rookfl.storage import records
-from rookfl.storage.blobs import BlobId
 from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.tombstones import read_tombstone
 from rookfl.storage.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -91,10 +91,18 @@ class JobCommands:
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
         if job_id not in snapshot.jobs:
             check_job_capacity(snapshot)
-            expected = await self._replicator.store_publication(job_id, publication)
+            if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
+                raise UnavailableError(reason)
+            tombstone, expected = await read_tombstone(self._view.store, job_id)
+            now = self._view.get_time()
             job = transitions.create_job(
-                job_id, secrets.token_hex(16), config, publication.record, self._view.get_time()
+                job_id, secrets.token_hex(16), config, publication.record, now
             )
+            if tombstone.next_generation:
+                job = structs.replace(job, generation=tombstone.next_generation)
+                reason = "the IDs up to this one belong to a deleted job"
+                job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
+            expected |= await self._replicator.store_publication(job, publication)
             job_key = records.JOB_PREFIX + job_id
             snapshot = await self._view.commit(
                 {job_key: None, **expected},
@@ -102,11 +110,14 @@ class JobCommands:
             )
         if job_id not in snapshot.jobs:
             raise UnavailableError("a coordinator restarted while the model was being stored")
-        record = await self._view.read_version(snapshot.jobs[job_id], 0)
+        job = snapshot.jobs[job_id]
+        record = await self._replicator.versions.read_version(job, 0)
         if record == publication.record:
             return
+        if job.first_manifest_version:
+            raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists")
         # A manifest in an earlier format has another digest.
-        content = await self._replicator.read_blob(BlobId(job_id, 0, record.manifest_digest))
+        content = await self._replicator.read_blob(job.create_blob_id(0, record.manifest_digest))
         stored_config, digest = decode_manifest(content).config, publication.record.model_digest
         if stored_config.format_version < 3:
             # Its model has no metadata.
@@ -127,7 +138,7 @@ class JobCommands:
                 raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is {job.state}")
             return structs.replace(job, requested_state=state)
 
-        await self._commit_change(job_id, key, f"set to {state}", change)
+        await self.commit_change(job_id, key, f"set to {state}", change)
 
     async def update_config(self, job_id: str, key: str, changes: Mapping[str, Any]) -> None:
         def change(job: Job) -> Job:
@@ -153,55 +164,41 @@ class JobCommands:
             await self._check_plugin(change(job).next_config or job.config)
             if changes.keys() & ROLE_SETTINGS:
                 await self._check_roles(change(job))
-        await self._commit_change(job_id, key, "configuration updated", change)
-
-    async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
-        def change(job: Job) -> Job:
-            limit = job.recent_versions[0].version
-            if before_version > limit:
-                raise RefusalError(
-                    ErrorCode.INVALID_REQUEST,
-                    f"before_version is {before_version}; expected at most {limit}, "
-                    "because devices may still download later versions",
-                )
-            version = max(job.first_model_version, before_version)
-            return structs.replace(job, first_model_version=version)
-
-        await self._commit_change(job_id, key, f"pruned before version {before_version}", change)
+        await self.commit_change(job_id, key, "configuration updated", change)
 
     async def roll_back(self, job_id: str, key: str, version: int) -> None:
         """Publish the model of `version` as the next version, and abandon the active round."""
         job = await self._view.read_job(job_id)
         if await self._is_applied(job, key):
             return
-        restored = await self._view.read_version(job, version)
+        restored = await self._replicator.versions.read_version(job, version)
         if restored.is_lost:
             raise RefusalError(ErrorCode.NOT_FOUND, f"version {version} was lost in a restore")
-        if version < job.first_model_version:
+        if not job.retained.has_model(version):
             raise RefusalError(ErrorCode.NOT_FOUND, f"the model of version {version} is pruned")
-        model = await self._replicator.read_blob(BlobId(job_id, version, restored.model_digest))
-        parent = self._view.snapshot.jobs[job_id].latest
-        blob_id = BlobId(job_id, parent.version, parent.manifest_digest)
+        model = await self._replicator.read_blob(job.create_blob_id(version, restored.model_digest))
+        salt, parent = job.salt, (await self._view.get_job(job_id)).latest
+        blob_id = job.create_blob_id(parent.version, parent.manifest_digest)
         manifest = decode_manifest(await self._replicator.read_blob(blob_id))
         state = b""
-        if digest := parent.privacy_digest:
-            state = await self._replicator.read_blob(BlobId(job_id, parent.version, digest))
+        if (digest := parent.privacy_digest) and not job.is_privacy_state_erased:
+            state = await self._replicator.read_blob(job.create_blob_id(parent.version, digest))
         publication = await asyncio.to_thread(
             derive_rollback, parent, manifest, job.config, version, model, privacy_state=state
         )
 
         def change(job: Job) -> Job:
-            if job.latest != parent:
+            if (job.salt, job.latest) != (salt, parent):
                 raise UnavailableError(f"version {job.latest.version} was published meanwhile")
             reason = f"an operator rolled back to version {version}"
             job = self._abandon_active_round(job, reason)
             return transitions.add_version(job, publication.record)
 
         description = f"version {parent.version + 1} restores version {version}"
-        await self._commit_change(job_id, key, description, change, publication)
+        await self.commit_change(job_id, key, description, change, publication)
 
     async def _check_roles(self, job: Job) -> None:
-        blob_id = BlobId(job.job_id, job.latest.version, job.latest.model_digest)
+        blob_id = job.create_blob_id(job.latest.version, job.latest.model_digest)
         config, content = job.next_config or job.config, await self._replicator.read_blob(blob_id)
         try:
             await asyncio.to_thread(
@@ -229,7 +226,7 @@ class JobCommands:
         now = self._view.get_time()
         return transitions.abandon_round(job, job.active_round, reason, progress, now)
 
-    async def _commit_change(
+    async def commit_change(
         self,
         job_id: str,
         key: str,
@@ -241,7 +238,8 @@ class JobCommands:
         expected: dict[str, bytes | None] = {records.format_command_key(job_id, key): None}
         puts: dict[str, object] = {}
         if publication:
-            expected |= await self._replicator.store_publication(job_id, publication)
+            job = await self._view.get_job(job_id)
+            expected |= await self._replicator.store_publication(job, publication)
             record = publication.record
             puts[records.format_version_key(job_id, record.version)] = record
         await self._view.read_job(job_id)

@@ -126,6 +126,7 @@ class JobDriver:
         config = job.config
         if reason := find_floor_violation(config, snapshot.min_quorum):
             raise JobBlockedError(reason)
+        self._check_disk_space(job)
         opens_at = opening.get_opening_time(config, selecting, job.ended_rounds, job.blocked_reason)
         if self._view.get_time() < opens_at:
             return None
@@ -165,6 +166,10 @@ class JobDriver:
         self._quorum_reached_at = None
         return await self.commit_job(snapshot, opened, puts)
 
+    def _check_disk_space(self, job: Job) -> None:
+        if reason := self._replicator.find_disk_shortage(job.config, job.latest.model_size):
+            raise JobBlockedError(reason)
+
     async def _report_wait(
         self, snapshot: Snapshot, job: Job, selecting: Round, reason: str
     ) -> None:
@@ -175,7 +180,7 @@ class JobDriver:
             await self.commit_job(snapshot, msgspec.structs.replace(job, selecting_round=selecting))
 
     def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
-        if job.selecting_round is None:
+        if job.selecting_round is None or self._view.get_time() < job.earliest_selection_time:
             return False
         if self._had_candidates:
             # Each heartbeat of an aggregator with many jobs lists only some of them.
@@ -276,12 +281,13 @@ class JobDriver:
             return await self._abandon_round(snapshot, job, active, lost_reason)
         if not all(_has_live_holder(snapshot, head) for head in heads):
             return None
+        self._check_disk_space(job)
         try:
             publication = await self._derive_version(job, active, heads)
         except (InvalidRoundError, OptimizerError) as error:
             return await self.fail_round(snapshot, job, active, format_reason(str(error)))
 
-        expected = await self._replicator.store_publication(job.job_id, publication)
+        expected = await self._replicator.store_publication(job, publication)
         record, now = publication.record, self._view.get_time()
         return await self.commit_job(
             snapshot,

@@ -21,18 +21,18 @@ from rookfl.server.metrics import (
     NodeMetrics,
 )
 from rookfl.server.runtime import NodeRuntime
-from rookfl.storage.blobs import BlobStore
 
 
 class Monitoring:
     def __init__(
-        self, runtime: NodeRuntime, store: BlobStore, disk_collector: DiskCollector
+        self, runtime: NodeRuntime, history: VersionHistory, disk_collector: DiskCollector
     ) -> None:
         view = runtime.view
         activity_path = runtime.config.data_directory / ACTIVITY_FILE
         self.activity = ActivityMonitor(view, runtime.transport, activity_path)
         self._runtime = runtime
-        self._history = VersionHistory(view, store)
+        self._history = history
+        self._disk_collector = disk_collector
         self._collector = CoordinatorCollector(view, self.activity, self._history)
         self._metrics = NodeMetrics(runtime, self._collector, disk_collector)
 
@@ -70,4 +70,5 @@ class Monitoring:
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         await self._collector.load_evaluations()
+        await self._disk_collector.load_forecast()
         return web.Response(body=self._metrics.encode_metrics(), headers=PROMETHEUS_HEADERS)

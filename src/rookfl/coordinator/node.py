@@ -10,6 +10,7 @@ from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.etcd_member import EtcdMember
 from rookfl.cluster.secret_files import Secret
 from rookfl.coordinator.administration import AdministrationRoutes
+from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring import Monitoring
 from rookfl.coordinator.routes import MAX_REQUEST_SIZE, OperatorRoutes
@@ -32,7 +33,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
     async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
         runtime.view.min_quorum = config.min_quorum
         operator_token = runtime.key_rings[Secret.OPERATOR_TOKEN]
-        store = BlobStore(config.data_directory / "blobs")
+        store = BlobStore(config.data_directory / "blobs", runtime.disk_space)
+        store.delete_temporary_files()
         coordinator = Coordinator(
             runtime.view,
             runtime.transport,
@@ -41,7 +43,9 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             config.plugin_timeout_seconds,
         )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
-        monitoring = Monitoring(runtime, store, DiskCollector(member.space if member else None))
+        disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
+        history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
+        monitoring = Monitoring(runtime, history, disk_collector)
         is_compiled = asyncio.Event()
 
         async def handle_peer_request(request: PeerRequest) -> bytes:
@@ -51,11 +55,12 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             return await coordinator.handle_peer_request(request)
 
         async def get_readiness(request: web.Request) -> web.Response:
+            readiness = runtime.check_readiness()
             if member and not member.is_voting:
                 raise UnavailableError(f"the etcd member of {config.name} is not a voter")
             if not is_compiled.is_set():
                 raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")
-            return create_json_response(runtime.check_readiness())
+            return create_json_response(readiness)
 
         routes = [
             web.get(READY_PATH, get_readiness),
@@ -78,6 +83,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         ):
             if member:
                 task_group.create_task(member.run())
+            task_group.create_task(runtime.monitor_disk())
             task_group.create_task(monitoring.run())
             task_group.create_task(_compile_loops(runtime.view, is_compiled))
             await coordinator.run()

@@ -4,6 +4,8 @@ import asyncio
 import logging
 from collections.abc import Iterable, Mapping
 
+from rookfl.core.config import JobConfig
+from rookfl.core.forecast import estimate_version_sizes
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.publication import Publication
 from rookfl.core.tensors import Buffer
@@ -12,9 +14,15 @@ from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.peers import GetBlob, PeerTransport, PutBlob, fetch_content
+from rookfl.storage.records import Job
+from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
 
 logger = logging.getLogger(__name__)
+
+
+class BlobWriteError(UnavailableError):
+    """The local disk has refused a blob."""
 
 
 class BlobReplicator:
@@ -25,18 +33,19 @@ class BlobReplicator:
         store: BlobStore,
         coordinator_urls: Mapping[str, str],
     ) -> None:
+        self.versions = VersionIndex(view.store, self.read_blob)
         self._view = view
         self._transport = transport
         self._store = store
         self._coordinator_urls = coordinator_urls
 
     async def write_local_blob(self, blob_id: BlobId, content: Buffer) -> None:
+        # Until all nodes are upgraded, this one may return to a release without compression.
+        compress_json = self._view.snapshot.format_version >= 3
         try:
-            await asyncio.to_thread(self._store.write_blob, blob_id, content)
+            await asyncio.to_thread(self._store.write_blob, blob_id, content, compress_json)
         except OSError as error:
-            raise UnavailableError(
-                f"{self._view.node.name} cannot store a blob: {error}"
-            ) from error
+            raise BlobWriteError(f"{self._view.node.name} cannot store a blob: {error}") from error
 
     async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
         return await asyncio.to_thread(self._store.read_blob, blob_id)
@@ -76,24 +85,47 @@ class BlobReplicator:
                 return False
         return True
 
-    async def store_publication(self, job_id: str, publication: Publication) -> dict[str, bytes]:
+    def are_all_ready(self) -> bool:
+        ready_nodes = self._view.snapshot.get_ready_nodes("coordinator")
+        return len(ready_nodes) >= len(self._coordinator_urls)
+
+    def find_disk_shortage(self, config: JobConfig, model_size: int) -> str | None:
+        """Return the reason if no majority of the coordinators has room for another version."""
+        size = estimate_version_sizes(config, model_size).total_bytes
+        available = self._view.snapshot.get_available_disk_bytes()
+        names = [name for name, available_bytes in available.items() if available_bytes < size]
+        if 2 * len(names) < len(self._coordinator_urls):
+            return None
+        return (
+            f"the disks of {', '.join(names)} lack {size} bytes above min_free_disk_bytes; "
+            "prune or delete a job, or add space"
+        )
+
+    async def store_on_all(self, blob_id: BlobId, content: bytes) -> None:
+        names = list(self._coordinator_urls)
+        await call_all(lambda name: self._put_blob(name, blob_id, content), names)
+
+    async def store_publication(self, job: Job, publication: Publication) -> dict[str, bytes]:
         """Fsync the blobs on a majority. Return the values that the publishing write must expect.
 
         These are the registrations of the coordinators that confirmed. One that has restarted
         since may have lost its disk, and it fetches only the versions that are already published.
         """
+        digests = job.get_retained_digests(publication.record)
 
         async def store_on(name: str) -> tuple[str, bytes]:
             node = self._view.snapshot.nodes.get(name)
 
             async def put_blob(item: tuple[str, bytes]) -> None:
-                blob_id = BlobId(job_id, publication.record.version, item[0])
+                blob_id = job.create_blob_id(publication.record.version, item[0])
                 instance = await self._put_blob(name, blob_id, item[1])
                 if node is None or instance != node.instance:
                     raise UnavailableError(f"{name} has restarted")
 
             # The transfers, digests and fsyncs of the blobs overlap.
-            await call_all(put_blob, list(publication.blobs.items()))
+            await call_all(
+                put_blob, [item for item in publication.blobs.items() if item[0] in digests]
+            )
             return records.NODE_PREFIX + name, records.encode_record(node)
 
         names = list(self._coordinator_urls)

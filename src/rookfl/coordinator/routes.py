@@ -24,7 +24,6 @@ from rookfl.protocol.job_config import convert_job_config
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
 from rookfl.server.http import create_json_response
 from rookfl.server.listener import parse_integer
-from rookfl.storage.blobs import BlobId
 from rookfl.storage.records import Job, get_node_name
 from rookfl.storage.snapshot import Snapshot
 
@@ -39,6 +38,8 @@ class OperatorRoutes:
         self._coordinator = coordinator
         self._commands = coordinator.commands
         self._view = coordinator.view
+        self._versions = coordinator.replicator.versions
+        self._retention = coordinator.retention
 
     def create_routes(self) -> list[web.RouteDef]:
         return [
@@ -52,6 +53,10 @@ class OperatorRoutes:
             web.post(operator.STOP_PATH, partial(self._post_state, state="stopped")),
             web.post(operator.ROLLBACK_PATH, self._post_rollback),
             web.post(operator.PRUNE_PATH, self._post_prune),
+            web.post(operator.PIN_PATH, self._post_pin),
+            web.post(operator.UNPIN_PATH, self._post_unpin),
+            web.post(operator.ARCHIVE_PATH, self._post_archive),
+            web.delete(operator.JOB_PATH, self._delete_job),
             web.get(operator.VERSION_PATH, self._get_version),
             web.get(operator.BLOB_PATH, self._get_blob),
         ]
@@ -79,7 +84,7 @@ class OperatorRoutes:
 
     async def _get_jobs(self, request: web.Request) -> web.Response:
         snapshot = await self._read_snapshot()
-        return create_json_response([_get_status(snapshot, job) for job in snapshot.jobs.values()])
+        return create_json_response(await self._get_statuses(list(snapshot.jobs.values())))
 
     async def _put_job(self, request: web.Request) -> web.Response:
         job_id = operator.parse_job_id(request.match_info["job_id"])
@@ -114,7 +119,27 @@ class OperatorRoutes:
 
     async def _post_prune(self, request: web.Request) -> web.Response:
         message = await _read_message(request, operator.Prune)
-        return await self._run_command(request, self._commands.prune_models, message.before_version)
+        return await self._run_command(
+            request, self._retention.prune_models, message.before_version
+        )
+
+    async def _post_pin(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Pin)
+        return await self._run_command(request, self._retention.pin_version, message.version)
+
+    async def _post_unpin(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Pin)
+        return await self._run_command(request, self._retention.unpin_version, message.version)
+
+    async def _post_archive(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Archive)
+        return await self._run_command(request, self._retention.archive_manifests, message)
+
+    async def _delete_job(self, request: web.Request) -> web.Response:
+        key = _get_idempotency_key(request)
+        self._check_readiness()
+        await self._retention.delete_job(request.match_info["job_id"], key)
+        return create_json_response({})
 
     async def _run_command(
         self,
@@ -122,19 +147,21 @@ class OperatorRoutes:
         command: Callable[[str, str, Any], Awaitable[None]],
         argument: object,
     ) -> web.Response:
-        key = request.headers.get(operator.IDEMPOTENCY_KEY_HEADER, secrets.token_hex(16))
-        if not re.fullmatch(r"[!-~]{1,64}", key):
-            message = f"{operator.IDEMPOTENCY_KEY_HEADER} must be 1 to 64 visible ASCII characters"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        key = _get_idempotency_key(request)
         self._check_readiness()
         job_id = request.match_info["job_id"]
         await command(job_id, key, argument)
+        [status] = await self._get_statuses([await self._view.get_job(job_id)])
+        return create_json_response(status)
+
+    async def _get_statuses(self, jobs: list[Job]) -> list[dict[str, Any]]:
         snapshot = self._view.snapshot
-        return create_json_response(_get_status(snapshot, snapshot.jobs[job_id]))
+        forecasts = await self._coordinator.forecaster.forecast_jobs(jobs)
+        return [_get_status(snapshot, *item) for item in zip(jobs, forecasts, strict=True)]
 
     async def _get_job(self, request: web.Request) -> web.Response:
         job = await self._read_job(request)
-        return create_json_response(_get_status(self._view.snapshot, job))
+        return create_json_response((await self._get_statuses([job]))[0])
 
     async def _get_version(self, request: web.Request) -> web.Response:
         _, record = await self._read_version(request)
@@ -145,12 +172,14 @@ class OperatorRoutes:
         digest = request.match_info["digest"]
         if digest not in job.get_retained_digests(record):
             cause = "is pruned" if digest in record.digests else "does not exist"
-            if record.is_lost:
+            if digest == record.manifest_digest:
+                cause = "is archived; `rookfl verify` reads it with --archive DIRECTORY"
+            elif record.is_lost:
                 cause = "was lost in a restore"
             raise RefusalError(
                 ErrorCode.NOT_FOUND, f"this blob of version {record.version} {cause}"
             )
-        blob_id = BlobId(job.job_id, record.version, digest)
+        blob_id = job.create_blob_id(record.version, digest)
         content = await self._coordinator.replicator.read_blob(blob_id)
         return web.Response(body=content, content_type="application/octet-stream")
 
@@ -170,7 +199,7 @@ class OperatorRoutes:
     async def _read_version(self, request: web.Request) -> tuple[Job, VersionRecord]:
         version = parse_integer(request.match_info["version"], "the version")
         job = await self._read_job(request)
-        return job, await self._view.read_version(job, version)
+        return job, await self._versions.read_version(job, version)
 
 
 async def _read_message(request: web.Request, message_type: type[Message]) -> Message:
@@ -200,7 +229,15 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
     return parts
 
 
-def _get_status(snapshot: Snapshot, job: Job) -> dict[str, Any]:
+def _get_idempotency_key(request: web.Request) -> str:
+    key = request.headers.get(operator.IDEMPOTENCY_KEY_HEADER, secrets.token_hex(16))
+    if not re.fullmatch(r"[!-~]{1,64}", key):
+        message = f"{operator.IDEMPOTENCY_KEY_HEADER} must be 1 to 64 visible ASCII characters"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+    return key
+
+
+def _get_status(snapshot: Snapshot, job: Job, disk: operator.DiskForecast) -> dict[str, Any]:
     status = JobStatus(
         job_id=job.job_id,
         config=job.config,
@@ -214,5 +251,9 @@ def _get_status(snapshot: Snapshot, job: Job) -> dict[str, Any]:
         selecting_round=job.selecting_round,
         ended_rounds=job.ended_rounds,
         blocked_reason=job.blocked_reason,
+        kept_versions=job.kept_versions,
+        pinned_versions=job.pinned_versions,
+        first_manifest_version=job.first_manifest_version,
+        disk=disk,
     )
     return export_record(status)

@@ -9,9 +9,12 @@ from functools import partial
 from rookfl.cluster.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.coordinator.commands import JobCommands
 from rookfl.coordinator.driver import JobDriver
+from rookfl.coordinator.forecast import DiskForecaster
 from rookfl.coordinator.leadership import LeaderTerm
+from rookfl.coordinator.maintenance import JobMaintenance
 from rookfl.coordinator.recovery import BlobRecovery
 from rookfl.coordinator.replication import BlobReplicator
+from rookfl.coordinator.retention_commands import RetentionCommands
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import peers, records
 from rookfl.storage.blobs import BlobStore
@@ -36,6 +39,8 @@ class Coordinator:
         self.view = view
         self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
+        self.retention = RetentionCommands(view, self.replicator.versions, self.commands)
+        self.forecaster = DiskForecaster(view, store)
         self._transport = transport
         self._coordinator_count = len(coordinator_urls)
         self._create_driver = partial(
@@ -45,8 +50,8 @@ class Coordinator:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as task_group:
-            task_group.create_task(self._recovery.run_catch_up())
-            task_group.create_task(self._recovery.run_scrub())
+            task_group.create_task(self._recovery.run())
+            task_group.create_task(JobMaintenance(self.view, self.replicator).run())
             task_group.create_task(self._run_elections())
             await self.view.run()
 

@@ -8,10 +8,10 @@ from msgspec import structs
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.migrations import upgrade_config
+from rookfl.core.retention import SERVED_VERSION_COUNT, apply_policy
 from rookfl.core.rounds import Phase, Progress, Round, advance_round, get_next_cohort_size
 from rookfl.storage.records import Job, Node, ShardHead, get_domain_ranks
 
-_SERVED_VERSION_COUNT = 4
 _ENDED_ROUND_COUNT = 16
 # One transaction writes all heads, so their size must not grow with the number of aggregators.
 _INITIAL_HOLDER_COUNT = 16
@@ -28,16 +28,29 @@ def create_job(job_id: str, salt: str, config: JobConfig, record: VersionRecord,
     )
 
 
+def skip_round_ids(job: Job, last_round_id: int, reason: str, now: float) -> Job:
+    """Replace the job's rounds by an abandoned one, so that no ID up to `last_round_id` recurs."""
+    marker = Round(last_round_id + 1, Phase.ABANDONED, now, opened_at=now, abandon_reason=reason)
+    job = structs.replace(job, active_round=None, selecting_round=None, ended_rounds=[marker])
+    return apply_requests(job, now)
+
+
 def update_selection(job: Job, now: float) -> Job:
     """Start the next round's selection, or cancel it if the job opens no more rounds."""
     if job.next_round_id is None:
         return structs.replace(job, selecting_round=None)
-    selecting = job.selecting_round or Round(job.next_round_id, Phase.SELECTING, now)
+    selecting, start_time = job.selecting_round, max(now, job.earliest_selection_time)
+    if selecting is None or max(selecting.phase_started_at, start_time) > now:
+        selecting = Round(job.next_round_id, Phase.SELECTING, start_time)
     return structs.replace(job, selecting_round=selecting)
 
 
 def apply_requests(job: Job, now: float) -> Job:
     """Act on `requested_state` and `next_config`. An active round keeps its configuration."""
+    # A new policy applies at once, because the active round may be waiting for disk space.
+    if policy := (job.next_config or job.config).retention:
+        retained = apply_policy(job.retained, policy, job.pinned_versions, job.latest.version)
+        job = job.replace_retained(retained)
     if job.active_round is not None:
         return job if job.is_running else update_selection(job, now)
     if config := job.next_config:
@@ -55,7 +68,7 @@ def upgrade_job(job: Job) -> Job:
 def add_version(job: Job, record: VersionRecord) -> Job:
     return structs.replace(
         job,
-        recent_versions=[*job.recent_versions, record][-_SERVED_VERSION_COUNT:],
+        recent_versions=[*job.recent_versions, record][-SERVED_VERSION_COUNT:],
         first_sum_version=max(
             job.first_sum_version, record.version - job.config.verifiable_version_count
         ),

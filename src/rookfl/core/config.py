@@ -15,6 +15,7 @@ from rookfl.core.optimizer_config import PluginConfig as PluginConfig
 from rookfl.core.optimizer_config import WhitenedConfig as WhitenedConfig
 from rookfl.core.optimizer_config import YogiConfig as YogiConfig
 from rookfl.core.privacy.config import PrivacyConfig, create_private_whitened_config
+from rookfl.core.retention import RetentionConfig as RetentionConfig
 from rookfl.core.settings import Fraction as Fraction
 from rookfl.core.settings import LearningRate as LearningRate
 from rookfl.core.settings import PositiveInt as PositiveInt
@@ -73,6 +74,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     # (journal/close-rule.md). Set it for load tests, or near the expected number of updates.
     goal_count: PositiveInt | None = None
     max_version: PositiveInt | None = None
+    round_interval_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] = 0.0
 
     check_in_period_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] = 300.0
     selection_window_seconds: Seconds = 5.0
@@ -113,6 +115,10 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     max_shard_count: Annotated[int, Meta(ge=1, le=MAX_SHARD_COUNT)] = 16
     checkpoint_replica_count: Annotated[int, Meta(ge=1, le=4)] = 1
     verifiable_version_count: PositiveInt = 100
+    # Deletes old models, which otherwise fill a disk in weeks. It is off because nothing published
+    # is deleted unasked. Set it for any job without a `max_version` (journal/retention.md).
+    retention: RetentionConfig | None = None
+    privacy_audit_seconds: Annotated[float, Meta(ge=0, le=365 * 86_400)] = 3600.0
 
     # Below `FORMAT_VERSION`, rounds follow an earlier release's rules (`migrations.py`).
     format_version: int = FORMAT_VERSION

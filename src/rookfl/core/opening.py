@@ -5,10 +5,20 @@ from collections.abc import Sequence
 
 from rookfl.core import rounds
 from rookfl.core.config import JobConfig
-from rookfl.core.rounds import Round
+from rookfl.core.rounds import Phase, Round
 
 _WAIT_REPORT_SECONDS = 3.0
 _MAX_BACKOFF_SECONDS = 600.0
+
+
+def get_earliest_selection_time(config: JobConfig, previous: Round | None) -> float:
+    """Return when to start a selection that ends `round_interval_seconds` after `previous` opened.
+
+    An abandoned round has published nothing, so it is retried at once.
+    """
+    if not config.round_interval_seconds or previous is None or previous.phase is Phase.ABANDONED:
+        return 0.0
+    return previous.opened_at + config.round_interval_seconds - config.selection_window_seconds
 
 
 def get_opening_time(

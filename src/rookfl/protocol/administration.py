@@ -33,6 +33,8 @@ class JobBackup(Struct, frozen=True):
     job_record: bytes
     # From version 0 on, without gaps.
     versions: Annotated[list[VersionRecord], Meta(min_length=1)]
+    # Identifies the aggregators' `cluster.key`. A private job continues only under the same key.
+    cluster_key_id: str | None = None
 
 
 class Restore(Struct, frozen=True):

@@ -86,6 +86,12 @@ _OPERATOR_OPERATIONS = [
     _Operation("stopJob", "post", operator.STOP_PATH, JobStatus, None, _KEY),
     _Operation("rollBackJob", "post", operator.ROLLBACK_PATH, JobStatus, operator.Rollback, _KEY),
     _Operation("pruneJob", "post", operator.PRUNE_PATH, JobStatus, operator.Prune, _KEY),
+    _Operation("pinVersion", "post", operator.PIN_PATH, JobStatus, operator.Pin, _KEY),
+    _Operation("unpinVersion", "post", operator.UNPIN_PATH, JobStatus, operator.Pin, _KEY),
+    _Operation(
+        "archiveManifests", "post", operator.ARCHIVE_PATH, JobStatus, operator.Archive, _KEY
+    ),
+    _Operation("deleteJob", "delete", operator.JOB_PATH, Json, None, _KEY),
     _Operation("getVersion", "get", operator.VERSION_PATH, VersionRecord),
     _Operation("getBlob", "get", operator.BLOB_PATH, bytes),
     _Operation("removeNode", "delete", admin.NODE_PATH, Json),

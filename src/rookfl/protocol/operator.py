@@ -9,7 +9,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.rounds import Progress, Round
-from rookfl.core.settings import Settings
+from rookfl.core.settings import PositiveInt, Settings
 from rookfl.protocol.device import NonNegativeInt
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
@@ -24,6 +24,9 @@ RESUME_PATH = "/v1/jobs/{job_id}/resume"
 STOP_PATH = "/v1/jobs/{job_id}/stop"
 ROLLBACK_PATH = "/v1/jobs/{job_id}/rollback"
 PRUNE_PATH = "/v1/jobs/{job_id}/prune"
+ARCHIVE_PATH = "/v1/jobs/{job_id}/archive"
+PIN_PATH = "/v1/jobs/{job_id}/pin"
+UNPIN_PATH = "/v1/jobs/{job_id}/unpin"
 VERSION_PATH = "/v1/jobs/{job_id}/versions/{version}"
 BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
 
@@ -44,6 +47,32 @@ class Prune(Settings, frozen=True):
     before_version: NonNegativeInt
 
 
+class Pin(Settings, frozen=True):
+    version: NonNegativeInt
+
+
+class Archive(Settings, frozen=True):
+    """The caller has stored the manifests below `before_version`."""
+
+    before_version: PositiveInt
+    # That of the last stored manifest. It names all earlier ones through its parents.
+    manifest_digest: str
+
+
+class DiskForecast(Struct, frozen=True):
+    """Estimates for the disk of each coordinator."""
+
+    stored_bytes: int
+    # As recently observed. A job without two published rounds gets a guess.
+    seconds_per_version: float
+    day_growth_bytes: int
+    year_growth_bytes: int
+    # The least free space above `min_free_disk_bytes` on a live coordinator.
+    available_bytes: int | None
+    # Until all running jobs together have used that space. None is more than ten years.
+    seconds_until_full: int | None
+
+
 class JobStatus(Struct, frozen=True):
     job_id: str
     config: JobConfig
@@ -53,7 +82,7 @@ class JobStatus(Struct, frozen=True):
     # True if the job is stopped or finished.
     is_finished: bool
     latest: VersionRecord
-    # Earlier versions have only their manifests.
+    # Earlier versions have no model, except for `kept_versions`.
     first_model_version: int
     # The round that is open, draining or sealed, and its committed reports.
     active_round: Round | None
@@ -63,6 +92,12 @@ class JobStatus(Struct, frozen=True):
     ended_rounds: list[Round]
     # Why the job cannot proceed. The cluster retries with backoff.
     blocked_reason: str | None = None
+    # The versions below `first_model_version` that still have their models.
+    kept_versions: tuple[int, ...] = ()
+    pinned_versions: tuple[int, ...] = ()
+    # The manifests of earlier versions are archived off the cluster.
+    first_manifest_version: int = 0
+    disk: DiskForecast | None = None
 
 
 class NodeStatus(Struct, frozen=True):

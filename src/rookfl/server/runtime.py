@@ -1,6 +1,8 @@
 """The connections and listeners that every node has."""
 
+import asyncio
 import contextlib
+import logging
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
@@ -31,6 +33,9 @@ from rookfl.storage.peers import PEER_PATH, HttpPeerTransport, PeerRequest, rece
 from rookfl.storage.records import Node, create_instance
 from rookfl.storage.view import ClusterView
 
+logger = logging.getLogger(__name__)
+
+_DISK_POLL_SECONDS = 0.5
 # A checkpoint and Adam's state are each twice the size of the model.
 _MAX_PEER_BODY_SIZE = 3 * MAX_MODEL_BYTES
 _PEER_TIMEOUT_FACTOR = 3
@@ -66,6 +71,8 @@ class NodeRuntime:
         view, name = self.view, self.view.node.name
         if self.store.is_out_of_space:
             return f"{name} is not ready: etcd is out of space (NOSPACE alarm)"
+        if view.is_disk_low:
+            return f"{name} is not ready: its disk is full up to min_free_disk_bytes"
         if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
             return f"{name} is not ready"
         return None
@@ -74,6 +81,28 @@ class NodeRuntime:
         if reason := self.find_unready_reason():
             raise UnavailableError(reason)
         return {"status": "ready"}
+
+    async def monitor_disk(self) -> None:
+        view, space = self.view, self.disk_space
+        while True:
+            try:
+                view.available_disk_bytes = await asyncio.to_thread(space.measure_available_bytes)
+            except OSError as error:
+                logger.error("cannot measure the free space of data_directory: %s", error)
+            else:
+                is_low = view.available_disk_bytes < space.required_bytes
+                if is_low and not view.is_disk_low:
+                    logger.error(
+                        "short of disk, and taking no new work: %s has %d bytes free, and "
+                        "min_free_disk_bytes is %d",
+                        self.config.data_directory,
+                        view.available_disk_bytes + space.reserve_bytes,
+                        space.reserve_bytes,
+                    )
+                elif view.is_disk_low and not is_low:
+                    logger.info("no longer short of disk")
+                view.is_disk_low = is_low
+            await asyncio.sleep(_DISK_POLL_SECONDS)
 
     async def fetch_credentials(self, node: Node) -> NodeCredentials | None:
         """Return None if `node` does not answer."""

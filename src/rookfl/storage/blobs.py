@@ -1,16 +1,28 @@
-"""A coordinator's durable blobs, at `<directory>/<job>/<version>/<digest>`. All methods block."""
+"""Durable blobs, at `<directory>/<job>/<version>/<digest>`. All methods block."""
 
+import contextlib
+import gzip
 import logging
 import secrets
+import shutil
+import zlib
 from collections.abc import Collection
 from pathlib import Path
 
 from msgspec import Struct
 
 from rookfl.core.tensors import Buffer, compute_digest
+from rookfl.storage.disk_space import DiskSpace
 from rookfl.storage.durable_files import replace_file, sync_directory
 
 logger = logging.getLogger(__name__)
+
+# The `version` of the blobs that hold pages of version records.
+PAGES_VERSION = -1
+COMPRESSED_SUFFIX = ".gz"
+
+_PROGRESS_FILE = "progress"
+_STAT_BLOCK_SIZE = 512
 
 
 class BlobId(Struct, frozen=True):
@@ -19,51 +31,132 @@ class BlobId(Struct, frozen=True):
     job_id: str
     version: int
     digest: str
+    # That of the job. It selects the directory of a write; a read looks in every generation.
+    generation: int = 0
 
 
 class BlobStore:
-    def __init__(self, directory: Path) -> None:
+    """A job that reuses a deleted job's ID has the directory `<job>.<generation>`."""
+
+    def __init__(self, directory: Path, disk_space: DiskSpace | None = None) -> None:
         self._directory = directory
+        self._disk_space = disk_space
         self._temporary_directory = directory / ".temporary"
-        self._temporary_directory.mkdir(parents=True, exist_ok=True)
-        for path in self._temporary_directory.iterdir():
+        self._generations: dict[str, set[int]] = {}
+        for path in directory.glob("[!.]*"):
+            job_id, _, generation = path.name.partition(".")
+            if not generation or generation.isdecimal():
+                self._generations.setdefault(job_id, set()).add(int(generation or 0))
+
+    def delete_temporary_files(self) -> None:
+        """Clean up after a crash. No other process may be writing."""
+        for path in self._temporary_directory.glob("*"):
             path.unlink()
 
-    def write_blob(self, blob_id: BlobId, content: Buffer) -> None:
-        """Return once `content` survives a power loss."""
+    def write_blob(self, blob_id: BlobId, content: Buffer, compress_json: bool = True) -> None:
+        """Return once `content` survives a power loss. The digest is of the uncompressed bytes."""
         if compute_digest(content) != blob_id.digest:
             raise OSError(f"the content does not have digest {blob_id.digest}")
-        path = self._get_path(blob_id)
-        path.parent.mkdir(parents=True, exist_ok=True)
-        replace_file(path, content, self._temporary_directory / secrets.token_hex(16))
+        path = self._get_path(blob_id, blob_id.generation)
+        other_path = path.with_suffix(COMPRESSED_SUFFIX)
+        if compress_json and _is_json(content):
+            path, other_path = other_path, path
+            content = gzip.compress(content, compresslevel=6, mtime=0)
+        if self._disk_space:
+            self._disk_space.check_capacity(len(content))
+        self._generations.setdefault(blob_id.job_id, set()).add(blob_id.generation)
+        self._write_file(path, content)
         # Each directory from the job's up to the store's parent may have a new entry.
         for directory in path.parents[1:4]:
             sync_directory(directory)
+        if other_path.exists() and _read_file(other_path, blob_id.digest) is None:
+            other_path.unlink(missing_ok=True)
 
     def read_blob(self, blob_id: BlobId) -> bytes | None:
         """Return None if the blob is missing, unreadable or corrupt."""
-        path = self._get_path(blob_id)
-        try:
-            content = path.read_bytes()
-        except FileNotFoundError:
-            return None
-        except OSError as error:
-            logger.error("cannot read blob %s: %s", path, error)
-            return None
-        if compute_digest(content) != blob_id.digest:
-            logger.error("blob %s is corrupt", path)
-            return None
-        return content
+        for generation in {blob_id.generation, *self._generations.get(blob_id.job_id, ())}:
+            path = self._get_path(blob_id, generation)
+            for candidate in (path, path.with_suffix(COMPRESSED_SUFFIX)):
+                if (content := _read_file(candidate, blob_id.digest)) is not None:
+                    return content
+        return None
 
-    def retain_blobs(self, job_id: str, version: int, digests: Collection[str]) -> set[str]:
+    def list_blobs(self, job_id: str, version: int, generation: int = 0) -> dict[str, int]:
+        """Return the disk bytes of each blob by digest, and under "" those of their directory."""
+        directory = self._get_path(BlobId(job_id, version, ""), generation)
+        sizes = {}
+        for path in [directory, *directory.glob("*")]:
+            with contextlib.suppress(FileNotFoundError):
+                digest = "" if path == directory else path.stem
+                sizes[digest] = _STAT_BLOCK_SIZE * path.stat().st_blocks
+        return sizes
+
+    def retain_blobs(
+        self, job_id: str, version: int, digests: Collection[str], generation: int = 0
+    ) -> set[str]:
         """Delete the blobs of a published version other than `digests`; return those present."""
+        directory = self._get_path(BlobId(job_id, version, ""), generation)
         present = set()
-        for path in (self._directory / job_id / str(version)).glob("*"):
-            if path.name in digests:
-                present.add(path.name)
+        for path in directory.glob("*"):
+            if path.stem in digests:
+                present.add(path.stem)
             else:
                 path.unlink(missing_ok=True)
+        if not digests:
+            shutil.rmtree(directory, ignore_errors=True)
         return present
 
-    def _get_path(self, blob_id: BlobId) -> Path:
-        return self._directory / blob_id.job_id / str(blob_id.version) / blob_id.digest
+    def list_job_ids(self) -> list[str]:
+        return [path.name.partition(".")[0] for path in self._directory.glob("[!.]*")]
+
+    def delete_generations(self, job_id: str, before_generation: int) -> None:
+        for generation in tuple(self._generations.get(job_id, ())):
+            if generation < before_generation:
+                with contextlib.suppress(FileNotFoundError):
+                    shutil.rmtree(self._get_job_directory(job_id, generation))
+
+    def read_progress(self, job_id: str, generation: int) -> bytes:
+        """Return the content of the last `write_progress`, or no bytes."""
+        try:
+            return (self._get_job_directory(job_id, generation) / _PROGRESS_FILE).read_bytes()
+        except OSError:
+            return b""
+
+    def write_progress(self, job_id: str, generation: int, content: bytes) -> None:
+        """The file is in the job's directory, so it is lost together with the blobs."""
+        self._generations.setdefault(job_id, set()).add(generation)
+        self._write_file(self._get_job_directory(job_id, generation) / _PROGRESS_FILE, content)
+
+    def _write_file(self, path: Path, content: Buffer) -> None:
+        for directory in (self._temporary_directory, path.parent):
+            directory.mkdir(parents=True, exist_ok=True)
+        replace_file(path, content, self._temporary_directory / secrets.token_hex(16))
+
+    def _get_job_directory(self, job_id: str, generation: int) -> Path:
+        return self._directory / (f"{job_id}.{generation}" if generation else job_id)
+
+    def _get_path(self, blob_id: BlobId, generation: int) -> Path:
+        name = "pages" if blob_id.version == PAGES_VERSION else str(blob_id.version)
+        return self._get_job_directory(blob_id.job_id, generation) / name / blob_id.digest
+
+
+def _is_json(content: Buffer) -> bool:
+    """Every other blob is safetensors, which starts with a 64-bit length and compresses poorly."""
+    head = bytes(content[:8])
+    return head.startswith((b"{", b"[")) and 0 not in head
+
+
+def _read_file(path: Path, digest: str) -> bytes | None:
+    try:
+        content = path.read_bytes()
+        if path.suffix == COMPRESSED_SUFFIX:
+            content = gzip.decompress(content)
+    except FileNotFoundError:
+        return None
+    except (OSError, EOFError, zlib.error) as error:
+        logger.error("blob %s is unreadable or corrupt: %s", path, error)
+        return None
+    if compute_digest(content) != digest:
+        logger.error("blob %s is corrupt", path)
+        return None
+    return content

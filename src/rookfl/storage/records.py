@@ -14,11 +14,15 @@ from msgspec import Struct
 from rookfl.core.config import FORMAT_VERSION, MAX_COHORT_SIZE, JobConfig
 from rookfl.core.manifest import RoundPlan, VersionRecord
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION, decode_stored_record, export_record
+from rookfl.core.opening import get_earliest_selection_time
 from rookfl.core.outlier_records import OutlierCount
+from rookfl.core.retention import RetainedBlobs
 from rookfl.core.rounds import Round
 from rookfl.core.selection import Cohort, compute_pseudonym
+from rookfl.core.tensors import compute_digest
 from rookfl.core.unknown_fields import ExtensibleRecord, Fields, Record, convert_fields
 from rookfl.protocol.operator import JobState, Role
+from rookfl.storage.blobs import BlobId
 
 STATE_PREFIX = "state/"
 LEADER_KEY = "state/leader"
@@ -76,8 +80,11 @@ class Heartbeat(Struct, frozen=True):
     format_version: int = MIN_NODE_FORMAT_VERSION
     # By job: why this aggregator takes none of its shards.
     job_failures: dict[str, str] = {}
+    # The free space above `min_free_disk_bytes`.
     available_disk_bytes: int | None = None
     min_quorum: int = 1
+    # Identifies an aggregator's `cluster.key`, on which a private job's device tags depend.
+    cluster_key_id: str | None = None
 
 
 class Job(ExtensibleRecord, frozen=True, kw_only=True):
@@ -97,9 +104,20 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     requested_state: Literal["running", "paused", "stopped"] = "running"
     # Replaces `config` when the active round ends.
     next_config: JobConfig | None = None
-    # Earlier versions have no model, or no sum and optimizer state. Neither number decreases.
+    # The fields of `RetainedBlobs`.
     first_model_version: int = 0
+    kept_versions: tuple[int, ...] = ()
     first_sum_version: int = 0
+    first_manifest_version: int = 0
+    last_erased_version: int = 0
+    is_privacy_state_erased: bool = False
+    pinned_versions: tuple[int, ...] = ()
+    # This many pages of version records have moved from etcd to blobs.
+    version_page_count: int = 0
+    # The number of deleted jobs that had this ID.
+    generation: int = 0
+    # The first `salt` of a restored private job, which keeps the tags of its devices.
+    pseudonym_salt: str | None = None
     # Those of the most recent operator commands, oldest first. `format_command_key` has all.
     idempotency_keys: tuple[str, ...] = ()
     blocked_reason: str | None = None
@@ -158,12 +176,40 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
         """A private job's pseudonyms have the device tag that its participation limit needs."""
         return compute_pseudonym(job_key, round_id, device_id, has_tag=self.is_private)
 
+    @property
+    def earliest_selection_time(self) -> float:
+        """The cluster time before which `round_interval_seconds` allows no next selection."""
+        previous = self.active_round or next(reversed(self.ended_rounds), None)
+        return get_earliest_selection_time(self.next_config or self.config, previous)
+
+    @property
+    def salt_digest(self) -> str:
+        """Tells this job from every other with its ID, and is no secret."""
+        return compute_digest(self.salt.encode())
+
+    @property
+    def retained(self) -> RetainedBlobs:
+        return msgspec.convert(self, RetainedBlobs, from_attributes=True)
+
+    def replace_retained(self, retained: RetainedBlobs) -> "Job":
+        return msgspec.structs.replace(self, **msgspec.structs.asdict(retained))
+
     def get_retained_digests(self, record: VersionRecord) -> list[str]:
         """Re-deriving a version needs its sum, and its parent's model and optimizer state."""
-        if record.version < self.first_model_version:
-            return [record.manifest_digest]
-        is_recent = record.version >= self.first_sum_version
-        return record.digests if is_recent else record.permanent_digests
+        version = record.version
+        is_recent = version >= max(self.first_model_version, self.first_sum_version)
+        has_privacy_state = version >= self.last_erased_version and not self.is_privacy_state_erased
+        conditions = [
+            (record.manifest_digest, version >= self.first_manifest_version),
+            (record.model_digest, self.retained.has_model(version) and not record.is_lost),
+            (record.sum_digest, is_recent and version > self.last_erased_version),
+            (record.optimizer_digest, is_recent),
+            (record.privacy_digest, is_recent and has_privacy_state),
+        ]
+        return [digest for digest, is_retained in conditions if digest and is_retained]
+
+    def create_blob_id(self, version: int, digest: str) -> BlobId:
+        return BlobId(self.job_id, version, digest, self.generation)
 
     def has_round_ended(self, round_id: int) -> bool:
         return bool(self.ended_rounds) and round_id <= self.ended_rounds[-1].round_id

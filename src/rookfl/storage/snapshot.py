@@ -76,6 +76,21 @@ class Snapshot:
             if (reason := self.heartbeats[node.name].job_failures.get(job_id))
         }
 
+    def get_available_disk_bytes(self) -> dict[str, int]:
+        """Return what each live coordinator has reported, by name."""
+        return {
+            node.name: size
+            for node in self.live_nodes.values()
+            if node.role == "coordinator"
+            and (size := self.heartbeats[node.name].available_disk_bytes) is not None
+        }
+
+    def get_cluster_key_id(self) -> str | None:
+        """Return None unless every registered aggregator has reported the same ID."""
+        names = (name for name, node in self.nodes.items() if node.role == "aggregator")
+        key_ids = {self.heartbeats[name].cluster_key_id for name in names}
+        return key_ids.pop() if len(key_ids) == 1 else None
+
     def get_progress(self, job_id: str) -> Progress:
         heads = self.shard_heads.get(job_id, [])
         return Progress(

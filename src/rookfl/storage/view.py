@@ -8,7 +8,6 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from rookfl.core.config import FORMAT_VERSION
-from rookfl.core.manifest import VersionRecord
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import records
 from rookfl.storage.events import SnapshotEvents
@@ -24,8 +23,6 @@ logger = logging.getLogger(__name__)
 RETRY_SECONDS = 0.05
 
 _MAX_POLL_SECONDS = 0.25
-# The keys of one page of versions differ only in this many final digits.
-_PAGE_DIGIT_COUNT = 3
 
 
 class ClusterView:
@@ -45,8 +42,9 @@ class ClusterView:
         self.min_quorum = 1
         self.upload_url: str | None = None
         self.job_failures: dict[str, str] = {}
+        self.cluster_key_id: str | None = None
         self.available_disk_bytes: int | None = None
-        # Such a node reports that it is not ready, but it may still lead.
+        # The node then gets no new work. It still leads and runs the commands that free space.
         self.is_disk_low = False
 
         self.store = store
@@ -143,22 +141,6 @@ class ClusterView:
             self._adopt_changes(changes)
             return self.snapshot
 
-    async def read_version(self, job: Job, version: int) -> VersionRecord:
-        if not 0 <= version <= job.latest.version:
-            raise RefusalError(
-                ErrorCode.NOT_FOUND,
-                f"job {job.job_id!r} has no version {version}; the latest is {job.latest.version}",
-            )
-        if version >= job.recent_versions[0].version:
-            return job.recent_versions[version - job.recent_versions[0].version]
-        key = records.format_version_key(job.job_id, version)
-        values = await self.store.transact(Transaction(key))
-        return msgspec.msgpack.decode(values[key], type=VersionRecord)
-
-    async def read_all_versions(self, job_id: str) -> list[VersionRecord]:
-        latest_version = self.snapshot.jobs[job_id].latest.version
-        return await read_versions(self.store, job_id, latest_version)
-
     async def read_value(self, key: str) -> bytes | None:
         """Read a key outside `STATE_PREFIX`, linearizably."""
         return (await self.store.transact(Transaction(key))).get(key)
@@ -187,6 +169,7 @@ class ClusterView:
             self.job_failures,
             self.available_disk_bytes,
             self.min_quorum,
+            self.cluster_key_id,
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
@@ -210,16 +193,3 @@ class ClusterView:
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
         self._snapshot_number = self._started_count
         self.events.publish_snapshot(previous, self.snapshot)
-
-
-async def read_versions(
-    store: MetadataStore, job_id: str, latest_version: int
-) -> list[VersionRecord]:
-    """Read in pages, because the gateway of etcd 3.4.16 refuses a reply above 4 MiB."""
-    versions: list[VersionRecord] = []
-    for start in range(0, latest_version + 1, 10**_PAGE_DIGIT_COUNT):
-        prefix = records.format_version_key(job_id, start)[:-_PAGE_DIGIT_COUNT]
-        contents = (await store.transact(Transaction(prefix))).values()
-        versions += (msgspec.msgpack.decode(content, type=VersionRecord) for content in contents)
-    # An interrupted restore can leave records of later versions.
-    return versions[: latest_version + 1]

@@ -2,7 +2,7 @@
 
 import typer
 
-from rookfl.cli.job import control, status, versions
+from rookfl.cli.job import control, retention, status, versions
 
 app = typer.Typer(help="Create, control and inspect training jobs.", no_args_is_help=True)
 app.command("create")(control.create_job)
@@ -14,7 +14,11 @@ app.command("resume")(control.resume_job)
 app.command("stop")(control.stop_job)
 app.command("update")(control.update_config)
 app.command("rollback")(control.roll_back_job)
-app.command("prune")(control.prune_job)
+app.command("prune")(retention.prune_job)
+app.command("pin")(retention.pin_version)
+app.command("unpin")(retention.unpin_version)
+app.command("archive")(retention.archive_manifests)
+app.command("delete")(retention.delete_job)
 app.command("fetch")(versions.fetch_version)
 app.command("strata")(versions.print_strata)
 app.command("metrics")(versions.print_metrics)

@@ -9,8 +9,13 @@ import msgspec
 import typer
 
 from rookfl.cli.job.assignments import parse_assignment, set_value
-from rookfl.cli.job.status import print_job
-from rookfl.cli.operator_session import JobIdArgument, operator_command, resolve_job_id
+from rookfl.cli.job.status import print_job, warn_of_full_disk
+from rookfl.cli.operator_session import (
+    JobIdArgument,
+    NamedJobArgument,
+    operator_command,
+    resolve_job_id,
+)
 from rookfl.cli.options import CommandError, JsonOption
 from rookfl.core.config import JobConfig
 from rookfl.protocol.config_files import read_table
@@ -21,9 +26,6 @@ if TYPE_CHECKING:
 # A verifiable version has a model, a sum and optimizer state, in about this many model sizes.
 _VERSION_SIZE_FACTOR = 5
 _STORAGE_WARNING_BYTES = 10**10
-
-# These commands cannot be undone, so the job is never implied.
-NamedJobArgument = Annotated[str, typer.Argument(help="The job.")]
 
 
 @operator_command
@@ -63,7 +65,9 @@ async def create_job(
     for warning in list_role_warnings(config, model, metadata) + warnings:
         typer.echo(f"warning: {warning}", err=True)
     job_id = _derive_job_id(model_file) if job_id is None else job_id
-    print_job(await client.create_job(job_id, config, content), as_json)
+    job = await client.create_job(job_id, config, content)
+    print_job(job, as_json)
+    warn_of_full_disk(job)
 
 
 @operator_command
@@ -136,19 +140,6 @@ async def roll_back_job(
 ) -> None:
     """Publish an earlier version's model as a new version, and train on from it."""
     print_job(await client.roll_back_job(job_id, version), as_json)
-
-
-@operator_command
-async def prune_job(
-    client: "OperatorClient",
-    job_id: NamedJobArgument,
-    before_version: Annotated[
-        int, typer.Option("--before", min=0, help="The oldest version that keeps its model.")
-    ],
-    as_json: JsonOption = False,
-) -> None:
-    """Delete the models of old versions from every coordinator. Their manifests stay."""
-    print_job(await client.prune_job(job_id, before_version), as_json)
 
 
 def list_warnings(config: JobConfig, model_size: int) -> list[str]:

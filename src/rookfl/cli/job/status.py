@@ -12,16 +12,17 @@ from rookfl.cli.operator_session import (
     resolve_job_id,
 )
 from rookfl.cli.options import CommandError, JsonOption
-from rookfl.cli.output import create_progress, print_json
+from rookfl.cli.output import create_progress, format_size, print_json
 from rookfl.core.evaluation import format_invalid_values
 from rookfl.core.outlier_records import OutlierCount
 from rookfl.core.privacy.config import format_budget
-from rookfl.protocol.operator import JobStatus
+from rookfl.protocol.operator import DiskForecast, JobStatus
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
 
 _PRINTED_ROUND_COUNT = 10
+_WARNING_SECONDS = 30 * 86_400
 
 
 @operator_command
@@ -105,8 +106,7 @@ def print_job(job: JobStatus, as_json: bool) -> None:
         present, changed = map(msgspec.to_builtins, (job.config, job.next_config))
         keys = [key for key in changed if changed[key] != present[key]]
         print(f"Changes  {', '.join(keys)} (from the next round on)")
-    if job.first_model_version:
-        print(f"Pruned   the models before version {job.first_model_version}")
+    _print_storage(job)
     for round_ in job.ended_rounds[-_PRINTED_ROUND_COUNT:]:
         result = round_.abandon_reason or f"version {round_.base_version + 1}"
         print(
@@ -119,6 +119,41 @@ def print_job(job: JobStatus, as_json: bool) -> None:
 def _print_outliers(counts: Iterable[OutlierCount]) -> None:
     for item in counts:
         print(f"         {item.count} rejected from app version {item.app_version} ({item.cause})")
+
+
+def _print_storage(job: JobStatus) -> None:
+    if job.first_model_version:
+        kept = f", except {', '.join(map(str, job.kept_versions))}" if job.kept_versions else ""
+        print(f"Pruned   the models before version {job.first_model_version}{kept}")
+    if job.pinned_versions:
+        print(f"Pinned   {', '.join(map(str, job.pinned_versions))}")
+    if job.first_manifest_version:
+        print(f"Archived the manifests before version {job.first_manifest_version}")
+    if disk := job.disk:
+        print(f"Disk     about {format_size(disk.stored_bytes)} on each coordinator")
+        if disk.year_growth_bytes:
+            print(
+                f"Forecast {format_size(disk.day_growth_bytes)} more in a day and "
+                f"{format_size(disk.year_growth_bytes)} in a year, at a version every "
+                f"{disk.seconds_per_version:.4g} s; {_format_exhaustion(disk)}"
+            )
+
+
+def warn_of_full_disk(job: JobStatus) -> None:
+    disk = job.disk
+    if disk and disk.seconds_until_full is not None and disk.seconds_until_full < _WARNING_SECONDS:
+        typer.echo(
+            f"warning: {_format_exhaustion(disk)}; set [retention], round_interval_seconds or "
+            "max_version, or lower verifiable_version_count",
+            err=True,
+        )
+
+
+def _format_exhaustion(disk: DiskForecast) -> str:
+    if (seconds := disk.seconds_until_full) is None:
+        return "no coordinator's disk will be full within 10 years"
+    duration = f"{seconds / 3600:.1f} hours" if seconds < 172_800 else f"{seconds // 86_400} days"
+    return f"a coordinator's disk will be full in {duration}"
 
 
 def _format_state(job: JobStatus) -> str:

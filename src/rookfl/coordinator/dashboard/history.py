@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+from collections.abc import Sized
 from dataclasses import dataclass, field
 
 import msgspec
@@ -14,6 +16,7 @@ from rookfl.core.round_statistics import RoundStatistics, compute_round_statisti
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import BlobId, BlobStore
 from rookfl.storage.records import Job
+from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
 
 _BATCH_SIZE = 16
@@ -48,18 +51,20 @@ class _JobHistory:
 class VersionHistory:
     """Reads a job's manifests in the background, newest first, once someone views the job."""
 
-    def __init__(self, view: ClusterView, store: BlobStore) -> None:
+    def __init__(self, view: ClusterView, versions: VersionIndex, store: BlobStore) -> None:
         self._view = view
+        self._versions = versions
         self._store = store
         self._jobs: dict[str, _JobHistory] = {}
         self._requested: asyncio.Queue[str] = asyncio.Queue()
         self._pending_job_ids: set[str] = set()
         self._load_details = alru_cache(_CACHE_SIZE)(self._read_details)
+        view.events.job_listeners.append(self._discard_history)
 
     def get_summaries(self, job: Job) -> list[VersionSummary]:
         """Return the summaries read so far, oldest first, and request the missing ones."""
         summaries = self._jobs.setdefault(job.job_id, _JobHistory()).summaries
-        if len(summaries) <= job.latest.version and job.job_id not in self._pending_job_ids:
+        if count_unread_versions(job, summaries) and job.job_id not in self._pending_job_ids:
             self._pending_job_ids.add(job.job_id)
             self._requested.put_nowait(job.job_id)
         return [summaries[version] for version in sorted(summaries)]
@@ -78,13 +83,19 @@ class VersionHistory:
             job_id = await self._requested.get()
             with contextlib.suppress(ProtocolError):
                 if job := self._view.snapshot.jobs.get(job_id):
-                    await self._read_summaries(job, self._jobs[job_id])
+                    await self._read_summaries(job, self._jobs.get(job_id, _JobHistory()))
             self._pending_job_ids.remove(job_id)
+
+    def _discard_history(self, job_id: str, before: Job | None, after: Job | None) -> None:
+        if not (before and after and before.first_manifest_version == after.first_manifest_version):
+            self._jobs.pop(job_id, None)
 
     async def _read_summaries(self, job: Job, history: _JobHistory) -> None:
         history.records |= {record.version: record for record in job.recent_versions}
-        if len(history.records) <= job.latest.version:
-            records = await self._view.read_all_versions(job.job_id)
+        if count_unread_versions(job, history.records):
+            numbers = itertools.count(job.first_manifest_version)
+            first_version = next(number for number in numbers if number not in history.records)
+            records = await self._versions.read_all_versions(job, first_version)
             history.records |= {record.version: record for record in records}
         missing = sorted(history.records.keys() - history.summaries.keys(), reverse=True)
         for start in range(0, len(missing), _BATCH_SIZE):
@@ -114,3 +125,7 @@ class VersionHistory:
 
     def _read_manifest(self, job_id: str, record: VersionRecord) -> bytes | None:
         return self._store.read_blob(BlobId(job_id, record.version, record.manifest_digest))
+
+
+def count_unread_versions(job: Job, read_versions: Sized) -> int:
+    return max(0, job.latest.version + 1 - job.first_manifest_version - len(read_versions))

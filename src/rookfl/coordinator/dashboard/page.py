@@ -7,7 +7,7 @@ import jinja2
 
 from rookfl.coordinator.dashboard.attempts import create_funnel, list_strata
 from rookfl.coordinator.dashboard.charts import create_chart
-from rookfl.coordinator.dashboard.history import VersionHistory
+from rookfl.coordinator.dashboard.history import VersionHistory, count_unread_versions
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
 from rookfl.core.privacy.config import format_budget
 from rookfl.core.rounds import Phase
@@ -98,7 +98,7 @@ class DashboardPage:
             "strata": strata,
             "details": details,
             "charts": {name: create_chart(name, summaries) for name in job.config.metrics},
-            "unread_version_count": job.latest.version + 1 - len(summaries),
+            "unread_version_count": count_unread_versions(job, summaries),
             "rollbacks": [summary for summary in summaries if summary.rollback_version is not None],
         }
 

@@ -1,0 +1,84 @@
+"""The `rookfl job` commands that delete, or protect, what a job has published."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from rookfl.cli.job.status import print_job
+from rookfl.cli.operator_session import NamedJobArgument, operator_command
+from rookfl.cli.options import JsonOption
+from rookfl.cli.output import create_progress, print_json
+
+if TYPE_CHECKING:
+    from rookfl.client.operator import OperatorClient
+
+VersionOption = Annotated[int, typer.Option(min=0)]
+
+
+@operator_command
+async def prune_job(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    before_version: Annotated[
+        int, typer.Option("--before", min=0, help="The oldest version that keeps its model.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """Delete old, unpinned models from every coordinator. Their manifests stay."""
+    print_job(await client.prune_job(job_id, before_version), as_json)
+
+
+@operator_command
+async def pin_version(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    version: VersionOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Exempt a version's model from `job prune` and from the retention policy."""
+    print_job(await client.pin_version(job_id, version), as_json)
+
+
+@operator_command
+async def unpin_version(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    version: VersionOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Undo `job pin`. A retention policy may delete the model at once."""
+    print_job(await client.unpin_version(job_id, version), as_json)
+
+
+@operator_command
+async def archive_manifests(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    directory: Annotated[
+        Path, typer.Argument(file_okay=False, help="The archive. It may be the backup directory.")
+    ],
+    before_version: Annotated[
+        int, typer.Option("--before", min=1, help="The oldest version that keeps its manifest.")
+    ],
+    as_json: JsonOption = False,
+) -> None:
+    """Move old manifests from the cluster to a directory, where `verify --archive` reads them."""
+    from rookfl.cluster.archive import DirectoryArchive
+
+    with create_progress() as progress:
+        progress.add_task("Archiving", total=None)
+        job = await client.archive_manifests(job_id, before_version, DirectoryArchive(directory))
+    print_job(job, as_json)
+
+
+@operator_command
+async def delete_job(
+    client: "OperatorClient", job_id: NamedJobArgument, as_json: JsonOption = False
+) -> None:
+    """Delete a stopped or finished job with all its versions, pinned ones included."""
+    await client.delete_job(job_id)
+    if as_json:
+        print_json({"job_id": job_id})
+    else:
+        print(f"Deleted job {job_id}")

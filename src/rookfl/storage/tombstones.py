@@ -1,0 +1,33 @@
+"""What etcd keeps of a deleted job, so that no later job with its ID is mistaken for it."""
+
+from msgspec import Struct
+
+from rookfl.storage import records
+from rookfl.storage.transactions import MetadataStore, Transaction
+
+
+class Tombstone(Struct, frozen=True):
+    """The defaults describe an ID that has never been deleted."""
+
+    # The blobs of lower generations are deleted.
+    next_generation: int = 0
+    # Nodes identify a round by its job ID and round ID, so a new job continues the round IDs.
+    last_round_id: int = 0
+    # Those of the most recent deletions, oldest first.
+    idempotency_keys: tuple[str, ...] = ()
+    # These let a restore of the deleted job detect the versions that its backup lacks.
+    salt_digest: str = ""
+    last_version: int = 0
+
+
+def format_tombstone_key(job_id: str) -> str:
+    return f"tombstones/{job_id}/"
+
+
+async def read_tombstone(
+    store: MetadataStore, job_id: str
+) -> tuple[Tombstone, dict[str, bytes | None]]:
+    """Also return the expected value that keeps a delayed creation from undoing a deletion."""
+    key = format_tombstone_key(job_id)
+    content = (await store.transact(Transaction(key))).get(key)
+    return records.decode_record(content, Tombstone) if content else Tombstone(), {key: content}

@@ -1,0 +1,196 @@
+"""Nodes and jobs when a disk, the spill quota or etcd's quota is exhausted."""
+
+import asyncio
+import contextlib
+import tomllib
+
+import aiohttp
+import numpy as np
+import pytest
+import tomli_w
+from prometheus_client.parser import text_string_to_metric_families
+
+from rookfl.cluster.local import LocalCluster
+from rookfl.core.config import merge_tables
+from tests.integration.harness import Job, create_config, encode_values, send_request
+from tests.waiting import WAIT_TIMEOUT_SECONDS, wait_until
+
+DELTA = {"a": [1, 1], "b": [1]}
+
+
+def change_node_files(cluster, names, **changes):
+    for name in names:
+        path = cluster.directory / name / "node.toml"
+        path.write_text(tomli_w.dumps(merge_tables(tomllib.loads(path.read_text()), changes)))
+
+
+def read_log(cluster, name):
+    return (cluster.directory / name / "node.log").read_text()
+
+
+async def get_path(job, name, path):
+    url = job.cluster.read_node_config(name).listener.url + path
+    token = (job.cluster.directory / "secrets" / "monitoring.token").read_text().strip()
+    return await send_request(job.transport, "GET", url, token, is_retried=False)
+
+
+async def read_metric(job, name, metric_name):
+    families = text_string_to_metric_families((await get_path(job, name, "/metrics")).body.decode())
+    values = {sample.name: sample.value for family in families for sample in family.samples}
+    return values.get(f"rookfl_{metric_name}")
+
+
+async def wait_for_metric(job, name, metric_name, expected_value):
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while await read_metric(job, name, metric_name) != expected_value:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+
+
+@pytest.fixture
+def stopped_cluster(tmp_path):
+    return LocalCluster.create(tmp_path / "cluster", aggregator_count=2)
+
+
+async def test_nospace_alarm_is_reported_and_ends_once_keys_are_deleted(stopped_cluster, transport):
+    cluster, quota_bytes = stopped_cluster, 2**24
+    change_node_files(cluster, cluster.coordinator_names, etcd_member={"quota_bytes": quota_bytes})
+    coordinator, aggregator = cluster.coordinator_names[0], cluster.aggregator_names[0]
+    endpoint = cluster.read_node_config(coordinator).etcd_endpoints[0]
+    with cluster:
+        job = Job(cluster, transport)
+        await job.create(create_config(1, 1))
+        async with aiohttp.ClientSession(endpoint, raise_for_status=True) as session:
+            with contextlib.suppress(aiohttp.ClientResponseError):
+                for index in range(100):
+                    request = {"key": f"AA{index:02}", "value": "AAAA" * 2**18}
+                    await session.post("/v3/kv/put", json=request)
+
+            for name in (coordinator, aggregator):
+                await wait_for_metric(job, name, "etcd_out_of_space", 1)
+                assert "NOSPACE" in (await get_path(job, name, "/health/ready")).json["message"]
+            await wait_until(lambda: "etcd refuses writes" in read_log(cluster, coordinator))
+            for _ in range(20):
+                for name in (coordinator, aggregator):
+                    assert await read_metric(job, name, "etcd_connected") == 0
+            assert await read_metric(job, coordinator, "etcd_used_bytes") > 0.8 * quota_bytes
+            await session.post("/v3/kv/deleterange", json={"key": "AA==", "range_end": "AQ=="})
+
+        await wait_for_metric(job, aggregator, "etcd_connected", 1)
+        await job.open_round()
+        await job.report_updates((DELTA, 1))
+        assert (await job.wait_for_values(1))["b"] == [11]
+
+
+async def test_upload_beyond_the_spill_quota_is_retried_once_space_is_free(
+    stopped_cluster, transport
+):
+    cluster, values = stopped_cluster, {"a": np.ones(2**14)}
+    content = encode_values(values)
+    limits = {"upload_memory_bytes": 0, "upload_disk_bytes": 3 * len(content) // 2}
+    change_node_files(cluster, cluster.aggregator_names, **limits)
+    with cluster:
+        job = Job(cluster, transport)
+        await job.create(create_config(2, 2, max_shard_count=1, clip_norm=1e3), values)
+        first, second = await job.open_round()
+        may_finish = asyncio.Event()
+
+        async def iterate_halves():
+            yield content[:1000]
+            await may_finish.wait()
+            yield content[1000:]
+
+        headers = {"Content-Length": str(len(content))}
+        upload = asyncio.create_task(first.send_upload(iterate_halves, headers))
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while not (await first.get_status()).received_size:  # noqa: ASYNC110
+                await asyncio.sleep(0.02)
+        url, headers = second.assignment.update_url, second.create_headers()
+        reply = await send_request(transport, "PUT", url, second.token, headers, content, False)
+        assert reply.status == 503
+        assert "upload_disk_bytes" in reply.json["message"]
+
+        may_finish.set()
+        assert (await upload).status == 200
+        await second.upload_values(values)
+        assert set((await job.wait_for_values(1))["a"]) == {2}
+
+
+def mount_small_disk(cluster, name, size):
+    """Run the node in a mount namespace whose data directory is a file system of `size` bytes."""
+    directory = cluster.read_node_config(name).data_directory
+    script = f'cd "$0" && mount -t tmpfs -o size={size} tmpfs "$0" && cp -r . "$0" && exec "$@"'
+    cluster.command_prefixes[name] = ["unshare", "-Urm", "sh", "-c", script, str(directory)]
+
+
+async def wait_for_state(job, expected_state):
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while (status := await job.operator.get_job(job.job_id)).state != expected_state:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+    return status
+
+
+async def test_job_is_blocked_before_the_disks_fill_and_a_policy_resumes_it(
+    stopped_cluster, transport
+):
+    cluster, reserve_bytes, values = stopped_cluster, 2**25, {"a": np.ones(2**18)}
+    change_node_files(cluster, cluster.coordinator_names, min_free_disk_bytes=reserve_bytes)
+    for name in cluster.coordinator_names:
+        mount_small_disk(cluster, name, 190 * 2**20)
+    with cluster:
+        job = Job(cluster, transport)
+        await job.create(create_config(1, 1, clip_norm=1e3), values)
+
+        async def run_rounds():
+            while True:
+                await job.open_round()
+                await job.report_updates((values, 1))
+
+        training = asyncio.create_task(run_rounds())
+        await job.operator.wait_for_version(job.job_id, 2, WAIT_TIMEOUT_SECONDS)
+        assert (await job.operator.get_job(job.job_id)).disk.seconds_until_full < 3600
+        assert await read_metric(job, name, "disk_full_forecast_seconds") < 3600
+        blocked = await wait_for_state(job, "blocked")
+        assert "min_free_disk_bytes" in blocked.blocked_reason
+        for name in cluster.coordinator_names:
+            assert await read_metric(job, name, "disk_free_bytes") > reserve_bytes / 2
+            await wait_for_metric(job, name, "etcd_connected", 1)
+
+        policy = {"recent_version_count": 4, "versions_per_doubling": 0}
+        await job.operator.update_config(job.job_id, {"retention": policy})
+        version = blocked.latest.version + 2
+        await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
+        training.cancel()
+        assert set((await job.wait_for_values(version))["a"]) == {1 + version}
+
+
+async def test_nodes_short_of_disk_say_so_and_get_no_work(stopped_cluster, transport):
+    cluster = stopped_cluster
+    coordinator, aggregator = cluster.coordinator_names[0], cluster.aggregator_names[0]
+
+    async def restart_without_space(*names):
+        change_node_files(cluster, names, min_free_disk_bytes=2**60)
+        for name in names:
+            await asyncio.to_thread(cluster.stop_node, name)
+            cluster.start_node(name)
+        await wait_until(lambda: all("taking no new work" in read_log(cluster, n) for n in names))
+
+    with cluster:
+        job = Job(cluster, transport)
+        await restart_without_space(coordinator, aggregator)
+        for name in (coordinator, aggregator):
+            reply = await get_path(job, name, "/health/ready")
+            assert (reply.status, "min_free_disk_bytes" in reply.json["message"]) == (503, True)
+            assert await read_metric(job, name, "disk_low") == 1
+            assert await read_metric(job, name, "node_ready") == 0
+        await job.create(create_config(8, 8))
+        aggregator_url = cluster.read_node_config(aggregator).listener.url
+        assert not any(aggregator_url in d.assignment.update_url for d in await job.open_round())
+        await job.report_updates(*[(DELTA, 1)] * 8)
+        assert (await job.wait_for_values(1))["b"] == [11]
+        assert not list(cluster.directory.glob(f"{coordinator}/data/blobs/*/*/*"))
+
+        await restart_without_space(*cluster.coordinator_names[1:])
+        assert "min_free_disk_bytes" in (await wait_for_state(job, "blocked")).blocked_reason
+        await job.operator.stop_job(job.job_id)
+        await job.operator.delete_job(job.job_id)
+        await wait_until(lambda: not list(cluster.directory.glob("*/data/blobs/job-*")))
