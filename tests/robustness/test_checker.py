@@ -16,12 +16,13 @@ from rookfl.core.config import Encoding
 from rookfl.core.manifest import decode_manifest, encode_manifest
 from rookfl.core.model_step import apply_mean_delta
 from rookfl.core.optimizers import compute_effective_update_count
+from rookfl.core.outlier_records import OutlierEntry
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.tensor_scales import expand_tensor_scales
 from rookfl.core.tensors import decode_tensors, encode_tensors, get_schema
 from rookfl.protocol import device as wire
 from tests.robustness.checker import check_history
-from tests.robustness.deltas import create_body, decode_delta
+from tests.robustness.deltas import OUTLIER_PREFIX, create_body, decode_delta
 from tests.robustness.history import (
     CallCounts,
     Command,
@@ -450,3 +451,21 @@ def test_round_that_was_not_charged_is_caught(private_history):
     account = decode_manifest(private_history.manifests[1]).privacy
 
     assert "D3" in get_broken_promises(change_manifest(private_history, 2, privacy=account))
+
+
+def test_rejection_of_an_ordinary_update_is_caught(history):
+    entry, *others = (e for e in get_entries(history) if not e.update_id.startswith(OUTLIER_PREFIX))
+    names = entry.pseudonym, entry.update_id, entry.stratum, "unknown"
+    outliers = [OutlierEntry(*names, "weights", entry.norm, entry.density, 0.1)]
+
+    assert "P2" in get_broken_promises(
+        change_manifest(history, 1, updates=others, outliers=outliers)
+    )
+
+
+def test_listed_update_of_a_rejected_phone_is_caught(history):
+    reply = {"status": "aborted", "refusal": {"code": "outlier_update"}}
+
+    broken = change_listed_upload(history, lambda exchange: replace(exchange, reply=reply))
+
+    assert any("was rejected, but" in message for _, message in check_history(broken).violations)
