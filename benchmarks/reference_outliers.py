@@ -7,7 +7,7 @@ import numpy as np
 from rookfl.core.manifest import Manifest, UpdateEntry
 from rookfl.core.outlier_records import OutlierEntry, OutlierRule
 
-# A manifest has three decimals of a density and of a distance.
+# A manifest has three decimals of a density and of a projection.
 _TOLERANCE = 1e-3
 
 
@@ -32,16 +32,17 @@ def check_verdict(
     """Return an error if the scaled `delta` does not justify that `entry` counts or is rejected."""
     if rule is None:
         return []
-    limits, density, distance = rule.limits, 0.0, math.inf
+    limits, density, projection = rule.limits, 0.0, 0.0
     if delta.size >= 256 and norm > 0:
         density = np.abs(delta).sum(dtype=np.float64) / (norm * math.sqrt(delta.size))
-    base_norm = np.linalg.norm(base)
-    if norm > base_norm / 3 and np.count_nonzero(base) >= 256 and np.ptp(base):
-        distance = np.linalg.norm(delta - base) / base_norm
+    # The threads of a BLAS product would spin in every worker process.
+    base_norm = math.sqrt(np.einsum("i,i->", base, base))
+    if base_norm / 2 < norm < 3 * base_norm and np.count_nonzero(base) >= 256 and np.ptp(base):
+        projection = np.einsum("i,i->", delta, base) / base_norm**2
     # A positive excess fails the test.
     excesses = {}
     if rule.relaxation != "all" and norm >= rule.min_weights_norm:
-        excesses["weights"] = 0.5 - distance
+        excesses["weights"] = 0.25 - abs(projection - 1)
     if limits:
         excesses |= {"density": density - limits.max_density, "norm": norm / limits.max_norm - 1}
     if abs(entry.density - density) > _TOLERANCE:

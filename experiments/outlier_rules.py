@@ -26,7 +26,7 @@ from testkit.virtual_job import VirtualJob
 from testkit.workers import create_worker_pool
 
 _RULE_CONSTANTS = {
-    "no-weights": {"_MIN_BASE_DISTANCE": 0},
+    "no-weights": {"_PROJECTION_TOLERANCE": 0},
     "no-density": {"_MIN_NOISE_DENSITY": 2},
     "no-norm": {"_MAX_NORM_RATIO": 1e30},
     "tight-norm": {"_MAX_NORM_RATIO": 1.5},

@@ -106,6 +106,12 @@ def test_fault_is_bounded_without_limits_and_then_rejected(fault):
         job.roll_back(job.initial)
 
 
+def test_weights_are_rejected_also_if_the_delta_is_larger_than_the_model():
+    deltas = [15 * delta for delta in HONEST_DELTAS]
+    assert np.linalg.norm(deltas[0]) > np.linalg.norm(RANDOM_MODEL)
+    assert Job().run_attempt([*deltas, RANDOM_MODEL + deltas[0]]) == {"weights": 1}
+
+
 def test_version_is_independent_of_order_and_shard_count():
     jobs = {shard_count: Job() for shard_count in (1, 7)}
     for shard_count, job in 2 * list(jobs.items()):
@@ -214,8 +220,8 @@ def test_measurements_equal_those_of_the_decoded_values(encoding):
     body = encode_quantized({name: 1.1 * tensor for name, tensor in model.items()}, encoding)
     base, values = flatten_tensors(model), flatten_tensors(decode_quantized(body))
     delta = UpdateParser(get_schema(model)).parse_update(memoryview(body))
-    norm, base_norm, distance = np.linalg.norm([values, base, values - base], axis=1).tolist()
-    expected = norm, np.abs(values).sum() / norm / values.size**0.5, distance / base_norm
+    norm, base_norm = np.linalg.norm([values, base], axis=1).tolist()
+    expected = norm, np.abs(values).sum() / norm / values.size**0.5, values @ base / base_norm**2
     assert measure_update(delta, BaseVector(base, base_norm)) == pytest.approx(expected, abs=1e-3)
 
 

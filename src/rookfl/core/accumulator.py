@@ -105,7 +105,7 @@ class Accumulator:
         self._check_size(delta.size)
         weight = compute_weight(config, plan, stratum, example_count, arrival_seconds)
         metric_sums = create_metric_sums(config, stratum, weight, metrics or {})
-        norm, density, base_distance = measurement = measure_update(delta, self._base)
+        norm, density, base_projection = measurement = measure_update(delta, self._base)
         if not math.isfinite(norm):
             raise NonFiniteUpdateError("the update holds NaN or infinity")
         if cause := find_outlier_cause(plan.outlier_rule, measurement):
@@ -118,7 +118,7 @@ class Accumulator:
             pseudonym, update_id, stratum, capped_count, weight, norm, scale, 0, arrival_seconds
         )
         if plan.outlier_rule:
-            entry = structs.replace(entry, density=density, base_distance=base_distance)
+            entry = structs.replace(entry, density=density, base_projection=base_projection)
         self._queued[pseudonym] = entry, delta
         add_metric_sums(self.metric_sums, metric_sums)
         queued_size = sum(delta.content.size for _, delta in self._queued.values())

@@ -26,8 +26,8 @@ class UpdateEntry(Struct, frozen=True, omit_defaults=True):
     arrival_seconds: float = 0.0
     # The mean magnitude of the values over their RMS, or 0 if it is not measured.
     density: float = 0.0
-    # The norm of (delta - base model) over that of the base model. None stands for 0.5 or more.
-    base_distance: float | None = None
+    # The multiple of the base model that the update contains, if their norms are similar.
+    base_projection: float | None = None
 
 
 class StratumPlan(Struct, frozen=True):

@@ -46,7 +46,7 @@ class OutlierEntry(Struct, frozen=True):
     cause: OutlierCause
     norm: float
     density: float
-    base_distance: float | None
+    base_projection: float | None
 
 
 class OutlierCount(Struct, frozen=True):

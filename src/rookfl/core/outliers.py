@@ -31,7 +31,9 @@ from rookfl.core.tensors import FloatVector, Tensors, compute_digest, get_schema
 
 # With fewer values, an honest delta can resemble the model or noise by chance.
 _MIN_VALUE_COUNT = 256
-_MIN_BASE_DISTANCE = 0.5
+_PROJECTION_TOLERANCE = 0.25
+# Relative to the norm of the base model. A larger delta can have a projection of 1 by chance.
+_MAX_WEIGHTS_NORM_RATIO = 3.0
 # With fewer devices, quartiles do not tell an outlier from an honest minority.
 _MIN_INVITED_COUNT = 20
 # Both are relative to the third quartile of the norms.
@@ -55,7 +57,7 @@ class BaseVector(NamedTuple):
 class Measurement(NamedTuple):
     norm: float
     density: float
-    base_distance: float | None
+    base_projection: float | None
 
 
 def create_base_vector(plan: RoundPlan, model: Tensors) -> BaseVector | None:
@@ -74,14 +76,13 @@ def create_base_vector(plan: RoundPlan, model: Tensors) -> BaseVector | None:
 def measure_update(delta: EncodedDelta, base: BaseVector | None) -> Measurement:
     """`UpdateEntry` defines the measurements. The norm of a non-finite delta is not finite."""
     l1_norm, norm = kernels.compute_norms(delta)
-    density, base_distance = 0.0, None
+    density, base_projection = 0.0, None
     if norm > 0 and (value_count := delta.size) >= _MIN_VALUE_COUNT:
         density = round(min(1.0, l1_norm / (norm * value_count**0.5)), 3)
-    # By the triangle inequality, an update with any other norm needs no pass over the base.
-    if base and abs(norm - base.norm) < _MIN_BASE_DISTANCE * base.norm:
-        product = kernels.compute_dot_product(delta, base.values)
-        base_distance = round(max(0.0, 1 + (norm**2 - 2 * product) / base.norm**2) ** 0.5, 3)
-    return Measurement(norm, density, base_distance)
+    # A smaller norm rules out a projection near 1, so most updates need no pass over the base.
+    if base and 1 - _PROJECTION_TOLERANCE < norm / base.norm < _MAX_WEIGHTS_NORM_RATIO:
+        base_projection = round(kernels.compute_dot_product(delta, base.values) / base.norm**2, 3)
+    return Measurement(norm, density, base_projection)
 
 
 def find_outlier_cause(
@@ -89,9 +90,9 @@ def find_outlier_cause(
 ) -> OutlierCause | None:
     if rule is None or rule.relaxation == "all":
         return None
-    limits, distance = rule.limits, update.base_distance
-    is_near_base = distance is not None and distance < _MIN_BASE_DISTANCE
-    if is_near_base and update.norm >= rule.min_weights_norm:
+    limits, projection = rule.limits, update.base_projection
+    contains_base = projection is not None and abs(projection - 1) < _PROJECTION_TOLERANCE
+    if contains_base and update.norm >= rule.min_weights_norm:
         return "weights"
     if limits and update.density > limits.max_density:
         return "density"
@@ -102,8 +103,8 @@ def format_outlier(rule: OutlierRule | None, entry: OutlierEntry) -> str:
     """Return the message of the refusal."""
     if entry.cause == "weights":
         return (
-            f"the update differs from the base model by {entry.base_distance:.1%} of the model's "
-            "norm, so it holds trained weights; expected a delta (trained minus downloaded values)"
+            f"the update contains {entry.base_projection:.0%} of the base model, so it holds "
+            "trained weights; expected a delta (trained minus downloaded values)"
         )
     assert rule is not None
     assert rule.limits is not None
