@@ -35,6 +35,13 @@ def test_next_probe_finds_slow_devices_that_joined_later():
     assert [run_round(job, arrivals)[1] for _ in range(55)] == [20] * 49 + [0] * 6
 
 
+def test_drop_of_the_completion_rate_causes_an_early_probe():
+    job = RoundSequence(cohort_size=600)
+    run_round(job, spread_arrivals("en/0", 440, 2, 6))
+    arrivals = spread_arrivals("en/0", 340, 2, 6) + [(30, "en/0")] * 20
+    assert [run_round(job, arrivals)[1] for _ in range(6)] == [20, 20, 20, 0, 0, 0]
+
+
 def test_delayed_probe_slows_only_three_more_rounds():
     job = RoundSequence(cohort_size=600)
     run_round(job, spread_arrivals("en/0", 360, 60, 64))

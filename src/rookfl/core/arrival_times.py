@@ -10,6 +10,8 @@ from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
+from msgspec import structs
+
 from rookfl.core.manifest import ArrivalState, RoundPlan
 
 # The quantiles of the arrival time that separate the arrival classes.
@@ -19,6 +21,7 @@ _LEVEL_OFFSET = 0.02
 # The median of three rounds ignores one that a failover delayed.
 _HISTORY_LENGTH = 3
 _PROBE_INTERVAL = 50
+_SHORTFALL_STANDARD_DEVIATIONS = 4.0
 # The last arrival precedes the close, so without a margin every round would lower the minimum.
 _LAST_ARRIVAL_MARGIN = 1.25
 # With fewer updates, the quantiles are noise, and the weights do not depend on arrival times.
@@ -58,13 +61,32 @@ def advance_arrival_state(
     """Return `state` after a published round whose updates had `arrival_times`."""
     if plan.is_short:
         return state
-    rounds_until_probe = (state.rounds_until_probe - 1) % _PROBE_INTERVAL
     times = sorted(arrival_times)
+    state = _schedule_probe(state, plan, len(times))
     quantiles = (*(times[int(level * len(times))] for level in _CLASS_LEVELS), times[-1])
     min_open_seconds = quantiles[-2] if plan.is_probe else state.min_open_seconds
     if len(times) < _MIN_UPDATE_COUNT:
-        return ArrivalState((), min_open_seconds, rounds_until_probe)
+        return structs.replace(state, recent_quantiles=(), min_open_seconds=min_open_seconds)
     recent = (*(() if plan.is_probe else state.recent_quantiles), quantiles)[-_HISTORY_LENGTH:]
     # Otherwise a fault during the probe would delay every round until the next probe.
     min_open_seconds = min(min_open_seconds, _LAST_ARRIVAL_MARGIN * max(row[-1] for row in recent))
-    return ArrivalState(recent, min_open_seconds, rounds_until_probe)
+    return structs.replace(state, recent_quantiles=recent, min_open_seconds=min_open_seconds)
+
+
+def _schedule_probe(state: ArrivalState, plan: RoundPlan, update_count: int) -> ArrivalState:
+    """Probe early if rounds complete less often than the last probe: they may cut devices off."""
+    invited_count = sum(plan.invited_counts.values())
+    rate = update_count / invited_count
+    if plan.is_probe:
+        state = structs.replace(
+            state, probe_completion_rate=rate, rounds_until_probe=_PROBE_INTERVAL
+        )
+    # The difference of two rates has a variance of at most 1 / (2 * invited_count).
+    tolerance = _SHORTFALL_STANDARD_DEVIATIONS / math.sqrt(2 * invited_count)
+    is_low = rate < state.probe_completion_rate - tolerance
+    shortfall_count = state.shortfall_round_count + 1 if is_low else 0
+    return structs.replace(
+        state,
+        shortfall_round_count=shortfall_count,
+        rounds_until_probe=state.rounds_until_probe - 1 if shortfall_count < _HISTORY_LENGTH else 0,
+    )

@@ -81,6 +81,9 @@ class ArrivalState(Struct, frozen=True):
     recent_quantiles: tuple[tuple[float, ...], ...] = ()
     min_open_seconds: float = 0.0
     rounds_until_probe: int = 0
+    probe_completion_rate: float = 0.0
+    # The number of consecutive rounds whose completion rate was clearly below the probe's.
+    shortfall_round_count: int = 0
 
 
 class LearningState(Struct, frozen=True):
