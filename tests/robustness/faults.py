@@ -328,9 +328,7 @@ def inject_faults(
         int | None, typer.Option(min=3, help="Default: 3 for an even seed, and 5 for an odd one.")
     ] = None,
     aggregator_count: Annotated[int, typer.Option(min=3)] = 4,
-    job_count: Annotated[
-        int | None, typer.Option(min=1, help="Default: 2 for every third seed, and otherwise 1.")
-    ] = None,
+    job_count: Annotated[int, typer.Option(min=1)] = 2,
     has_large_model: Annotated[
         bool | None,
         typer.Option("--large-model/--small-model", help="Default: large for 4 of 7 seeds."),
@@ -356,7 +354,6 @@ def inject_faults(
     cluster = IsolatedCluster(output_directory / "cluster", coordinator_count, aggregator_count)
     if not has_device_tls:
         cluster.disable_device_tls()
-    job_count = job_count or (2 if seed % 3 == 2 else 1)
     other_directories = [output_directory / f"history-{index}" for index in range(1, job_count)]
     options = [*context.args, f"--cohort-size={_OTHER_COHORT_SIZE}"]
     first_options = [f"--seed={seed}", *context.args]

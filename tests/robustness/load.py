@@ -65,14 +65,17 @@ class LoadSettings:
 
 
 def create_scaled_config(
-    cohort_size: int, deadline_seconds: float, private_round_count: int | None
+    cohort_size: int,
+    deadline_seconds: float,
+    period_seconds: float,
+    private_round_count: int | None,
 ) -> JobConfig:
     """The defaults, but for the sizes and times that a small fleet with short rounds needs."""
     table = {
         "cohort_size": cohort_size,
         "quorum": cohort_size // 2,
         "deadline_seconds": deadline_seconds,
-        "check_in_period_seconds": 0,
+        "check_in_period_seconds": period_seconds,
         "selection_window_seconds": min(5.0, deadline_seconds / 30),
         "selection_timeout_seconds": min(30.0, deadline_seconds),
         "verifiable_version_count": 20,
@@ -185,11 +188,14 @@ def record_history(
     duration_seconds: Annotated[float, typer.Option("--duration")] = 60.0,
     cohort_size: Annotated[int, typer.Option(min=10, help="The quorum is half of it.")] = 100,
     deadline_seconds: float = 15.0,
+    check_in_period_seconds: Annotated[
+        float, typer.Option(help="0 turns pace steering off.")
+    ] = 1.5,
     private_round_count: Annotated[
         int | None, typer.Option(min=3, help="Add differential privacy, with this budget.")
     ] = None,
     config_file: Annotated[
-        Path | None, typer.Option("--config", help="A job file, instead of the last three options.")
+        Path | None, typer.Option("--config", help="A job file, instead of the last four options.")
     ] = None,
     scenario_file: Annotated[
         Path | None, typer.Option("--scenario", help="Run the simulator's phones instead.")
@@ -225,7 +231,9 @@ def record_history(
     if host_index:
         run = asyncio.run(hosts.join_primary(primary_url))
     else:
-        config = create_scaled_config(cohort_size, deadline_seconds, private_round_count)
+        config = create_scaled_config(
+            cohort_size, deadline_seconds, check_in_period_seconds, private_round_count
+        )
         run = Run(
             format_version=2,
             job_id=f"robustness-{secrets.token_hex(4)}",
