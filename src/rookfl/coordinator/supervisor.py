@@ -76,7 +76,11 @@ class JobSupervisor:
         view = self._view
         poll_seconds = self._driver.get_poll_seconds(snapshot, job)
         if poll_seconds < view.poll_seconds:
-            await asyncio.sleep(poll_seconds)
+            last_snapshot = view.snapshot
+            await wait_for_event(self._woken, poll_seconds)
+            # Jobs share reads. If each made its own, every commit would wait for one.
+            if self._woken.is_set() or view.snapshot is not last_snapshot:
+                return
             view.request_read()
         else:
             self._is_idle = self._driver.is_idle(job)
