@@ -27,7 +27,7 @@ async def inject_faults(environment, role, end_time, is_tolerable):
         if is_tolerable or kind in COORDINATOR_FAULTS:
             await asyncio.sleep(1)
             while not host.view.is_ready:
-                await wait_for_event(host.view.changed, 0.5)
+                await wait_for_event(host.view.events.changed, 0.5)
             await asyncio.sleep(2)
 
 

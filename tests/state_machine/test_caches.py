@@ -14,7 +14,7 @@ def test_old_versions_are_evicted_and_still_served():
         devices = [Device(environment, history, str(index)) for index in range(DEVICE_COUNT)]
         tasks = [asyncio.create_task(device.run()) for device in devices]
         while host.view.snapshot.jobs[JOB_ID].latest.version < 6:
-            await host.view.changed.wait()
+            await host.view.events.changed.wait()
         for task in tasks:
             task.cancel()
         resources = host.service.check_ins._resources._get_cache(JOB_ID)

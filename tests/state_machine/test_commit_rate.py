@@ -39,10 +39,13 @@ def upload_updates(monkeypatch, cohort_size, update_count, spacing_seconds):
         updates = owner.service.updates
         ticket = await updates.check_ticket(JOB_ID, 1, str(index), assignment.ticket)
         await asyncio.sleep(1 + index * spacing_seconds)
-        owned_shard, started_at = owner.service.shards.get_shard(ticket), owner.view.get_time()
+        owned_shard, started_at = (
+            owner.service.shards.get_shard(ticket),
+            owner.view.clock.get_time(),
+        )
         upload = Upload("0" * 32, base.version, base.digest, 1, 0, SlowBody(BODY, 0))
         await updates.upload_update(ticket, upload)
-        delays.append(owner.view.get_time() - started_at)
+        delays.append(owner.view.clock.get_time() - started_at)
         sequences.append(owned_shard.head.sequence)
 
     run_scenario(

@@ -75,7 +75,7 @@ def check_equal_invitations(latency_seconds=0, period_seconds=8, window_seconds=
             tasks.append(asyncio.create_task(device))
         view = hosts[0].view
         while not (await view.get_job(JOB_ID)).has_round_ended(ROUND_IDS[-1]):
-            await view.changed.wait()
+            await view.events.changed.wait()
         assert not any(task.done() for task in tasks)
 
     run_scenario(run_rounds)

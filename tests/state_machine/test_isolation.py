@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from unittest import mock
 
+import msgspec
 import pytest
 
 from rookfl.aggregator.resources import _Cache
@@ -120,6 +121,27 @@ def test_leader_that_reaches_no_peer_of_a_role_resigns(role):
         async with run_jobs(environment, JOB_ID), asyncio.timeout(40):
             await wait_for_versions(environment, JOB_ID, 1)
         assert records.get_node_name(get_snapshot(environment).leader.instance) != leader_name
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("key", ["state/jobs/failing", "state/shards/failing/00"])
+def test_undecodable_record_blocks_only_its_job(key):
+    async def check_cluster(environment):
+        view = environment.get_hosts("coordinator")[0].view
+        leader = view.snapshot.leader
+        async with run_jobs(environment, JOB_ID, FAILING_JOB_ID):
+            while not get_job(environment, FAILING_JOB_ID).active_round:
+                await view.events.changed.wait()
+            fields = msgspec.msgpack.decode(environment.values[key])
+            await view.commit({}, {key: fields | {"job_id": 1}})
+            await wait_for_versions(environment, JOB_ID, 3)
+            for host in environment.hosts.values():
+                with pytest.raises(UnavailableError, match=r"cannot be decoded.*job_id"):
+                    await host.view.read_job(FAILING_JOB_ID)
+            await view.commit({}, {key: fields})
+            await wait_for_versions(environment, FAILING_JOB_ID, 1)
+        assert view.snapshot.leader == leader
 
     run_scenario(check_cluster)
 

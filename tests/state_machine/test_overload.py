@@ -69,7 +69,7 @@ def test_pending_candidate_keeps_its_slot_when_thinning_starts():
         check_ins.record_overload()
         get_longest_delay(host, 2000)
         check_ins.record_overload()
-        assert JOB_ID in host.view.thinned_until
+        assert JOB_ID in host.view.status.thinned_until
         for device_id in device_ids:
             assert check_ins._find_rejection(JOB_ID, device_id, CheckIn()) is None
         assert set(await asyncio.gather(*map(check_in, device_ids))) == {Pending()}

@@ -38,7 +38,7 @@ def publish_versions(monkeypatch, change_reply):
             for device in devices:
                 stack.callback(asyncio.create_task(device.run()).cancel)
             while view.snapshot.jobs[JOB_ID].latest.version < 3:
-                await view.changed.wait()
+                await view.events.changed.wait()
         for round_ in view.snapshot.jobs[JOB_ID].ended_rounds:
             assert round_.phase is Phase.PUBLISHED or "quorum" in round_.abandon_reason
         assert view.snapshot.leader.term == 1

@@ -107,7 +107,7 @@ def test_leader_with_a_stalled_disk_keeps_publishing():
             devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
             tasks = [task_group.create_task(device.run()) for device in devices]
             while view.snapshot.jobs[JOB_ID].latest.version < 3:
-                await view.changed.wait()
+                await view.events.changed.wait()
             for task in tasks:
                 task.cancel()
         assert view.snapshot.leader.instance == leader.view.node.instance
@@ -121,12 +121,12 @@ def test_sealed_round_with_unreachable_live_holders_is_abandoned():
         devices = [Device(environment, history, str(index)) for index in range(8)]
         tasks = [asyncio.create_task(device.run()) for device in devices]
         while getattr(view.snapshot.jobs[JOB_ID].active_round, "phase", None) is not Phase.DRAINING:
-            await view.changed.wait()
+            await view.events.changed.wait()
         for coordinator in environment.get_hosts("coordinator"):
             for aggregator in environment.get_hosts("aggregator"):
                 environment.blocked_links.add((coordinator.name, aggregator.name))
         while not (ended_rounds := view.snapshot.jobs[JOB_ID].ended_rounds):
-            await view.changed.wait()
+            await view.events.changed.wait()
         assert "unreachable" in ended_rounds[0].abandon_reason
         assert not any(task.done() for task in tasks)
 
@@ -151,7 +151,7 @@ def test_leader_limits_the_checkpoint_bytes_that_it_fetches_at_once(monkeypatch)
         devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
         tasks = [asyncio.create_task(device.run()) for device in devices]
         while view.snapshot.jobs[JOB_ID].latest.version < 3:
-            await view.changed.wait()
+            await view.events.changed.wait()
         for task in tasks:
             task.cancel()
 

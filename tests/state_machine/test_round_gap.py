@@ -40,9 +40,9 @@ def test_devices_that_arrive_after_a_publication_wait_for_no_heartbeat():
         assignments = await open_round(environment)
         await asyncio.gather(*(upload_update(environment, *i) for i in enumerate(assignments)))
         while aggregator.view.snapshot.jobs[JOB_ID].latest.version == 0:
-            await aggregator.view.changed.wait()
+            await aggregator.view.events.changed.wait()
         aggregator.view.events.listeners.append(
-            lambda _: aggregator.view.jobs_with_candidates.clear()
+            lambda _: aggregator.view.status.jobs_with_candidates.clear()
         )
         await asyncio.sleep(0.5)
 

@@ -6,11 +6,13 @@ import pytest
 
 from rookfl.aggregator.shard import Shard
 from rookfl.storage.view import ClusterView
+from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import Environment
-from tests.state_machine.schedule import run_schedule
+from tests.state_machine.schedule import BLOCKED_JOB_ID, CONFIG, PACED_CONFIG, run_schedule
 
 SCHEDULE_COUNT = 2000
 OPERATOR_SCHEDULE_COUNT = 400
+MULTI_JOB_SCHEDULE_COUNT = 50
 BATCH_SIZE = 50
 
 
@@ -28,6 +30,12 @@ def test_operator_commands_keep_every_invariant(first_seed):
         print(f"seed {seed}")
         rollback_count += len(run_schedule(seed, has_operator=True).history.rollbacks)
     assert rollback_count > 0
+
+
+@pytest.mark.parametrize("seed", range(MULTI_JOB_SCHEDULE_COUNT))
+def test_paced_jobs_beside_a_blocked_job_keep_every_invariant(seed):
+    job_configs = {JOB_ID: PACED_CONFIG, "job-2": PACED_CONFIG, BLOCKED_JOB_ID: CONFIG}
+    assert len(run_schedule(seed, seed % 2 == 1, job_configs).versions) > 1
 
 
 def test_schedule_is_reproducible():

@@ -45,7 +45,7 @@ def test_pruned_model_is_not_reported_as_lost(caplog):
         devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
         tasks = [asyncio.create_task(device.run()) for device in devices]
         while host.view.snapshot.jobs[JOB_ID].latest.version < 4:
-            await host.view.changed.wait()
+            await host.view.events.changed.wait()
         for task in tasks:
             task.cancel()
         await host.service.retention.prune_models(JOB_ID, "key", 1)

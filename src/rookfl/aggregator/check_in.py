@@ -47,7 +47,7 @@ class CheckInService:
         # By job: the last round that a check-in loaded.
         self._rounds: dict[str, tuple[int, RoundContext]] = {}
         self._check_in_counts: Counter[str] = Counter()
-        self._counted_since = view.get_time()
+        self._counted_since = view.clock.get_time()
         # The jobs whose pools may have candidates. It is a dictionary for its order.
         self._waiting_job_ids: dict[str, None] = {}
         view.events.job_listeners.append(self._update_pool)
@@ -61,7 +61,7 @@ class CheckInService:
 
     def record_overload(self) -> None:
         """Thin the slots of the jobs that had many check-ins since the last call."""
-        now = self._view.get_time()
+        now = self._view.clock.get_time()
         for job_id, count in self._check_in_counts.items():
             if count >= _MIN_THINNED_RATE * (now - self._counted_since):
                 period_seconds = self._view.snapshot.get_job(job_id).config.check_in_period_seconds
@@ -163,7 +163,7 @@ class CheckInService:
             ticket=sign_ticket(self._resources.get_ticket_keys(job), ticket),
             model=self._models.describe_model(job.job_id, context.base),
             update_url=format_update_url(snapshot, ticket),
-            remaining_seconds=max(0.0, round_.deadline - self._view.get_time()),
+            remaining_seconds=max(0.0, round_.deadline - self._view.clock.get_time()),
             training=context.config.assigned_training,
             retry=self._get_retry_window(job, self._get_slots(job, job_key, device_id)[1]),
             quantized_model=quantized_model,
@@ -177,20 +177,22 @@ class CheckInService:
 
     def _get_open_round(self, job: Job) -> Round | None:
         round_ = job.active_round
-        return round_ if round_ and is_accepting_updates(round_, self._view.get_time()) else None
+        return (
+            round_ if round_ and is_accepting_updates(round_, self._view.clock.get_time()) else None
+        )
 
     def _is_selection_overdue(self, job_id: str) -> bool:
         job = self._view.snapshot.get_job(job_id)
         if job.active_round is not None or job.selecting_round is None:
             return False
         due_at = job.selecting_round.phase_started_at + job.config.selection_window_seconds
-        return self._view.get_time() > due_at + self._view.timeout_seconds
+        return self._view.clock.get_time() > due_at + self._view.timeout_seconds
 
     def _get_candidate_delay(
         self, job: Job, job_key: bytes, device_id: str, last_slot: float
     ) -> float | None:
         """Return the time until the device counts, or None if it has no slot in the selection."""
-        if self._view.get_time() < job.earliest_selection_time:
+        if self._view.clock.get_time() < job.earliest_selection_time:
             return None
         if job.config.check_in_period_seconds == 0:
             return 0.0
@@ -204,17 +206,17 @@ class CheckInService:
             return 0.0 if pseudonym in self._pools.get(job.job_id, ()) else None
         # A late device may have had a second slot, while an eager one counts from its first.
         _, first_slot = self._get_slots(job, job_key, device_id, first_slot_time)
-        return first_slot + rounds.get_allowance_seconds(job.config) - self._view.get_time()
+        return first_slot + rounds.get_allowance_seconds(job.config) - self._view.clock.get_time()
 
     def _get_retry_window(self, job: Job, next_slot: float) -> RetryWindow:
         window_seconds = job.config.selection_window_seconds
         if job.config.check_in_period_seconds == 0:
-            idle_seconds = max(0.0, job.earliest_selection_time - self._view.get_time())
+            idle_seconds = max(0.0, job.earliest_selection_time - self._view.clock.get_time())
             # The limit lets devices notice a shorter interval.
             max_seconds = _MAX_IDLE_WINDOW_COUNT * window_seconds
             delay_seconds = 0.0 if job.active_round else min(idle_seconds, max_seconds)
             return RetryWindow(delay_seconds + window_seconds / 2, delay_seconds + window_seconds)
-        delay_seconds = max(0.0, next_slot - self._view.get_time())
+        delay_seconds = max(0.0, next_slot - self._view.clock.get_time())
         return RetryWindow(delay_seconds, delay_seconds + _RETRY_WINDOW_FRACTION * window_seconds)
 
     def _get_slots(
@@ -222,11 +224,11 @@ class CheckInService:
     ) -> tuple[float, float]:
         """Return the device's slots before and after `cluster_time`, which defaults to now."""
         if cluster_time is None:
-            cluster_time = self._view.get_time()
+            cluster_time = self._view.clock.get_time()
         period_seconds = job.config.check_in_period_seconds
         if period_seconds == 0:
             return cluster_time, cluster_time
-        thinned_until = self._view.thinned_until.get(job.job_id, -math.inf)
+        thinned_until = self._view.status.thinned_until.get(job.job_id, -math.inf)
         return get_retained_slots(job_key, device_id, period_seconds, cluster_time, thinned_until)
 
     def _adopt_thinning(self, snapshot: Snapshot) -> None:
@@ -236,7 +238,7 @@ class CheckInService:
                 self._extend_thinning(job_id, end_time)
 
     def _extend_thinning(self, job_id: str, end_time: float) -> None:
-        end_times = self._view.thinned_until
+        end_times = self._view.status.thinned_until
         end_times[job_id] = max(end_time, end_times.get(job_id, end_time))
 
     def _update_pool(self, job_id: str, before: Job | None, job: Job | None) -> None:
@@ -263,4 +265,4 @@ class CheckInService:
             for job_id in self._waiting_job_ids
             if job_id in self._pools and self._pools[job_id].has_candidates()
         }
-        self._view.jobs_with_candidates = list(self._waiting_job_ids)
+        self._view.status.jobs_with_candidates = list(self._waiting_job_ids)

@@ -36,7 +36,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
         handlers: dict[ListenerConfig, Handler] = {config.listener: routes.handle_request}
         if config.upload_listener:
             handlers[config.upload_listener] = routes.handle_update_request
-            runtime.view.upload_url = config.upload_listener.url
+            runtime.view.status.upload_url = config.upload_listener.url
 
         def report_overload() -> None:
             monitoring.overload_seconds += 1

@@ -16,6 +16,7 @@ from rookfl.protocol.encodings import encode_model_copy, find_exact_tensors
 from rookfl.protocol.key_rings import KeyRing, derive_key
 from rookfl.protocol.updates import get_max_update_size
 from rookfl.storage.blobs import BlobId
+from rookfl.storage.invitations import read_invitation
 from rookfl.storage.peers import GetBlob, PeerTransport, fetch_content
 from rookfl.storage.records import Invitation, Job
 from rookfl.storage.versions import VersionIndex
@@ -70,7 +71,7 @@ class JobResources:
         self._view = view
         self._transport = transport
         self._cluster_key = cluster_key
-        view.cluster_key_id = derive_key(cluster_key, "key ID")[:8].hex()
+        view.status.cluster_key_id = derive_key(cluster_key, "key ID")[:8].hex()
         self.versions = VersionIndex(view.store, partial(_fetch_blob, view, transport))
         self._ticket_keys = ticket_keys
         self._job_caches: dict[str, _Cache] = {}
@@ -166,7 +167,7 @@ class _Cache:
     async def _fetch_round(self, job_id: str, round_id: int) -> RoundContext:
         job = self._view.snapshot.get_job(job_id)
         # The invitation exists only while the round is active, so `job.latest` is its base.
-        invitation = await self._view.read_invitation(job_id, round_id)
+        invitation = await read_invitation(self._view.store, job_id, round_id)
         content = await self.load_model(job_id, job.latest)
         return await asyncio.to_thread(_create_context, job, invitation, content)
 

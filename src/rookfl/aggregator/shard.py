@@ -91,7 +91,7 @@ class Shard:
         if self._is_stopped:
             return False
         round_ = self._view.snapshot.get_job(self.head.job_id).active_round
-        return round_ is not None and is_accepting_updates(round_, self._view.get_time())
+        return round_ is not None and is_accepting_updates(round_, self._view.clock.get_time())
 
     @property
     def is_idle(self) -> bool:
@@ -132,7 +132,7 @@ class Shard:
             example_count=example_count,
             metrics=metrics,
             app_version=app_version,
-            arrival_seconds=round(max(0.0, self._view.get_time() - round_.opened_at), 3),
+            arrival_seconds=round(max(0.0, self._view.clock.get_time() - round_.opened_at), 3),
         )
         self._uploaded_size += len(body)
         self._mark_uncommitted(ticket.pseudonym)

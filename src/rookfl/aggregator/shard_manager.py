@@ -73,13 +73,13 @@ class ShardManager:
                 shard.is_idle for shard, _ in self._shards.values()
             ):
                 view.check_connection()
-                await view.changed.wait()
-            self._is_leaving, view.accepts_work = True, False
+                await view.events.changed.wait()
+            self._is_leaving, view.status.accepts_work = True, False
             async with asyncio.timeout(_HANDOVER_TIMEOUT_FACTOR * view.timeout_seconds):
                 await view.read()
                 while self._is_needed(view.snapshot):
                     view.check_connection()
-                    await view.changed.wait()
+                    await view.events.changed.wait()
 
     def _is_needed(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a shard or a checkpoint that another node could take."""
@@ -152,5 +152,7 @@ class ShardManager:
         self._suspended_jobs = {
             k: item for k, item in self._suspended_jobs.items() if now < item[0]
         }
-        self._view.job_failures = {key: item[1] for key, item in self._suspended_jobs.items()}
-        self._view.accepts_work = now >= self._suspended_until and not self._is_leaving
+        self._view.status.job_failures = {
+            key: item[1] for key, item in self._suspended_jobs.items()
+        }
+        self._view.status.accepts_work = now >= self._suspended_until and not self._is_leaving

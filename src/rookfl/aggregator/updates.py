@@ -119,7 +119,7 @@ class UpdateService:
             return outcome
         round_ = self._view.snapshot.get_job(ticket.job_id).active_round
         assert round_ is not None
-        remaining_seconds = max(0.0, round_.deadline - self._view.get_time())
+        remaining_seconds = max(0.0, round_.deadline - self._view.clock.get_time())
         if transfer := self._get_transfer(outcome, ticket):
             return Missing(remaining_seconds, transfer.update_id, transfer.received_size)
         return Missing(remaining_seconds)
@@ -162,7 +162,7 @@ class UpdateService:
                 # The shard is loading, or the round is closing. Until the round ends, only the
                 # owner knows whether it counts the update, so no refusal would be certain.
                 self._view.check_connection()
-                await self._view.changed.wait()
+                await self._view.events.changed.wait()
 
     def _redirect_to_owner(self, job: Job, ticket: Ticket) -> None:
         round_ = job.active_round
@@ -171,7 +171,9 @@ class UpdateService:
         snapshot = self._view.snapshot
         owner = snapshot.shard_heads[job.job_id][ticket.shard_index].owner
         # A device that was sent to a silent owner would learn of its successor seconds later.
-        if owner in snapshot.live_nodes and is_accepting_updates(round_, self._view.get_time()):
+        if owner in snapshot.live_nodes and is_accepting_updates(
+            round_, self._view.clock.get_time()
+        ):
             url = format_update_url(snapshot, ticket)
             raise RetryableError(ErrorCode.WRONG_NODE, "another aggregator owns the shard", url)
 

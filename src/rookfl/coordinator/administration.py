@@ -104,7 +104,9 @@ class AdministrationRoutes:
         tombstone, expected = await read_tombstone(self._view.store, job_id)
         try:
             restore = msgspec.json.decode(await request.read(), type=Restore)
-            job = _create_restored_job(job_id, restore, tombstone, key_id, self._view.get_time())
+            job = _create_restored_job(
+                job_id, restore, tombstone, key_id, self._view.clock.get_time()
+            )
         except (ValueError, KeyError, TypeError, RecursionError) as error:
             message = f"the backup is invalid: {error}"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error

@@ -2,6 +2,7 @@
 
 from rookfl.core.coverage import ArrivalHistory
 from rookfl.core.rounds import Round
+from rookfl.storage.invitations import read_invitation
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
 
@@ -25,7 +26,7 @@ class ArrivalMonitor:
         # A failover pauses the commits, which would look like the end of the arrivals.
         state = active.round_id, [(head.epoch, head.owner in snapshot.live_nodes) for head in heads]
         if self._history is None or state != self._sampled_state:
-            invitation = await self._view.read_invitation(self._job_id, active.round_id)
+            invitation = await read_invitation(self._view.store, self._job_id, active.round_id)
             self._history, self._sampled_state = ArrivalHistory(invitation.plan), state
             self.min_open_seconds = invitation.plan.min_open_seconds
         update_counts = snapshot.get_stratum_update_counts(self._job_id)

@@ -94,7 +94,7 @@ class JobCommands:
             if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
                 raise UnavailableError(reason)
             tombstone, expected = await read_tombstone(self._view.store, job_id)
-            now = self._view.get_time()
+            now = self._view.clock.get_time()
             job = transitions.create_job(
                 job_id, secrets.token_hex(16), config, publication.record, now
             )
@@ -209,7 +209,7 @@ class JobCommands:
 
     async def _is_applied(self, job: Job, key: str) -> bool:
         command_key = records.format_command_key(job.job_id, key)
-        return key in job.idempotency_keys or bool(await self._view.read_value(command_key))
+        return key in job.idempotency_keys or bool(await self._view.store.read_value(command_key))
 
     async def _check_plugin(self, config: JobConfig) -> None:
         if isinstance(optimizer := config.optimizer, PluginConfig):
@@ -223,7 +223,7 @@ class JobCommands:
         if job.active_round is None:
             return job
         progress = self._view.snapshot.get_progress(job.job_id)
-        now = self._view.get_time()
+        now = self._view.clock.get_time()
         return transitions.abandon_round(job, job.active_round, reason, progress, now)
 
     async def commit_change(
@@ -250,7 +250,7 @@ class JobCommands:
                 logger.info("job %s: %s", job_id, description)
                 return
             changed = structs.replace(
-                transitions.apply_requests(change(job), self._view.get_time()),
+                transitions.apply_requests(change(job), self._view.clock.get_time()),
                 idempotency_keys=(*job.idempotency_keys, key)[-_IDEMPOTENCY_KEY_COUNT:],
                 # The command may remove the cause, so the leader retries at once.
                 blocked_reason=None,

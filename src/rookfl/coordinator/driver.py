@@ -36,6 +36,7 @@ from rookfl.core.tensor_scales import add_tensor_rules, get_sum_schema, remove_t
 from rookfl.core.weighting import create_plan
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage import peers, records
+from rookfl.storage.invitations import read_invitation
 from rookfl.storage.records import Invitation, Job, Node, ShardHead
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
@@ -100,7 +101,7 @@ class JobDriver:
         if active is None:
             return _FAST_POLL_SECONDS if self._expects_candidates(snapshot, job) else math.inf
         if active.phase is Phase.OPEN and not job.selecting_round:
-            age_seconds = self._view.get_time() - active.opened_at
+            age_seconds = self._view.clock.get_time() - active.opened_at
             return max(_FAST_POLL_SECONDS, _POLL_FRACTION * age_seconds)
         return _DRAIN_POLL_SECONDS if active.phase is Phase.DRAINING else _FAST_POLL_SECONDS
 
@@ -128,7 +129,7 @@ class JobDriver:
             raise JobBlockedError(reason)
         self._check_disk_space(job)
         opens_at = opening.get_opening_time(config, selecting, job.ended_rounds, job.blocked_reason)
-        if self._view.get_time() < opens_at:
+        if self._view.clock.get_time() < opens_at:
             return None
         candidates = await self._gather_candidates(snapshot, selecting.round_id)
         candidates = await self._eligibility.filter_candidates(job, candidates)
@@ -156,7 +157,7 @@ class JobDriver:
                 raise JobBlockedError(reason)
             return None
         opened, heads = transitions.open_round(
-            job, selecting, invited_counts.total(), aggregators, self._view.get_time()
+            job, selecting, invited_counts.total(), aggregators, self._view.clock.get_time()
         )
         puts = {
             records.format_gate_key(job.job_id): selecting.round_id,
@@ -173,21 +174,21 @@ class JobDriver:
     async def _report_wait(
         self, snapshot: Snapshot, job: Job, selecting: Round, reason: str
     ) -> None:
-        now = self._view.get_time()
+        now = self._view.clock.get_time()
         if opening.is_wait_report_due(job.config, selecting, reason, self._wait_reported_at, now):
             self._wait_reported_at = now
             selecting = msgspec.structs.replace(selecting, wait_reason=reason)
             await self.commit_job(snapshot, msgspec.structs.replace(job, selecting_round=selecting))
 
     def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
-        if job.selecting_round is None or self._view.get_time() < job.earliest_selection_time:
+        if job.selecting_round is None or self._view.clock.get_time() < job.earliest_selection_time:
             return False
         if self._had_candidates:
             # Each heartbeat of an aggregator with many jobs lists only some of them.
             return True
         # A heartbeat takes up to three polls to report the devices that arrive after a round.
         idle_since = max(r.phase_started_at for r in [job.selecting_round, *job.ended_rounds])
-        return self._view.get_time() < idle_since + self._view.timeout_seconds or any(
+        return self._view.clock.get_time() < idle_since + self._view.timeout_seconds or any(
             self._job_id in snapshot.heartbeats[node.name].jobs_with_candidates
             for node in snapshot.live_nodes.values()
         )
@@ -218,7 +219,7 @@ class JobDriver:
         return replies
 
     async def _monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
-        now = self._view.get_time()
+        now = self._view.clock.get_time()
         progress = snapshot.get_progress(job.job_id)
         heads = snapshot.shard_heads[job.job_id]
         tail_fraction = await self._arrivals.measure_tail_fraction(snapshot, active, now)
@@ -261,7 +262,7 @@ class JobDriver:
         return None
 
     async def _seal_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
-        now = self._view.get_time()
+        now = self._view.clock.get_time()
         aggregators = snapshot.get_job_aggregators(job.job_id)
         heads = snapshot.shard_heads[job.job_id]
         is_drained = all(head.is_drained or head.owner not in aggregators for head in heads)
@@ -288,7 +289,7 @@ class JobDriver:
             return await self.fail_round(snapshot, job, active, format_reason(str(error)))
 
         expected = await self._replicator.store_publication(job, publication)
-        record, now = publication.record, self._view.get_time()
+        record, now = publication.record, self._view.clock.get_time()
         return await self.commit_job(
             snapshot,
             transitions.publish_round(job, active, record, progress, now),
@@ -303,7 +304,7 @@ class JobDriver:
         parent = job.latest
         digests = [digest for digest in parent.digests if digest != parent.sum_digest]
         blobs = await self._replicator.read_blobs(job.job_id, parent, digests)
-        invitation = await self._view.read_invitation(job.job_id, active.round_id)
+        invitation = await read_invitation(self._view.store, job.job_id, active.round_id)
         base, roles = await asyncio.to_thread(decode_model, job.config, blobs[parent.model_digest])
         plan = add_tensor_rules(invitation.plan, job.config, base, roles)
         schema = get_sum_schema(plan, tensors.get_schema(base))
@@ -312,7 +313,7 @@ class JobDriver:
         except UnavailableError as error:
             # The holders are alive, so other leaders get to try first.
             fetch_seconds = _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds
-            if self._view.get_time() < active.phase_started_at + fetch_seconds:
+            if self._view.clock.get_time() < active.phase_started_at + fetch_seconds:
                 raise
             raise InvalidRoundError("the holders of a checkpoint are unreachable") from error
         input_digests = [parent.manifest_digest, *(str(head.digest) for head in heads)]
@@ -341,7 +342,9 @@ class JobDriver:
         self, snapshot: Snapshot, job: Job, active: Round, reason: str
     ) -> None:
         progress = snapshot.get_progress(job.job_id)
-        ended = transitions.abandon_round(job, active, reason, progress, self._view.get_time())
+        ended = transitions.abandon_round(
+            job, active, reason, progress, self._view.clock.get_time()
+        )
         prefixes = records.format_round_prefixes(job.job_id, active.round_id)
         await self.commit_job(snapshot, ended, delete_prefixes=prefixes)
 

@@ -46,10 +46,10 @@ class JobMaintenance:
                     del self._job_ids[job_id]
 
     async def _erase_private_sums(self, job: Job) -> None:
-        if erase_private_sums(job, self._view.get_time()) != job:
+        if erase_private_sums(job, self._view.clock.get_time()) != job:
             job = await self._view.read_job(job.job_id)
             job_key = records.JOB_PREFIX + job.job_id
-            erased = erase_private_sums(job, self._view.get_time())
+            erased = erase_private_sums(job, self._view.clock.get_time())
             await self._view.commit(self._view.snapshot.get_expected(job_key), {job_key: erased})
 
     async def _page_versions(self, job: Job) -> None:

@@ -76,7 +76,9 @@ class CoordinatorCollector(Collector):
                 ["node", "role"],
             )
             yield from self._collect_job_metrics(snapshot)
-            yield self._outlier_metrics.collect_counts(snapshot.jobs.values(), view.get_time())
+            yield self._outlier_metrics.collect_counts(
+                snapshot.jobs.values(), view.clock.get_time()
+            )
 
     def _collect_job_metrics(self, snapshot: Snapshot) -> Iterator[Metric]:
         jobs = snapshot.jobs.items()

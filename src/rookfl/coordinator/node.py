@@ -31,7 +31,7 @@ from rookfl.storage.view import ClusterView
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until cancelled. An unexpected error in a background task ends the process."""
     async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
-        runtime.view.min_quorum = config.min_quorum
+        runtime.view.status.min_quorum = config.min_quorum
         operator_token = runtime.key_rings[Secret.OPERATOR_TOKEN]
         store = BlobStore(config.data_directory / "blobs", runtime.disk_space)
         store.delete_temporary_files()
@@ -93,7 +93,7 @@ async def _compile_loops(view: ClusterView, is_compiled: asyncio.Event) -> None:
     """Only a publication needs the loops, so the node serves meanwhile (journal/start-up.md)."""
     # After a restart of all nodes, the compiler would compete for cores with the start of etcd.
     while not view.is_ready:
-        await view.changed.wait()
+        await view.events.changed.wait()
     await asyncio.to_thread(compile_durably, compile_kernels, compile_optimizers, compile_sampler)
     # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
     gc.freeze()

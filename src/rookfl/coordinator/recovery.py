@@ -78,9 +78,9 @@ class BlobRecovery:
                 if job_id not in failures or self._loop.time() >= failures[job_id].retry_at:
                     await self._catch_up_job(job_id)
             # An error of this node that is specific to one job must not stop the other jobs.
-            is_specific = view.is_disk_low or len(failures) < len(view.snapshot.jobs)
+            is_specific = view.status.is_disk_low or len(failures) < len(view.snapshot.jobs)
             if all(is_specific and failure.is_local for failure in failures.values()):
-                view.accepts_work = True
+                view.status.accepts_work = True
 
     async def _catch_up_job(self, job_id: str) -> None:
         started_at, previous = self._loop.time(), self._failures.pop(job_id, None)
@@ -239,7 +239,7 @@ class BlobRecovery:
 
         if not await is_retained():
             return
-        if self._view.is_disk_low:
+        if self._view.status.is_disk_low:
             raise BlobWriteError(f"{self._view.node.name} is short of disk")
         try:
             content = await self._replicator.fetch_blob(blob_id)

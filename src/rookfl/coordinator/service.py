@@ -68,7 +68,7 @@ class Coordinator:
     async def _run_elections(self) -> None:
         view = self.view
         while True:
-            await view.changed.wait()
+            await view.events.changed.wait()
             with contextlib.suppress(UnavailableError):
                 snapshot = view.snapshot
                 if view.is_ready and snapshot.leader.instance not in snapshot.live_nodes:

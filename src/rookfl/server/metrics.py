@@ -89,7 +89,7 @@ class NodeMetrics(Collector):
             "1 if an etcd majority accepts its writes.",
             view.is_connected and not is_out_of_space,
         )
-        yield create_metric("disk_low", "1 if the node is short of disk.", view.is_disk_low)
+        yield create_metric("disk_low", "1 if the node is short of disk.", view.status.is_disk_low)
         yield create_metric("etcd_out_of_space", "1 during etcd's NOSPACE alarm.", is_out_of_space)
         yield create_metric(
             "log_records_total",

@@ -71,7 +71,7 @@ class NodeRuntime:
         view, name = self.view, self.view.node.name
         if self.store.is_out_of_space:
             return f"{name} is not ready: etcd is out of space (NOSPACE alarm)"
-        if view.is_disk_low:
+        if view.status.is_disk_low:
             return f"{name} is not ready: its disk is full up to min_free_disk_bytes"
         if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
             return f"{name} is not ready"
@@ -86,22 +86,24 @@ class NodeRuntime:
         view, space = self.view, self.disk_space
         while True:
             try:
-                view.available_disk_bytes = await asyncio.to_thread(space.measure_available_bytes)
+                view.status.available_disk_bytes = await asyncio.to_thread(
+                    space.measure_available_bytes
+                )
             except OSError as error:
                 logger.error("cannot measure the free space of data_directory: %s", error)
             else:
-                is_low = view.available_disk_bytes < space.required_bytes
-                if is_low and not view.is_disk_low:
+                is_low = view.status.available_disk_bytes < space.required_bytes
+                if is_low and not view.status.is_disk_low:
                     logger.error(
                         "short of disk, and taking no new work: %s has %d bytes free, and "
                         "min_free_disk_bytes is %d",
                         self.config.data_directory,
-                        view.available_disk_bytes + space.reserve_bytes,
+                        view.status.available_disk_bytes + space.reserve_bytes,
                         space.reserve_bytes,
                     )
-                elif view.is_disk_low and not is_low:
+                elif view.status.is_disk_low and not is_low:
                     logger.info("no longer short of disk")
-                view.is_disk_low = is_low
+                view.status.is_disk_low = is_low
             await asyncio.sleep(_DISK_POLL_SECONDS)
 
     async def fetch_credentials(self, node: Node) -> NodeCredentials | None:

@@ -1,6 +1,6 @@
 """The cluster clock and the failure detector. Both use only heartbeats and a monotonic clock."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
 from rookfl.storage.records import Heartbeat
@@ -12,13 +12,15 @@ class ClusterClock:
     A heartbeat's time is a lower bound of the present, so the clock follows the highest one.
     """
 
-    def __init__(self, local_time: float) -> None:
-        self._offset = -local_time
+    def __init__(self, get_local_time: Callable[[], float]) -> None:
+        self._get_local_time = get_local_time
+        self._offset = -get_local_time()
 
-    def get_time(self, local_time: float) -> float:
-        return local_time + self._offset
+    def get_time(self) -> float:
+        return self._get_local_time() + self._offset
 
-    def observe_heartbeats(self, heartbeats: Iterable[Heartbeat], local_time: float) -> None:
+    def observe_heartbeats(self, heartbeats: Iterable[Heartbeat]) -> None:
+        local_time = self._get_local_time()
         for heartbeat in heartbeats:
             self._offset = max(self._offset, heartbeat.cluster_time - local_time)
 

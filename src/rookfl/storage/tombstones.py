@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from rookfl.storage import records
-from rookfl.storage.transactions import MetadataStore, Transaction
+from rookfl.storage.transactions import MetadataStore
 
 
 class Tombstone(Struct, frozen=True):
@@ -29,5 +29,5 @@ async def read_tombstone(
 ) -> tuple[Tombstone, dict[str, bytes | None]]:
     """Also return the expected value that keeps a delayed creation from undoing a deletion."""
     key = format_tombstone_key(job_id)
-    content = (await store.transact(Transaction(key))).get(key)
+    content = await store.read_value(key)
     return records.decode_record(content, Tombstone) if content else Tombstone(), {key: content}

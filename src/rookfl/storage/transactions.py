@@ -77,6 +77,9 @@ class MetadataStore(abc.ABC):
         """Like `run_transaction`, but return only the values by key."""
         return {key: value for key, value, _ in (await self.run_transaction(transaction)).entries}
 
+    async def read_value(self, key: str) -> bytes | None:
+        return (await self.transact(Transaction(key))).get(key)
+
 
 def get_prefix_end(prefix: str) -> str:
     return prefix[:-1] + chr(ord(prefix[-1]) + 1)

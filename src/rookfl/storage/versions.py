@@ -59,7 +59,7 @@ class VersionIndex:
 
     async def read_page_id(self, job: Job, page_index: int) -> BlobId:
         key = format_page_key(job.job_id, page_index)
-        if (digest := (await self._store.transact(Transaction(key))).get(key)) is None:
+        if (digest := await self._store.read_value(key)) is None:
             raise UnavailableError(f"job {job.job_id!r} has no page {page_index} of versions")
         return job.create_blob_id(PAGES_VERSION, records.decode_record(digest, str))
 

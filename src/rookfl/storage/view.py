@@ -5,14 +5,12 @@ import dataclasses
 import logging
 from collections.abc import Mapping, Sequence
 
-import msgspec
-
-from rookfl.core.config import FORMAT_VERSION
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import records
 from rookfl.storage.events import SnapshotEvents
 from rookfl.storage.liveness import ClusterClock, FailureDetector
-from rookfl.storage.records import Heartbeat, Invitation, Job, Node, encode_record
+from rookfl.storage.local_status import LocalStatus
+from rookfl.storage.records import Job, Node, encode_record
 from rookfl.storage.replica import Changes, StateReplica
 from rookfl.storage.signals import wait_for_event
 from rookfl.storage.snapshot import Snapshot, update_snapshot
@@ -20,8 +18,7 @@ from rookfl.storage.transactions import MetadataStore, Transaction
 
 logger = logging.getLogger(__name__)
 
-RETRY_SECONDS = 0.05
-
+_RETRY_SECONDS = 0.05
 _MAX_POLL_SECONDS = 0.25
 
 
@@ -34,22 +31,10 @@ class ClusterView:
         self.poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
         self.snapshot = Snapshot()
         self.events = SnapshotEvents()
-        self.changed = self.events.changed
-        # The node sets these, and the next heartbeat reports them.
-        self.accepts_work = False
-        self.jobs_with_candidates: list[str] = []
-        self.thinned_until: dict[str, float] = {}
-        self.min_quorum = 1
-        self.upload_url: str | None = None
-        self.job_failures: dict[str, str] = {}
-        self.cluster_key_id: str | None = None
-        self.available_disk_bytes: int | None = None
-        # The node then gets no new work. It still leads and runs the commands that free space.
-        self.is_disk_low = False
-
+        self.status = LocalStatus()
+        self.clock = ClusterClock(asyncio.get_running_loop().time)
         self.store = store
-        self._loop = asyncio.get_running_loop()
-        self._clock = ClusterClock(self._loop.time())
+
         self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
         self._replica = StateReplica(store)
         self._lock = asyncio.Lock()
@@ -66,11 +51,9 @@ class ClusterView:
 
     @property
     def is_ready(self) -> bool:
-        return self.accepts_work and self.is_connected and self._detector.has_classified_all()
-
-    def get_time(self) -> float:
-        """Return the cluster time."""
-        return self._clock.get_time(self._loop.time())
+        return (
+            self.status.accepts_work and self.is_connected and self._detector.has_classified_all()
+        )
 
     async def run(self) -> None:
         while True:
@@ -78,7 +61,7 @@ class ClusterView:
             try:
                 await self._run_transaction(Transaction((), puts=self._create_heartbeat()))
             except UnavailableError:
-                await asyncio.sleep(RETRY_SECONDS)
+                await asyncio.sleep(_RETRY_SECONDS)
                 continue
             await wait_for_event(self._read_requested, self.poll_seconds)
 
@@ -96,7 +79,7 @@ class ClusterView:
         self.request_read()
         while self._snapshot_number <= started_count:
             self.check_connection()
-            await self.changed.wait()
+            await self.events.changed.wait()
         return self.snapshot
 
     async def read_job(self, job_id: str) -> Job:
@@ -136,20 +119,10 @@ class ClusterView:
                     logger.warning("lost the connection to etcd: %s", error)
                     self.events.publish_disconnection()
                 self._error = error
-                self.changed.notify()
+                self.events.changed.notify()
                 raise
             self._adopt_changes(changes)
             return self.snapshot
-
-    async def read_value(self, key: str) -> bytes | None:
-        """Read a key outside `STATE_PREFIX`, linearizably."""
-        return (await self.store.transact(Transaction(key))).get(key)
-
-    async def read_invitation(self, job_id: str, round_id: int) -> Invitation:
-        content = await self.read_value(records.format_invitation_key(job_id, round_id))
-        if content is None:
-            raise UnavailableError(f"round {round_id} of job {job_id!r} has ended")
-        return msgspec.msgpack.decode(content, type=Invitation)
 
     def _create_heartbeat(self) -> dict[str, bytes]:
         # Before the first read the cluster time is unknown, and writing it would overwrite this
@@ -158,18 +131,8 @@ class ClusterView:
         if not self.is_connected:
             return {}
         node = self.node
-        heartbeat = Heartbeat(
-            node.instance,
-            self.get_time(),
-            self.is_ready and not self.is_disk_low,
-            self.jobs_with_candidates,
-            self.thinned_until,
-            self.upload_url,
-            FORMAT_VERSION,
-            self.job_failures,
-            self.available_disk_bytes,
-            self.min_quorum,
-            self.cluster_key_id,
+        heartbeat = self.status.create_heartbeat(
+            node.instance, self.clock.get_time(), self.is_ready
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
@@ -184,8 +147,8 @@ class ClusterView:
         snapshot = update_snapshot(previous, changes)
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
-        self._clock.observe_heartbeats(snapshot.heartbeats.values(), self._loop.time())
-        self._detector.observe_heartbeats(snapshot.heartbeats, self._loop.time())
+        self.clock.observe_heartbeats(snapshot.heartbeats.values())
+        self._detector.observe_heartbeats(snapshot.heartbeats, asyncio.get_running_loop().time())
         live_instances = self._detector.get_live_instances()
         live_nodes = {
             n.instance: n for n in snapshot.nodes.values() if n.instance in live_instances

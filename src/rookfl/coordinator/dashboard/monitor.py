@@ -14,6 +14,7 @@ from rookfl.coordinator.dashboard.events import Change, find_changes
 from rookfl.protocol.errors import UnavailableError
 from rookfl.server.activity import Activity, Attempt, Event, EventKind, StratumCounts
 from rookfl.storage import peers
+from rookfl.storage.invitations import read_invitation
 from rookfl.storage.records import Node
 from rookfl.storage.snapshot import Snapshot
 from rookfl.storage.view import ClusterView
@@ -90,7 +91,7 @@ class ActivityMonitor:
     def _record_event(self, change: Change) -> None:
         self.event_counts[change.kind] += 1
         logger.info("%s", change.message, extra={"event": change.kind})
-        now = self._view.get_time()
+        now = self._view.clock.get_time()
         event = Event(change.kind, change.message, time.time(), now, change.job_id)
         self.store.merge_event(change.key, event)
 
@@ -98,7 +99,7 @@ class ActivityMonitor:
         """Copy each active round's plan, which etcd deletes when the round ends."""
         view = self._view
         while True:
-            await view.changed.wait()
+            await view.events.changed.wait()
             # An invitation can have 1 MB, so the followers get the plan from the leader.
             if view.snapshot.leader.instance != view.node.instance:
                 continue
@@ -106,7 +107,7 @@ class ActivityMonitor:
                 key = job_id, heads[0].round_id
                 if key in self.store.attempts and not self.store.attempts[key].strata:
                     with contextlib.suppress(UnavailableError):
-                        plan = (await view.read_invitation(*key)).plan
+                        plan = (await read_invitation(view.store, *key)).plan
                         strata = {
                             name: StratumCounts(stratum.invited_count, stratum.correction_weight)
                             for name, stratum in plan.strata.items()

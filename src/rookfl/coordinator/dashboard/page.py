@@ -57,7 +57,7 @@ class DashboardPage:
             is_stale=age is None or age > view.timeout_seconds,
             ready_nodes=snapshot.get_ready_nodes(),
             reachable_instances=monitor.reachable_instances,
-            now=view.get_time(),
+            now=view.clock.get_time(),
             events=events,
             jobs=jobs,
             job=job,
@@ -74,7 +74,7 @@ class DashboardPage:
         def get_attempt(attempt_round_id: int) -> Attempt:
             return self._monitor.store.attempts.get((job.job_id, attempt_round_id), Attempt())
 
-        now, progress = self._view.get_time(), self._view.snapshot.get_progress(job.job_id)
+        now, progress = self._view.clock.get_time(), self._view.snapshot.get_progress(job.job_id)
         funnels = [
             create_funnel(job.job_id, round_, get_attempt(round_.round_id), events, now, progress)
             for round_ in reversed(list_recent_rounds(job))
