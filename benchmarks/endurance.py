@@ -15,7 +15,7 @@ import typer
 
 from benchmarks import harness, instant_phones
 from benchmarks.harness import BenchmarkJob
-from benchmarks.instant_phones import JOB_ID, Behavior
+from benchmarks.instant_phones import JOB_ID, Behavior, Phone
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import RetentionConfig
 
@@ -57,6 +57,17 @@ async def forecast_growth_bytes(job: BenchmarkJob, version_count: int) -> int:
     return len(job.cluster.coordinator_names) * status.disk.year_growth_bytes
 
 
+async def verify_batch(
+    job: BenchmarkJob,
+    phones_by_version: dict[int, list[Phone]],
+    previous: asyncio.Task[bool] | None,
+) -> bool:
+    if previous and not await previous:
+        return False
+    await job.operator.wait_for_version(JOB_ID, max(phones_by_version), 60)
+    return await job.verify_versions(phones_by_version)
+
+
 async def measure_restart_seconds(cluster: LocalCluster) -> float:
     await asyncio.to_thread(cluster.stop_node, cluster.coordinator_names[0])
     started_at = time.monotonic()
@@ -75,7 +86,7 @@ async def measure_endurance(
     numbers = range(1, round_count + 1)
     abandoned_numbers = numbers[_ABANDON_INTERVAL // 2 - 1 :: _ABANDON_INTERVAL]
     version_count = round_count - len(abandoned_numbers)
-    phones_by_version, samples, durations, version, is_verified = {}, [], [], 0, True
+    phones_by_version, samples, durations, version, verification = {}, [], [], 0, None
     async with harness.start_job(cluster, config, parameter_count, 1) as job:
         for number in numbers:
             upload_count = 1 if number in abandoned_numbers else _COHORT_SIZE - 1
@@ -90,9 +101,10 @@ async def measure_endurance(
                 phones_by_version[version] = phones
             # Each model is checked before the policy deletes it.
             if number % _VERIFICATION_INTERVAL == 0 or number == round_count:
-                await job.operator.wait_for_version(JOB_ID, version, 60)
-                is_verified = is_verified and await job.verify_versions(phones_by_version)
-                phones_by_version.clear()
+                verification = asyncio.create_task(
+                    verify_batch(job, phones_by_version, verification)
+                )
+                phones_by_version = {}
             if number % (round_count // _SAMPLE_COUNT) == 0:
                 round_ms = round(1000 * statistics.median(durations))
                 samples.append({"round": number, "round_ms": round_ms})
@@ -102,6 +114,7 @@ async def measure_endurance(
                 # The first sample is still part of the warm-up.
                 if len(samples) == 2:
                     forecast_bytes = await forecast_growth_bytes(job, version_count + 1)
+        is_verified = await verification
     return {
         "version_count": version_count,
         "growth": {key: samples[-1][key] - samples[1][key] for key in samples[1]},
@@ -114,10 +127,11 @@ async def measure_endurance(
 def run_benchmark(
     round_count: Annotated[int, typer.Option("--rounds", min=_SAMPLE_COUNT)] = 3000,
     parameter_count: Annotated[int, typer.Option(min=1024)] = 4096,
+    aggregator_count: Annotated[int, typer.Option("--aggregators", min=2)] = 3,
     has_retention: Annotated[bool, typer.Option("--retention/--no-retention")] = True,
 ) -> None:
     """Measure the growth of memory, descriptors, etcd, disk and round time."""
-    with harness.start_cluster(3) as cluster:
+    with harness.start_cluster(aggregator_count) as cluster:
         summary = asyncio.run(
             measure_endurance(cluster, round_count, parameter_count, has_retention)
         )
