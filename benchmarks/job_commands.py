@@ -42,6 +42,9 @@ def list_commands(client, job_id, model_file):
             [job_id, "--output", model_file.with_suffix(".fetched")],
         ),
         "rollback": (lambda: client.roll_back_job(job_id, 0), [job_id, "--to", "0"]),
+        "pin": (lambda: client.pin_version(job_id, 0), [job_id, "--version", "0"]),
+        "stop": (lambda: client.stop_job(job_id), [job_id]),
+        "delete": (lambda: client.delete_job(job_id), [job_id]),
     }
 
 

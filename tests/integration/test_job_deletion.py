@@ -1,17 +1,21 @@
 """`job delete`, backups that outlive deletions, and the secrets of private jobs."""
 
 import asyncio
+import shutil
 import signal
 
+import msgspec
 import pytest
 
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.protocol.errors import RefusalError
+from rookfl.storage.records import decode_job
 from tests.integration import test_privacy
 from tests.integration.harness import Job, create_config, decode_values, encode_values, send_request
 from tests.integration.operations import run_rookfl
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions, wait_for_blobs
 from tests.integration.test_retention import list_etcd_keys, run_command
+from tests.unit.test_stored_formats import FIXTURE_DIRECTORY, JOB_RECORD
 from tests.waiting import wait_until
 
 
@@ -143,3 +147,19 @@ async def test_finished_private_job_erases_its_sums_and_noise(cluster, transport
     await restore_job(job.operator, job.job_id, tmp_path, 3, 9)
     results = [await job.operator.verify_version(job.job_id, version) for version in (1, 2, 3)]
     assert [result.is_rederived for result in results] == [False, False, True]
+
+
+async def test_backup_of_format_1_is_restored_with_a_long_history(cluster, transport, tmp_path):
+    job = Job(cluster, transport)
+    job.job_id, versions = "job", decode_job(JOB_RECORD).recent_versions
+    shutil.copytree(FIXTURE_DIRECTORY / "blobs", tmp_path / "blobs")
+    backup = {"job_record": JOB_RECORD, "versions": versions}
+    backup_file = {"format_version": 1, "backup": backup, "missing_blobs": []}
+    (tmp_path / "job.json").write_bytes(msgspec.json.encode(backup_file))
+
+    status = await restore_job(job.operator, "job", tmp_path, 301, 2000)
+    assert (await job.operator.verify_version("job", 2)).is_rederived
+    stored_versions = (await job.operator.get_backup("job")).versions
+    assert [record.version for record in stored_versions] == list(range(303))
+    assert (stored_versions[:3], stored_versions[-1]) == (versions, status.latest)
+    await delete_job(job)

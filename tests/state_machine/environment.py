@@ -7,6 +7,8 @@ import itertools
 import logging
 from dataclasses import dataclass, field
 
+from msgspec import structs
+
 from rookfl.aggregator.buffers import UploadBuffers
 from rookfl.aggregator.service import Aggregator
 from rookfl.coordinator.service import Coordinator
@@ -28,6 +30,7 @@ FAILURE_DOMAINS = {}
 class MemoryDisk:
     def __init__(self):
         self.blobs = {}
+        self._max_generation = 0
         self.is_full = False
         self.failing_job_id = None
 
@@ -35,9 +38,11 @@ class MemoryDisk:
         if self.is_full or blob_id.job_id == self.failing_job_id:
             raise OSError("No space left on device")
         self.blobs[blob_id] = bytes(content)
+        self._max_generation = max(self._max_generation, blob_id.generation)
 
     def read_blob(self, blob_id):
-        return self.blobs.get(blob_id)
+        blob_ids = (structs.replace(blob_id, generation=n) for n in range(self._max_generation + 1))
+        return next((self.blobs[item] for item in blob_ids if item in self.blobs), None)
 
     def list_job_ids(self):
         return [blob_id.job_id for blob_id in self.blobs]

@@ -71,3 +71,22 @@ async def test_backup_ends_at_the_last_complete_version(tmp_path):
     assert backup_file.backup.versions == backup.versions[:3]
     assert backup_file.job.latest.version == 3
     assert [blob_id.version for blob_id in backup_file.missing_blobs] == [1]
+
+
+@pytest.mark.parametrize(("key_id", "expected_state"), [("a", "paused"), ("b", "stopped")])
+def test_private_job_continues_only_under_the_same_cluster_key(key_id, expected_state):
+    backup, _ = create_history(JobConfig(privacy=PrivacyConfig(5, 1e-8)), version_count=1)
+    restore = Restore(JobBackup(backup.job_record, backup.versions, "a"), 70, NEW_SALT)
+    assert _create_restored_job("job", restore, Tombstone(), key_id, 0.0).state == expected_state
+
+
+async def test_model_that_is_pruned_during_a_backup_is_not_reported_as_missing(tmp_path):
+    backup, blobs = create_history(JobConfig(), version_count=4)
+    del blobs[1][backup.versions[1].model_digest]
+
+    async def fetch_blob(blob_id):
+        return blobs[blob_id.version].get(blob_id.digest)
+
+    backup_file = await write_backup(backup, fetch_blob, tmp_path, is_live=True)
+    assert backup_file.missing_blobs == []
+    assert [backup_file.job.retained.has_model(n) for n in range(4)] == [True, False, True, True]

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from rookfl.cli.job.versions import remove_controls
 from rookfl.cli.node import ConfigArgument
 from rookfl.cli.operator_session import NamedJobArgument, operator_command
 from rookfl.cli.options import CommandError
@@ -81,9 +82,11 @@ def fetch_saved_model(
     from rookfl.cluster.archive import DirectoryArchive
     from rookfl.cluster.backup import read_backup
 
-    for record in read_backup(directory, job_id).backup.versions[version : version + 1]:
+    backup_file = read_backup(directory, job_id)
+    has_controls = backup_file.job.config.control_variates
+    for record in backup_file.backup.versions[version : version + 1]:
         if content := DirectoryArchive(directory).read_blob(job_id, version, record.model_digest):
-            output_file.write_bytes(content)
+            output_file.write_bytes(remove_controls(content) if has_controls else content)
             typer.echo(f"Wrote version {version} to {output_file}")
             return
     raise CommandError(f"{directory} has no intact model of version {version} of job {job_id!r}")

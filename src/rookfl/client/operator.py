@@ -144,7 +144,16 @@ class OperatorClient:
 
     async def get_backup(self, job_id: str) -> administration.JobBackup:
         path = format_job_path(administration.BACKUP_PATH, job_id)
-        return await self._get_message(path, administration.JobBackup)
+        versions: list[VersionRecord] = []
+        while True:
+            # Consecutive replies share one record, whose manifest names all earlier versions.
+            query = f"?{administration.FIRST_VERSION_PARAMETER}={max(0, len(versions) - 1)}"
+            backup = await self._get_message(path + query, administration.JobBackup)
+            if versions and versions.pop() != backup.versions[0]:
+                raise UnavailableError(f"job {job_id!r} was deleted and created again meanwhile")
+            versions += backup.versions
+            if not backup.is_partial:
+                return msgspec.structs.replace(backup, versions=versions)
 
     async def restore_blob(self, job_id: str, version: int, digest: str, content: bytes) -> None:
         path = format_job_path(

@@ -29,6 +29,7 @@ logger = logging.getLogger(__name__)
 
 # etcd allows 128 operations in a transaction by default.
 _VERSIONS_PER_TRANSACTION = 100
+_VERSIONS_PER_REPLY = 300
 
 
 class AdministrationRoutes:
@@ -75,11 +76,17 @@ class AdministrationRoutes:
     async def _get_backup(self, request: web.Request) -> web.Response:
         self._runtime.check_readiness()
         job = await self._view.read_job(request.match_info["job_id"])
-        versions = await self._replicator.versions.read_all_versions(job)
+        first_version, max_count = 0, None
+        if (text := request.query.get(administration.FIRST_VERSION_PARAMETER)) is not None:
+            first_version = parse_integer(text, administration.FIRST_VERSION_PARAMETER)
+            first_version, max_count = min(first_version, job.latest.version), _VERSIONS_PER_REPLY
+        versions = await self._replicator.versions.read_all_versions(job, first_version, max_count)
         if (await self._view.read_job(job.job_id)).salt != job.salt:
             raise UnavailableError(f"job {job.job_id!r} was deleted and created again meanwhile")
         key_id = self._view.snapshot.get_cluster_key_id()
-        backup = JobBackup(records.encode_record(job), versions, key_id)
+        backup = JobBackup(
+            records.encode_record(job), versions, key_id, versions[-1].version < job.latest.version
+        )
         return create_json_response(backup)
 
     async def _put_restored_blob(self, request: web.Request) -> web.Response:

@@ -10,6 +10,8 @@ from rookfl.core.manifest import VersionRecord
 NODE_PATH = "/v1/cluster/nodes/{name}"
 CREDENTIALS_PATH = "/v1/cluster/credentials"
 BACKUP_PATH = "/v1/jobs/{job_id}/backup"
+# With this query parameter, the reply has a limited number of versions.
+FIRST_VERSION_PARAMETER = "first_version"
 RESTORE_PATH = "/v1/jobs/{job_id}/restore"
 RESTORE_BLOB_PATH = "/v1/jobs/{job_id}/restore/{version}/{digest}"
 
@@ -31,10 +33,12 @@ class NodeCredentials(Struct, frozen=True):
 class JobBackup(Struct, frozen=True):
     # As etcd stores it.
     job_record: bytes
-    # From version 0 on, without gaps.
+    # From version 0, or from `FIRST_VERSION_PARAMETER`, without gaps.
     versions: Annotated[list[VersionRecord], Meta(min_length=1)]
     # Identifies the aggregators' `cluster.key`. A private job continues only under the same key.
     cluster_key_id: str | None = None
+    # True if `versions` ends before the latest version in `job_record`.
+    is_partial: bool = False
 
 
 class Restore(Struct, frozen=True):

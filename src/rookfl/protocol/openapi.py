@@ -48,6 +48,7 @@ _UPLOAD = [
     _describe_parameter(device.UPLOAD_OFFSET_HEADER, "header", _COUNT, is_required=False),
 ]
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
+_FIRST = [_describe_parameter(admin.FIRST_VERSION_PARAMETER, "query", _COUNT, False)]
 _RANGE = [_describe_parameter(name, "header", _TEXT, False) for name in ("Range", "If-Range")]
 _KEY = [_describe_parameter(operator.IDEMPOTENCY_KEY_HEADER, "header", _TEXT, False)]
 
@@ -98,7 +99,7 @@ _OPERATOR_OPERATIONS = [
     _Operation(
         "getCredentials", "get", admin.CREDENTIALS_PATH, dict[str, admin.NodeCredentials | None]
     ),
-    _Operation("getBackup", "get", admin.BACKUP_PATH, admin.JobBackup),
+    _Operation("getBackup", "get", admin.BACKUP_PATH, admin.JobBackup, None, _FIRST),
     _Operation("restoreBlob", "put", admin.RESTORE_BLOB_PATH, Json, bytes),
     _Operation("restoreJob", "post", admin.RESTORE_PATH, Json, admin.Restore),
 ]

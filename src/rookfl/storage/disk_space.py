@@ -1,13 +1,17 @@
-"""The free space of a node's disk, and the reserve that blobs and uploads leave to etcd."""
+"""The free space of a node's disk, and the reserve that blobs leave to etcd."""
 
 import errno
+import math
 import shutil
+import time
 from pathlib import Path
 
 _RESERVE_FRACTION = 0.1
 # etcd allocates its log in segments of 64 MB, and a defragmentation copies its database.
 _MIN_DEFAULT_RESERVE_BYTES = 128 * 2**20
 _MAX_DEFAULT_RESERVE_BYTES = 2**30
+# The job whose blob was refused may have been deleted since.
+_REFUSAL_SECONDS = 300.0
 
 
 class DiskSpace:
@@ -17,8 +21,12 @@ class DiskSpace:
             share = int(_RESERVE_FRACTION * self.measure_total_bytes())
             reserve_bytes = min(max(share, _MIN_DEFAULT_RESERVE_BYTES), _MAX_DEFAULT_RESERVE_BYTES)
         self.reserve_bytes = reserve_bytes
-        # The size of the last refused write. The node is short of disk until that fits.
-        self.required_bytes = 0
+        self._refused_size, self._refused_at = 0, -math.inf
+
+    @property
+    def required_bytes(self) -> int:
+        """The size of a recently refused write. The node is short of disk until that fits."""
+        return self._refused_size if time.monotonic() < self._refused_at + _REFUSAL_SECONDS else 0
 
     def measure_total_bytes(self) -> int:
         return shutil.disk_usage(self._directory).total
@@ -30,7 +38,7 @@ class DiskSpace:
     def check_capacity(self, size: int) -> None:
         """Raise `OSError` if `size` more bytes would use the reserve."""
         if size > self.measure_available_bytes():
-            self.required_bytes = size
+            self._refused_size, self._refused_at = size, time.monotonic()
             raise OSError(
                 errno.ENOSPC,
                 f"{size} more bytes would leave less than min_free_disk_bytes "

@@ -49,12 +49,15 @@ class VersionIndex:
         # An interrupted restore can leave records of later versions.
         return [record for record in versions if record.version <= job.latest.version]
 
-    async def read_all_versions(self, job: Job, first_version: int = 0) -> list[VersionRecord]:
+    async def read_all_versions(
+        self, job: Job, first_version: int = 0, max_count: int | None = None
+    ) -> list[VersionRecord]:
+        numbers = range(first_version, job.latest.version + 1)[:max_count]
         return [
             record
-            for page_index in range(first_version // PAGE_SIZE, job.latest.version // PAGE_SIZE + 1)
+            for page_index in range(numbers.start // PAGE_SIZE, (numbers.stop - 1) // PAGE_SIZE + 1)
             for record in await self.read_page(job, page_index)
-            if record.version >= first_version
+            if record.version in numbers
         ]
 
     async def read_page_id(self, job: Job, page_index: int) -> BlobId:

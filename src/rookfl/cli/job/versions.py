@@ -41,8 +41,7 @@ async def fetch_version(
     as_json: JsonOption = False,
 ) -> None:
     """Write the model or the manifest of a published version to a file."""
-    from rookfl.core.control_variates import split_controls
-    from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors, get_metadata
+    from rookfl.core.tensors import compute_digest
 
     job = await client.get_job(await resolve_job_id(client, job_id))
     record = job.latest if version is None else await client.get_version(job.job_id, version)
@@ -54,8 +53,7 @@ async def fetch_version(
         else:
             content = await client.get_blob(job.job_id, record.version, digest, record.model_size)
             if job.config.control_variates:
-                model, _ = split_controls(decode_tensors(content))
-                content = encode_tensors(model, get_metadata(content))
+                content = remove_controls(content)
                 digest = compute_digest(content)
     extension = "json" if is_manifest else "safetensors"
     path = output_file or Path(f"{job.job_id}-v{record.version}.{extension}")
@@ -66,6 +64,13 @@ async def fetch_version(
         )
     else:
         print(f"Wrote version {record.version} to {path} ({len(content):,} bytes)")
+
+
+def remove_controls(content: bytes) -> bytes:
+    from rookfl.core.control_variates import split_controls
+    from rookfl.core.tensors import decode_tensors, encode_tensors, get_metadata
+
+    return encode_tensors(split_controls(decode_tensors(content))[0], get_metadata(content))
 
 
 @operator_command

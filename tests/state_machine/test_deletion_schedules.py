@@ -1,0 +1,89 @@
+"""A job is deleted and created again while devices train, nodes fail and messages arrive late."""
+
+import asyncio
+import contextlib
+import itertools
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from rookfl.core.config import RetentionConfig
+from rookfl.core.verification import verify_version
+from rookfl.protocol.errors import RefusalError, RetryableError
+from tests.state_machine import faults
+from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
+from tests.state_machine.schedule import CONFIG, DEVICE_COUNT
+from tests.state_machine.test_regressions import run_scenario
+
+MODEL = {"weights": np.zeros(PARAMETER_COUNT, np.float32)}
+RETAINING_CONFIG = structs.replace(CONFIG, retention=RetentionConfig(4, 1), max_version=7)
+
+
+async def run_device(environment, history, device_id):
+    while True:
+        with contextlib.suppress(RefusalError):
+            await Device(environment, history, device_id).run()
+        await asyncio.sleep(0.3)
+
+
+async def run_command(environment, component, name, *arguments):
+    while True:
+        host = environment.rng.choice(environment.get_hosts("coordinator"))
+        if host.service and not host.process.is_killed:
+            task = host.process.spawn(getattr(getattr(host.service, component), name)(*arguments))
+            await asyncio.wait([task], timeout=10)
+            if not task.cancel():
+                with contextlib.suppress(RetryableError):
+                    return task.result()
+        await asyncio.sleep(0.3)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_disks_end_with_exactly_the_last_generation(seed):
+    async def check_cluster(environment):
+        environment.rng.seed(seed)
+        environment.anomaly_rate, history, loop = 0.02, History(), asyncio.get_running_loop()
+        end_time, keys = loop.time() + 30, map(str, itertools.count())
+        tasks = [
+            asyncio.create_task(run_device(environment, history, str(index)))
+            for index in range(DEVICE_COUNT)
+        ]
+
+        async def recreate_job():
+            while loop.time() < end_time:
+                await asyncio.sleep(environment.rng.uniform(0, 10))
+                await run_command(
+                    environment, "commands", "set_state", JOB_ID, next(keys), "stopped"
+                )
+                await run_command(environment, "retention", "delete_job", JOB_ID, next(keys))
+                await run_command(
+                    environment, "commands", "create_job", JOB_ID, RETAINING_CONFIG, MODEL
+                )
+
+        roles = ["coordinator", "aggregator"]
+        injectors = [faults.inject_faults(environment, role, end_time, True) for role in roles]
+        await asyncio.gather(recreate_job(), *injectors)
+        environment.anomaly_rate, hosts = 0, environment.get_hosts("coordinator")
+        await asyncio.sleep(10)
+        while not (job := await hosts[0].view.read_job(JOB_ID)).is_finished:
+            assert not any(task.done() for task in tasks)
+            await asyncio.sleep(1)
+        for task in tasks:
+            task.cancel()
+        await asyncio.sleep(15)
+
+        records = await hosts[0].service.replicator.versions.read_all_versions(job)
+        assert (job.state, len(records), job.generation > 0) == ("finished", 8, True)
+        expected = {
+            job.create_blob_id(record.version, digest)
+            for record in records
+            for digest in job.get_retained_digests(record)
+        }
+        for host in hosts:
+            assert {item for item in host.disk.blobs if item.digest != "progress"} == expected
+        blobs = {item.digest: hosts[0].disk.blobs[item] for item in expected}
+        results = [verify_version(b, a, blobs) for a, b in itertools.pairwise(records)]
+        assert all(result.is_rederived for result in results[-3:])
+
+    run_scenario(check_cluster)
