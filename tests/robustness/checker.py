@@ -103,6 +103,9 @@ def _count_features(index: HistoryIndex) -> dict[str, int]:
         "grown_cohort_count": sum(
             r.invited_count > index.run.config.cohort_size for r in published
         ),
+        "arrival_weighted_count": sum(
+            len(set(manifest.plan.arrival_factors)) > 1 for manifest in index.round_manifests
+        ),
         "resumed_upload_count": sum(upload.offset > 0 for upload in listed_uploads),
         "resumed_download_count": sum(exchange.status == 206 for exchange in index.exchanges),
         "evaluated_count": sum(bool(manifest.evaluation) for manifest in index.manifests),
