@@ -36,12 +36,14 @@ async def run_rookfl(*arguments, expected_code=0, environment=None, command_pref
 class Deployment:
     """The nodes run from `hosts`, which gets only the files that an operator would copy."""
 
-    def __init__(self, directory, coordinator_count=3, aggregator_count=3, settings=None):
+    def __init__(
+        self, directory, coordinator_count=3, aggregator_count=3, settings=None, min_quorum=1
+    ):
         self.root = directory
         self.directory = directory / "production"
         self.inventory = {
             "data_directory": str(directory / "data"),
-            "min_quorum": DEVICE_COUNT,
+            "min_quorum": min_quorum,
             "settings": settings or {},
             "coordinators": {
                 f"c{index}": {"host": choose_loopback_address()}

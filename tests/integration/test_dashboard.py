@@ -208,7 +208,9 @@ async def test_versions_strata_rollback_and_job_state(create_job, page):
 
 async def test_private_job_shows_its_statistics_only_to_an_operator(create_job, cluster, page):
     privacy = PrivacyConfig(epsilon=5, delta=1e-8, round_count=1)
-    job = await create_job(2, 2, privacy=privacy, max_example_count=1, min_metric_group_size=1)
+    job = await create_job(
+        2, 2, privacy=privacy, clip_norm=100, max_example_count=1, min_metric_group_size=1
+    )
     for device in await job.open_round():
         await device.send_upload(encode_values(DELTA), {METRICS_HEADER: '{"accuracy":0.625}'})
     await sign_in(

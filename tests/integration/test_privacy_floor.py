@@ -19,7 +19,7 @@ async def test_generated_deployment_has_a_floor(tmp_path):
 
 
 async def test_no_round_has_fewer_updates_than_the_floor(tmp_path):
-    async with Deployment(tmp_path, coordinator_count=1) as deployment:
+    async with Deployment(tmp_path, coordinator_count=1, min_quorum=DEVICE_COUNT) as deployment:
         job = await deployment.create_job()
         for changes in [
             {"quorum": DEVICE_COUNT - 1},
