@@ -34,7 +34,7 @@ class MemoryDisk:
         self.is_full = False
         self.failing_job_id = None
 
-    def write_blob(self, blob_id, content, compress_json=True):
+    def write_blob(self, blob_id, content):
         if self.is_full or blob_id.job_id == self.failing_job_id:
             raise OSError("No space left on device")
         self.blobs[blob_id] = bytes(content)

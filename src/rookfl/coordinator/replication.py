@@ -41,9 +41,9 @@ class BlobReplicator:
 
     async def write_local_blob(self, blob_id: BlobId, content: Buffer) -> None:
         # Until all nodes are upgraded, this one may return to a release without compression.
-        compress_json = self._view.snapshot.format_version >= 3
+        self._store.compresses_json = self._view.snapshot.format_version >= 3
         try:
-            await asyncio.to_thread(self._store.write_blob, blob_id, content, compress_json)
+            await asyncio.to_thread(self._store.write_blob, blob_id, content)
         except OSError as error:
             raise BlobWriteError(f"{self._view.node.name} cannot store a blob: {error}") from error
 

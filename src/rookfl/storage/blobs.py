@@ -39,6 +39,7 @@ class BlobStore:
     """A job that reuses a deleted job's ID has the directory `<job>.<generation>`."""
 
     def __init__(self, directory: Path, disk_space: DiskSpace | None = None) -> None:
+        self.compresses_json = True
         self._directory = directory
         self._disk_space = disk_space
         self._temporary_directory = directory / ".temporary"
@@ -53,13 +54,13 @@ class BlobStore:
         for path in self._temporary_directory.glob("*"):
             path.unlink()
 
-    def write_blob(self, blob_id: BlobId, content: Buffer, compress_json: bool = True) -> None:
+    def write_blob(self, blob_id: BlobId, content: Buffer) -> None:
         """Return once `content` survives a power loss. The digest is of the uncompressed bytes."""
         if compute_digest(content) != blob_id.digest:
             raise OSError(f"the content does not have digest {blob_id.digest}")
         path = self._get_path(blob_id, blob_id.generation)
         other_path = path.with_suffix(COMPRESSED_SUFFIX)
-        if compress_json and _is_json(content):
+        if self.compresses_json and _is_json(content):
             path, other_path = other_path, path
             content = gzip.compress(content, compresslevel=6, mtime=0)
         if self._disk_space:
