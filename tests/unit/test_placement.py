@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from rookfl.aggregator.checkpoints import CheckpointStore
+from rookfl.storage.events import SnapshotEvents
 from rookfl.storage.records import Heartbeat, Node, ShardHead
 from rookfl.storage.snapshot import Snapshot
 
@@ -28,7 +29,7 @@ def create_snapshot(domains, dead_names=()):
 def test_replicas_are_spread_evenly(domains, max_count):
     snapshot, replica_counts = create_snapshot(domains), Counter()
     for node in snapshot.get_ready_nodes("aggregator").values():
-        view = SimpleNamespace(node=node, snapshot=snapshot, listeners=[])
+        view = SimpleNamespace(node=node, snapshot=snapshot, events=SnapshotEvents())
         store = CheckpointStore(view, None, None)
         head = ShardHead(job_id="job", round_id=1, index=0, owner=node.instance, holders=[])
         targets = store.get_replica_targets(head)

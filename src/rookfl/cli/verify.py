@@ -1,6 +1,8 @@
 """`rookfl verify`: re-derive published versions on this machine."""
 
+import contextlib
 import re
+import sys
 from collections.abc import Iterable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -66,7 +68,9 @@ async def verify_job(
             f"version {versions[-1]} is not published; "
             f"the latest version of job {job.job_id!r} is {job.latest.version}"
         )
-    with create_progress() as progress:
+    # What an optimizer plugin prints must not become part of the JSON output.
+    output = contextlib.redirect_stdout(sys.stderr) if as_json else contextlib.nullcontext()
+    with create_progress() as progress, output:
         tracked = progress.track(versions, description="Verifying")
         report = await _verify_versions(client, job.job_id, tracked, archive, is_quiet=as_json)
     if as_json:

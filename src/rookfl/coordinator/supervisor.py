@@ -119,7 +119,9 @@ class JobSupervisor:
                 await self._store_reason(snapshot, job, reason)
         if not self._has_changed(job):
             self._woken.clear()
-            await wait_for_event(self._woken, blocking.get_retry_seconds(failing_seconds))
+            # It counts from the attempt's start, so a request that timed out is repeated at once.
+            retry_at = started_at + blocking.get_retry_seconds(failing_seconds)
+            await wait_for_event(self._woken, retry_at - self._loop.time())
 
     async def _store_reason(self, snapshot: Snapshot, job: Job, reason: str | None) -> None:
         if reason != job.blocked_reason:
