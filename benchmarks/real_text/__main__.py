@@ -76,7 +76,7 @@ def run_benchmark(
         preset: [create_case(preset, seed, corpus) for seed in range(1, seed_count + 1)]
         for preset in PRESETS
     }
-    thread_count = min(4, max(1, core_count // (seed_count * len(PRESETS))))
+    process_count = min(4, max(1, core_count // (seed_count * len(PRESETS))))
     with create_worker_pool(core_count) as pool:
         candidates = {
             preset: [pool.submit(run_baseline, cases[preset][0], s) for s in BASELINE_SETTINGS]
@@ -84,7 +84,7 @@ def run_benchmark(
         }
         futures = {
             (preset, "default"): [
-                pool.submit(run_job, case, config, "test", round_count, thread_count)
+                pool.submit(run_job, case, config, "test", round_count, process_count)
                 for case in cases[preset]
             ]
             for preset in PRESETS

@@ -24,8 +24,8 @@ class Case(Struct, frozen=True):
     corpus: str
     corpus_digest: str
 
-    def create_task(self, split, thread_count=1):
-        return TextTask(self.preset, self.seed, split, self.corpus, thread_count)
+    def create_task(self, split, process_count=1):
+        return TextTask(self.preset, self.seed, split, self.corpus, process_count)
 
 
 def create_case(preset, seed, corpus=BUILT_IN_CORPUS):
@@ -53,5 +53,5 @@ def run_control(case, settings, split, baseline, round_count):
     return attempts
 
 
-def run_job(case, config, split, round_count, thread_count):
-    return case.create_task(split, thread_count).create_job(config).run_attempts(round_count)
+def run_job(case, config, split, round_count, process_count):
+    return case.create_task(split, process_count).create_job(config).run_attempts(round_count)

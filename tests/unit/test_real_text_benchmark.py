@@ -44,10 +44,10 @@ def test_default_that_misses_the_target_has_no_ratio():
     assert summary["rounds_ratio_to_release"] == summary["rounds_ratio_to_fedadam"] == 0
 
 
-def test_threads_do_not_change_the_model(corpus):
+def test_training_processes_do_not_change_the_model(corpus):
     digests = set()
-    for thread_count in (1, 3):
-        task = TextTask("lstm-small", corpus=corpus, thread_count=thread_count)
+    for process_count in (1, 3):
+        task = TextTask("lstm-small", corpus=corpus, process_count=process_count)
         job = task.create_job(create_default_recipe(300))
         assert all(attempt.accuracies for attempt in job.run_attempts(2))
         digests.add(job.latest.record.model_digest)
