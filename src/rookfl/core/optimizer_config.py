@@ -33,6 +33,18 @@ class YogiConfig(AdamConfig, frozen=True, tag_field="kind", tag="yogi"):
     """Adam whose second moment changes by a bounded amount per round (FedYogi)."""
 
 
+class AdaptiveConfig(Settings, frozen=True, tag_field="kind", tag="adaptive"):
+    """Whitened steps that grow, up to a schedule, only while consecutive rounds agree."""
+
+    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 0.6
+    beta1: DecayRate = 0.73
+    beta2: DecayRate = 0.5
+    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.1
+    decay_rounds: PositiveInt = 24
+    tail_rate_fraction: Fraction = 0.25
+    weight_decay: Fraction = 0.045
+
+
 class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):
     """Whitened steps whose size is `learning_rate` times the RMS of each tensor."""
 
@@ -61,7 +73,9 @@ class PluginConfig(Settings, frozen=True, tag_field="kind", tag="plugin"):
                 raise ValueError(f"options.{key} is {value}; expected a finite number")
 
 
-OptimizerConfig = AverageConfig | AdamConfig | YogiConfig | WhitenedConfig | PluginConfig
+OptimizerConfig = (
+    AdaptiveConfig | AverageConfig | AdamConfig | YogiConfig | WhitenedConfig | PluginConfig
+)
 
 # By kind, the keys that format 1 lacks, with the values that reproduce its steps.
 FORMAT_1_OPTIMIZER_VALUES: dict[str, dict[str, object]] = {"whitened": {"adaptive_rate": False}}

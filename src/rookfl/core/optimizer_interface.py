@@ -29,6 +29,10 @@ class StepInput:
     step_number: int
     # The number of equally weighted, noiseless updates whose mean would have the same variance.
     effective_update_count: float
+    # The weighted mean norm of the clipped updates. In a private job, the clip norm.
+    update_norm: float = 1.0
+    # The correlation of the noise that a private job adds to consecutive mean deltas.
+    noise_correlation: float = 0.0
 
     def get_moment(self, name: str) -> Vector:
         """Return a tensor of `state` in float64, or 0 if there is none."""

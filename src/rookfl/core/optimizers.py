@@ -9,8 +9,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from rookfl.core.adaptive_optimizer import AdaptiveOptimizer
 from rookfl.core.optimizer_config import (
     AdamConfig,
+    AdaptiveConfig,
     AverageConfig,
     OptimizerConfig,
     PluginConfig,
@@ -63,6 +65,8 @@ class YogiOptimizer(AdamOptimizer):
 def create_optimizer(config: OptimizerConfig) -> ServerOptimizer:
     """Raises `OptimizerError`, and so does the `compute_step` of a plugin."""
     match config:
+        case AdaptiveConfig():
+            return AdaptiveOptimizer(config)
         case WhitenedConfig():
             return WhitenedOptimizer(config)
         case YogiConfig():

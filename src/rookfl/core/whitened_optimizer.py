@@ -1,4 +1,4 @@
-"""The default optimizer. docs/optimizers.md defines it; journal/server-optimizer.md says why."""
+"""The default optimizer of formats 1 and 2, whose versions must verify bit for bit."""
 
 import math
 from dataclasses import dataclass
@@ -11,6 +11,7 @@ from rookfl.core import whitening
 from rookfl.core.optimizer_config import WhitenedConfig
 from rookfl.core.optimizer_interface import StepInput, Vector
 from rookfl.core.tensors import Tensors, get_schema, iterate_slices
+from rookfl.core.whitening import view_as_tall_matrix
 
 # A relative step could never move a bias, or any other tensor that starts at 0.
 _FALLBACK_SCALE = 0.1
@@ -41,7 +42,7 @@ class WhitenedOptimizer:
         spans = {name: span for name, span in iterate_slices(get_schema(model)) if model[name].size}
         deltas = {
             name: np.ascontiguousarray(
-                _view_as_tall_matrix(inputs.mean_delta[span], model[name].shape)
+                view_as_tall_matrix(inputs.mean_delta[span], model[name].shape)
             )
             for name, span in spans.items()
         }
@@ -78,7 +79,7 @@ class WhitenedOptimizer:
         for name, span in spans.items():
             direction = self._compute_direction(inputs, name, deltas[name], next_state)
             factor = rate * scales[name] / inputs.get_bias_correction(config.beta1)
-            np.multiply(factor, direction, out=_view_as_tall_matrix(step[span], model[name].shape))
+            np.multiply(factor, direction, out=view_as_tall_matrix(step[span], model[name].shape))
         if averaging_rate:
             step += averaging_rate * inputs.mean_delta
         return step, next_state
@@ -123,7 +124,7 @@ def is_model_trained(model: Tensors) -> bool:
     """Return whether any matrix has columns that correlate more than random ones would."""
     return any(
         whitening.has_correlated_columns(
-            _view_as_tall_matrix(tensor.ravel(), tensor.shape).astype(np.float64, order="C")
+            view_as_tall_matrix(tensor.ravel(), tensor.shape).astype(np.float64, order="C")
         )
         for tensor in model.values()
         if tensor.size
@@ -144,10 +145,3 @@ def _compute_agreement(
 def _compute_scale(tensor: NDArray[Any], delta: Vector) -> float:
     scale = math.sqrt(whitening.compute_row_powers(tensor.reshape(1, -1))[0, 0])
     return max(scale, _FALLBACK_SCALE) if scale == 0 or delta.shape[1] == 1 else scale
-
-
-def _view_as_tall_matrix(values: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
-    """Split the axes where the two sides are most nearly equal, and put the longer side first."""
-    row_counts = (math.prod(shape[:index]) for index in range(len(shape) + 1))
-    matrix = values.reshape(min(row_counts, key=lambda count: count + values.size // count), -1)
-    return matrix if matrix.shape[0] >= matrix.shape[1] else matrix.T

@@ -4,6 +4,9 @@ BLAS and LAPACK choose their summation order by processor and thread count, so `
 could not reproduce their results. These loops use no fast-math.
 """
 
+import math
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,6 +17,44 @@ Matrix = NDArray[np.float64]
 # Columns are decorrelated in blocks, so the cost is linear in the number of parameters.
 BLOCK_SIZE = 64
 _TILE_ROW_COUNT = 32
+
+
+def view_as_tall_matrix(values: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    """Split the axes where the two sides are most nearly equal, and put the longer side first."""
+    row_counts = (math.prod(shape[:index]) for index in range(len(shape) + 1))
+    matrix = values.reshape(min(row_counts, key=lambda count: count + values.size // count), -1)
+    return matrix if matrix.shape[0] >= matrix.shape[1] else matrix.T
+
+
+@numba.njit(nogil=True, cache=True)
+def compute_squared_norm(values: NDArray[Any]) -> float:
+    total = 0.0
+    for value in values:
+        total += np.float64(value) * np.float64(value)
+    return total
+
+
+@numba.njit(nogil=True, cache=True)
+def mix_average(
+    values: Matrix, previous: NDArray[np.float32], weight: float, kept_fraction: float
+) -> NDArray[np.float32]:
+    """Return the next moving average, and replace all but `kept_fraction` of `values` with it."""
+    average = np.empty(values.shape, np.float32)
+    for row in range(values.shape[0]):
+        for column in range(values.shape[1]):
+            mean = (1 - weight) * previous[row, column] + weight * values[row, column]
+            average[row, column] = mean
+            values[row, column] = mean + kept_fraction * (values[row, column] - mean)
+    return average
+
+
+@numba.njit(nogil=True, cache=True)
+def combine_rows(values: Matrix, factor: float, addend: NDArray[Any], row_factors: Matrix) -> None:
+    """Replace `values` with `factor * values + row_factors * addend`."""
+    for row in range(values.shape[0]):
+        for column in range(values.shape[1]):
+            values[row, column] *= factor
+            values[row, column] += row_factors[row, 0] * addend[row, column]
 
 
 @numba.njit(nogil=True, cache=True)
@@ -30,7 +71,7 @@ def compute_row_powers(matrix: Matrix | NDArray[np.float32]) -> Matrix:
 
 
 @numba.njit(nogil=True, cache=True)
-def compute_inner_product(left: Matrix, right: NDArray[np.float32]) -> float:
+def compute_inner_product(left: Matrix, right: NDArray[Any]) -> float:
     total = 0.0
     for row in range(left.shape[0]):
         for column in range(left.shape[1]):
