@@ -119,7 +119,10 @@ class ReferenceModel:
         factors = 1 if noise else self._get_factors(plan)
         unit_scale = compute_reference_unit_scale(manifest)
         mean = total / (total_weight * unit_scale) / factors
-        step, moments = self._compute_step(mean, count)
+        norms = [entry.norm * entry.scale / unit_scale for entry in entries]
+        mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
+        statistics = (count, plan.clip_norm, -0.5) if noise else (count, mean_norm, 0.0)
+        step, moments = self._compute_step(mean, statistics)
 
         served = decode_flat_model(model)
         expected = self._parent + step
@@ -136,7 +139,7 @@ class ReferenceModel:
         contribution, _ = self._sum_updates(plan, [smallest], sent_updates)
         remaining_weight = total_weight if noise else max(1, total_weight - smallest.weight)
         step_without_smallest, _ = self._compute_step(
-            (total - contribution) / (remaining_weight * unit_scale) / factors, count
+            (total - contribution) / (remaining_weight * unit_scale) / factors, statistics
         )
 
         rule_errors = [error for _, errors in results for error in errors]
@@ -238,7 +241,7 @@ class ReferenceModel:
                 total[span] += weight * np.rint(delta[span].astype(np.float64) * entry.scale)
         return total, errors
 
-    def _compute_step(self, mean: np.ndarray, count: float) -> tuple[np.ndarray, dict]:
+    def _compute_step(self, mean: np.ndarray, statistics: tuple) -> tuple[np.ndarray, dict]:
         """Return the change to the float tensors, and the next moments."""
         shapes, is_optimized = {}, self._get_trainable_mask()
         averaged_patterns = *_STATISTIC_PATTERNS, *self._config.averaged_tensors
@@ -255,7 +258,7 @@ class ReferenceModel:
             self._moments,
             mean[is_optimized],
             self._step_count + 1,
-            count,
+            *statistics,
         )
         return np.where(self._get_trainable_mask(), step, 0), moments
 

@@ -4,17 +4,24 @@ import math
 
 import numpy as np
 
-from rookfl.core.config import AdamConfig, AverageConfig, YogiConfig
+from rookfl.core.config import AdamConfig, AdaptiveConfig, AverageConfig, YogiConfig
 
 
-def compute_reference_step(optimizer, shapes, parent, moments, mean, step_number, count=math.inf):
+def compute_reference_step(
+    optimizer, shapes, parent, moments, mean, step_number, count=math.inf, norm=1.0, correlation=0.0
+):
     """Return the change to the flat model `parent`, and the next moments.
 
-    `count` is the effective number of updates.
+    `count` is the effective number of updates, `norm` their mean norm, and `correlation` that of
+    the noise of consecutive private rounds.
     """
     if isinstance(optimizer, AverageConfig):
         velocity = optimizer.momentum * moments.get("velocity", 0) + mean
         return optimizer.learning_rate * velocity, {"velocity": velocity}
+    if isinstance(optimizer, AdaptiveConfig):
+        reference = _AdaptiveReference(optimizer, moments, step_number)
+        step = reference.compute_step(shapes, parent, mean, count, norm, correlation)
+        return step, reference.state
     next_moments = {}
 
     def update_moment(key, value, beta):
@@ -34,9 +41,7 @@ def compute_reference_step(optimizer, shapes, parent, moments, mean, step_number
         rate *= max(optimizer.min_rate_fraction, linear_decay)
         return rate * first / (np.sqrt(second) + optimizer.epsilon), next_moments
 
-    layout, stop = [], 0
-    for name, shape in sorted(shapes.items()):
-        layout.append((name, shape, slice(stop, stop := stop + math.prod(shape))))
+    layout = _list_tensors(shapes)
     tail = optimizer.tail_rate_fraction * min(1, optimizer.decay_rounds / step_number) ** 0.5
     fine_tune = moments.get("fine_tune", optimizer.fine_tune)
     if fine_tune is None:
@@ -72,6 +77,109 @@ def compute_reference_step(optimizer, shapes, parent, moments, mean, step_number
     return rate * scale * direction + averaging_rate * mean, next_moments
 
 
+class _AdaptiveReference:
+    def __init__(self, config, previous, step_number):
+        self._config, self._previous, self._step_number = config, previous, step_number
+        self.state = {}
+
+    def compute_step(self, shapes, parent, mean, count, norm, correlation):
+        config, step = self._config, np.zeros(mean.size)
+        tensors, deltas, steps = (_split_tall(shapes, values) for values in (parent, mean, step))
+        norm = min(norm, (np.linalg.norm(mean) + 1e-100) * count**0.5)
+        rate, age, was_limited = self._previous.get("control", (0, 0, False))
+        agreement, gains = self._measure_agreement(deltas, correlation, was_limited)
+        row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
+        total_slope, decays = 1e-100, {}
+        for name, delta in deltas.items():
+            scale = 0.07
+            if delta.shape[1] > 1:
+                scale = (
+                    0.7 * (max(_compute_rms(tensors[name]), 0.1) * len(delta) / row_count) ** 0.5
+                )
+            scale = gains[name] * max(scale, _compute_rms(delta))
+            whitened, activities = self._whiten(name, delta, 0.003 * norm / mean.size**0.5)
+            momentum = self._update_average((name, "first"), whitened, config.beta1)
+            momentum += 0.6 * (1 - config.beta1) * (whitened - momentum)
+            bounds = np.minimum(momentum, 0), np.maximum(momentum, 0)
+            steps[name][:] = scale * np.clip(momentum + 3 * whitened, *bounds)
+            decays[name] = activities * tensors[name]
+            total_slope += scale * np.sum(delta * whitened)
+            slope = max(np.sum(delta * self.state[name, "first"]), 0.3 * np.sum(delta * whitened))
+            self._store((name, "control"), [gains[name], scale, slope])
+
+        if agreement > 0:
+            rate *= min(16, (1 + 0.7 * agreement) / max(1 - agreement, 1e-9))
+        else:
+            tolerance = min(3 * rate, 0.8) / (1 + 10 / count)
+            rate /= np.clip(1 + (-agreement - tolerance) / 2, 1, 3)
+        progress = age / config.decay_rounds
+        fraction = max(1 - progress, config.tail_rate_fraction / max(1, progress) ** 0.5)
+        scheduled = config.learning_rate * fraction
+        rate = max(rate, min(0.02 * norm**2 / total_slope, config.learning_rate / 10))
+        rate = min(rate, scheduled, 1000 * norm / (np.linalg.norm(step) + 1e-100))
+        age += max(0.25, rate / (scheduled + 1e-100) * (0.6 + 1.2 * np.clip(-agreement, 0, 1)))
+        self._store("control", [rate, age, rate == scheduled])
+        for name, matrix in steps.items():
+            matrix[:] = rate * matrix - min(1, rate * config.weight_decay) * decays[name]
+        return step
+
+    def _measure_agreement(self, deltas, correlation, was_limited):
+        if not self._previous:
+            return 0, dict.fromkeys(deltas, 1)
+        gains, scales, before = np.array([self._previous[name, "control"] for name in deltas]).T
+        after = np.array([np.sum(d * self._previous[name, "first"]) for name, d in deltas.items()])
+        before, after = (scales * (slope - correlation * before) for slope in (before, after))
+        agreement = after.sum() / (before.sum() + 1e-100)
+        own = np.clip(after / (before + 1e-100), -1, 1)
+        changes = 0.05 * (own - np.clip(agreement, -1, 1))
+        changes += 0.3 * (own - 0.1) * np.where(own > 0.1, was_limited, gains > 1)
+        gains = np.clip(gains * (2 + changes) / (2 - changes), 0.25, 1000)
+        return agreement, dict(zip(deltas, gains, strict=True))
+
+    def _whiten(self, name, delta, epsilon):
+        config, powers = self._config, np.mean(delta**2, axis=1, keepdims=True)
+        second = self._update_average((name, "second"), powers, config.beta2)
+        divisors = second + epsilon**2 + 0.04**2 * second.mean() + 1e-100
+        blocks = np.split(delta / divisors**0.5, range(64, delta.shape[1], 64), axis=1)
+        for index, block in enumerate(blocks):
+            gram = self._update_average((name, index), block.T @ block, config.beta2)
+            blocks[index] = block @ _invert_damped(gram, config.damping)
+        whitened = np.hstack(blocks)
+        before, after = powers / divisors, np.mean(whitened**2, axis=1, keepdims=True) + 1e-100
+        factors = np.minimum(before.sum() / after.sum(), 3**2 * before / after) ** 0.5
+        return whitened * factors, second / divisors
+
+    def _update_average(self, key, value, beta):
+        weight = (1 - beta) / (1 - beta**self._step_number)
+        average = (1 - weight) * self._previous.get(key, 0) + weight * value
+        self._store(key, average)
+        return average
+
+    def _store(self, key, values):
+        self.state[key] = np.asarray(values, np.float32).astype(np.float64)
+
+
+def _list_tensors(shapes):
+    layout, stop = [], 0
+    for name, shape in sorted(shapes.items()):
+        layout.append((name, shape, slice(stop, stop := stop + math.prod(shape))))
+    return layout
+
+
+def _split_tall(shapes, values):
+    layout = [item for item in _list_tensors(shapes) if math.prod(item[1])]
+    views = {name: _reshape(values[span], shape) for name, shape, span in layout}
+    return {name: view.T if len(view) < view.shape[1] else view for name, view in views.items()}
+
+
+def _compute_rms(values):
+    return np.sqrt(np.mean(np.square(values, dtype=np.float64)))
+
+
+def _invert_damped(gram, damping):
+    return np.linalg.inv(np.eye(len(gram)) + gram / (np.mean(np.diag(gram)) or 1) / damping)
+
+
 def _reshape(values, shape):
     sides = [(math.prod(shape[:i]), math.prod(shape[i:])) for i in range(len(shape) + 1)]
     return values.reshape(min(sides, key=sum))
@@ -94,8 +202,7 @@ def _compute_direction(optimizer, name, delta, update_moment):
         columns = slice(start, start + 64)
         block = normalized[:, columns]
         gram = update_moment((name, start), block.T @ block, optimizer.beta2)
-        damped = np.eye(len(gram)) + gram / (np.mean(np.diag(gram)) or 1) / optimizer.damping
-        whitened[:, columns] = delta[:, columns] @ np.linalg.inv(damped)
+        whitened[:, columns] = delta[:, columns] @ _invert_damped(gram, optimizer.damping)
     powers = np.mean(whitened**2, axis=1, keepdims=True)
     second = update_moment((name, "second"), powers, optimizer.beta2)
     return update_moment((name, "first"), _divide_rows(whitened, second), optimizer.beta1)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from rookfl.client import RefusalError, TrainingResult
-from rookfl.core.config import AdamConfig, WhitenedConfig
+from rookfl.core.config import AdamConfig, AdaptiveConfig
 from rookfl.core.tensors import decode_tensors, encode_tensors
 from rookfl.protocol.encodings import encode_quantized
 from tests.integration.harness import encode_values
@@ -48,7 +48,7 @@ async def test_large_integer_and_boolean_buffers_survive_the_default_encodings(c
         return TrainingResult(tensors, 1)
 
     encodings = {"upload_encoding": "int4", "download_encoding": "int8"}
-    job = await create_job(2, 2, encode_tensors(model), optimizer=WhitenedConfig(), **encodings)
+    job = await create_job(2, 2, encode_tensors(model), optimizer=AdaptiveConfig(), **encodings)
     trained = await run_rounds(job, train, 2)
     model["position_ids"][5] -= 2
     for name in ("mask", "position_ids", "codes"):
@@ -67,7 +67,7 @@ async def test_tied_tensors_stay_equal_with_stochastic_rounding(create_job):
 
     model = encode_tensors({"embedding": embedding, "output": embedding})
     encodings = {"upload_encoding": "int4", "download_encoding": "int8"}
-    job = await create_job(2, 2, model, optimizer=WhitenedConfig(), **encodings)
+    job = await create_job(2, 2, model, optimizer=AdaptiveConfig(), **encodings)
     trained = await run_rounds(job, train, 3)
     np.testing.assert_array_equal(trained["embedding"], trained["output"])
     assert (trained["embedding"] != embedding).any()

@@ -81,7 +81,7 @@ class CommandSender:
     def _draw_changes(self) -> dict[str, Any]:
         generator = self._generator
         optimizers = [{"kind": "adam"}, {"kind": "yogi"}, {"kind": "average", "momentum": 0.5}]
-        optimizers += [{"kind": "whitened", "damping": 1.0}, *[{"kind": "whitened"}] * 4]
+        optimizers += [{"kind": "whitened", "damping": 1.0}, *[{"kind": "adaptive"}] * 4]
         choices = {
             "download_encoding": get_args(Encoding),
             "upload_encoding": get_args(Encoding),

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.cli.job.control import list_warnings
-from rookfl.core.config import AdamConfig, JobConfig, WhitenedConfig, merge_config
+from rookfl.core.config import AdamConfig, AdaptiveConfig, JobConfig, merge_config
 from rookfl.core.privacy.config import PrivacyConfig
 from rookfl.protocol.config_files import ConfigError, read_config
 from rookfl.protocol.job_config import change_job_config, convert_job_config
@@ -33,7 +33,7 @@ def test_file_with_a_byte_order_mark_and_crlf_reads_like_a_clean_one(tmp_path):
         ("quorum = 7000", r"quorum \(7000\) exceeds cohort_size \(6000\)"),
         ("quorom = 3", "unknown field `quorom`; allowed: .*quorum"),
         ('deadline_seconds = "5"', "Expected `float`, got `str` - at `\\$.deadline_seconds`$"),
-        ('[optimizer]\nkind = "sgd"', "'sgd'.*allowed: average, adam"),
+        ('[optimizer]\nkind = "sgd"', "'sgd'.*allowed: adaptive, average, adam"),
         ('[optimizer]\nkind = "adam"\nbeta = 1', "unknown field `beta`.*allowed: .*beta1"),
         ('upload_encoding = "int3"', "upload_encoding`; allowed: .*int8"),
         ("[training]\nrate = nan", "training.rate is nan"),
@@ -64,7 +64,7 @@ def test_warnings_name_a_misplaced_key_and_a_large_storage_need():
 
 def test_whole_float_is_an_integer_and_the_optimizer_kind_has_a_default():
     config = convert_job_config({"optimizer": {"decay_rounds": 60.0}, "training": {"rate": 1.0}})
-    assert config.optimizer == WhitenedConfig(decay_rounds=60)
+    assert config.optimizer == AdaptiveConfig(decay_rounds=60)
     assert isinstance(config.training["rate"], float)
     with pytest.raises(ConfigError, match="max_version"):
         convert_job_config({"max_version": 2.5})
@@ -85,7 +85,7 @@ def test_merge_replaces_the_keys_of_another_optimizer_only():
     st.fixed_dictionaries(
         {},
         optional={
-            "optimizer": generate_tables(WhitenedConfig),
+            "optimizer": generate_tables(AdaptiveConfig),
             "privacy": generate_tables(PrivacyConfig).map({"epsilon": 5, "delta": 1e-8}.__or__),
         },
     ),

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from rookfl.core.config import JobConfig, WhitenedConfig
+from rookfl.core.config import AdaptiveConfig, JobConfig
 from rookfl.simulator.scenario import Group, Scenario
 from rookfl.simulator.text.phones import WRITER_GROUP
 from rookfl.simulator.workloads import SyntheticWorkload, TextWorkload, Workload
@@ -34,7 +34,7 @@ def create_demo_plan(
     slowdown = max(1.0, 16 / core_count)
     round_count = round_count or max(5, round(35 / slowdown))
     # A short run ends its decay early, so that its last version is not a noisy one.
-    optimizer = WhitenedConfig(decay_rounds=min(WhitenedConfig().decay_rounds, round_count + 2))
+    optimizer = AdaptiveConfig(decay_rounds=min(AdaptiveConfig().decay_rounds, round_count + 2))
     return DemoPlan(
         round_count=round_count,
         aggregator_count=min(max(core_count // 4, 3), 8),

@@ -18,9 +18,11 @@ from rookfl.core.whitening import Matrix, compute_row_powers, view_as_tall_matri
 _UPDATE_EPSILON = 0.003
 _TENSOR_EPSILON = 0.04
 _MATRIX_SCALE = 0.7
-_MIN_MATRIX_RMS = 0.07
+_MIN_MATRIX_RMS = 0.1
 _VECTOR_SCALE = 0.07
 _NESTEROV_FRACTION = 0.6
+_CAUTION = 3.0
+_MAX_ROW_AMPLIFICATION = 3.0
 _MIN_SLOPE_FRACTION = 0.3
 # Keeps 0 / 0 at 0. Every other divisor is many orders of magnitude larger.
 _TINY = 1e-100
@@ -105,10 +107,14 @@ class AdaptiveOptimizer:
         """Also add the moments of tensor `name` to `next_state`."""
         config = self.config
 
-        def update_average(key: str, values: Matrix, beta: float, kept_fraction: float = 0) -> None:
+        def update_average(
+            key: str, values: Matrix, beta: float, kept_fraction: float = 0.0, caution: float = 0.0
+        ) -> None:
             weight = (1 - beta) / inputs.get_bias_correction(beta)
             previous = inputs.state.get(key, np.zeros(values.shape, np.float32))
-            next_state[key] = whitening.mix_average(values, previous, weight, float(kept_fraction))
+            next_state[key] = whitening.mix_average(
+                values, previous, weight, kept_fraction, caution
+            )
 
         powers = compute_row_powers(delta)
         second = powers.copy()
@@ -120,11 +126,15 @@ class AdaptiveOptimizer:
             gram = whitening.compute_gram_blocks(values)
             update_average(f"gram/{name}", gram, config.beta2)
             whitening.multiply_by_inverse(values, gram, config.damping, result=values)
-            # Each row keeps its norm, so whitening cannot amplify a row that few devices changed.
-            values *= np.sqrt(powers / divisors / (compute_row_powers(values) + _TINY))
+            before, after = np.sqrt(powers / divisors), np.sqrt(compute_row_powers(values) + _TINY)
+            # The matrix keeps its norm, but a row that few devices changed must stay small.
+            values *= np.minimum(
+                _compute_norm(before) / _compute_norm(after),
+                _MAX_ROW_AMPLIFICATION * before / after,
+            )
         whitened_slope = whitening.compute_inner_product(delta, values)
         key = f"first/{name}"
-        update_average(key, values, config.beta1, _NESTEROV_FRACTION * (1 - config.beta1))
+        update_average(key, values, config.beta1, _NESTEROV_FRACTION * (1 - config.beta1), _CAUTION)
         momentum_slope = whitening.compute_inner_product(delta, next_state[key])
         return _Direction(values, scale, second / divisors, whitened_slope, momentum_slope)
 

@@ -9,6 +9,7 @@ from msgspec import Meta, structs
 
 # Programs build a `JobConfig` from the names in this module.
 from rookfl.core.optimizer_config import AdamConfig as AdamConfig
+from rookfl.core.optimizer_config import AdaptiveConfig as AdaptiveConfig
 from rookfl.core.optimizer_config import AverageConfig as AverageConfig
 from rookfl.core.optimizer_config import OptimizerConfig as OptimizerConfig
 from rookfl.core.optimizer_config import PluginConfig as PluginConfig
@@ -164,14 +165,15 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             "quorum": (self.cohort_size + 1) // 2 if is_small else _DEFAULT_QUORUM,
             "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
             "adaptive_clipping": privacy is None,
-            "optimizer": create_private_whitened_config(privacy) if privacy else WhitenedConfig(),
+            "optimizer": create_private_whitened_config(privacy) if privacy else AdaptiveConfig(),
         }
         for key, value in defaults.items():
             if getattr(self, key) is _DERIVED:
                 structs.force_setattr(self, key, value)
 
     def _check_privacy(self, privacy: PrivacyConfig) -> None:
-        if self.clip_norm == _PRIVATE_CLIP_NORM and not isinstance(self.optimizer, WhitenedConfig):
+        is_scale_free = isinstance(self.optimizer, WhitenedConfig)
+        if self.clip_norm == _PRIVATE_CLIP_NORM and not is_scale_free:
             raise ValueError(
                 "clip_norm is required with privacy and this optimizer, because the noise is "
                 "proportional to it; use a norm that most updates exceed"

@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 from rookfl.core import optimizers, tensors
 from rookfl.core.config import JobConfig
 from rookfl.core.control_variates import is_control
-from rookfl.core.optimizer_config import AdamConfig, AverageConfig, WhitenedConfig
-from rookfl.core.optimizer_interface import OptimizerError, Vector
+from rookfl.core.optimizer_config import AdamConfig, AdaptiveConfig, AverageConfig, WhitenedConfig
+from rookfl.core.optimizer_interface import OptimizerError, StepInput, Vector
+from rookfl.core.privacy.correlation import CONSECUTIVE_CORRELATION
 from rookfl.core.role_inference import Roles, get_lower_bound
 from rookfl.core.tensors import Schema, Tensors
 
@@ -40,7 +41,7 @@ def convert_state(
         return None
     if not isinstance(config.optimizer, AdamConfig | AverageConfig):
         # Its state has separate entries for each tensor.
-        return state if isinstance(config.optimizer, WhitenedConfig) else None
+        return state if isinstance(config.optimizer, AdaptiveConfig | WhitenedConfig) else None
     spans = [span for name, span in tensors.iterate_slices(previous_schema) if name in schema]
     return {key: np.concatenate([moment[span] for span in spans]) for key, moment in state.items()}
 
@@ -54,6 +55,7 @@ def apply_mean_delta(
     delta_schema: Schema,
     step_number: int,
     effective_update_count: float,
+    update_norm: float = 1.0,
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
@@ -61,9 +63,11 @@ def apply_mean_delta(
         delta, optimized = mean_delta, {name: model[name] for name in schema}
         if len(schema) < len(steps):
             delta = np.concatenate([steps[name].ravel() for name in schema])
-        step, state = optimizers.compute_step(
-            config.optimizer, state, optimized, delta, step_number, effective_update_count
+        correlation = CONSECUTIVE_CORRELATION if config.privacy else 0.0
+        inputs = StepInput(
+            optimized, delta, state, step_number, effective_update_count, update_norm, correlation
         )
+        step, state = optimizers.create_optimizer(config.optimizer).compute_step(inputs)
         for name, tensor in tensors.split_vector(step, schema).items():
             if roles[name] == "trained":
                 steps[name] = tensor

@@ -22,7 +22,7 @@ from rookfl.core.optimizer_config import (
 from rookfl.core.optimizer_interface import ServerOptimizer, StepInput
 from rookfl.core.optimizer_interface import Vector as Vector
 from rookfl.core.optimizer_plugins import PluginOptimizer
-from rookfl.core.tensors import Tensors
+from rookfl.core.tensors import Tensors, decode_tensors, encode_tensors
 from rookfl.core.whitened_optimizer import WhitenedOptimizer
 
 
@@ -86,9 +86,10 @@ def compute_step(
     mean_delta: Vector,
     step_number: int,
     effective_update_count: float = math.inf,
+    update_norm: float = 1.0,
 ) -> tuple[Vector, Tensors]:
     """Return the change to `model` and the next state. `StepInput` describes the arguments."""
-    inputs = StepInput(model, mean_delta, state, step_number, effective_update_count)
+    inputs = StepInput(model, mean_delta, state, step_number, effective_update_count, update_norm)
     return create_optimizer(config).compute_step(inputs)
 
 
@@ -119,7 +120,9 @@ def get_adam_learning_rate(config: AdamConfig, step_number: int) -> float:
 
 def compile_optimizers() -> None:
     """Compile every loop now, so that no publication waits for the compiler."""
-    state: Tensors = {}
-    for step_number in (1, 2):
-        model = {"": np.ones(1, np.float32)}
-        _, state = compute_step(WhitenedConfig(), state, model, np.ones(1), step_number)
+    # Numba compiles a loop again for a transposed or read-only array.
+    matrix = np.ones((3, 2), np.float32)
+    model = decode_tensors(encode_tensors({"tall": matrix, "wide": matrix.reshape(2, 3)}))
+    for config in (AdaptiveConfig(), WhitenedConfig()):
+        _, state = compute_step(config, {}, model, np.ones(12), 1)
+        compute_step(config, decode_tensors(encode_tensors(state)), model, np.ones(12), 2)

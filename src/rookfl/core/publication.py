@@ -1,5 +1,6 @@
 """Deterministic derivation of a version's blobs from its parent and a sealed round."""
 
+import math
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -112,10 +113,12 @@ def derive_version(
     account, blobs = parent.privacy, {}
     if account is None:
         weights = [entry.weight for entry in updates]
-        mean_delta = total / (sum(weights) * compute_unit_scale(config, plan, updates))
+        divisor = sum(weights) * compute_unit_scale(config, plan, updates)
+        mean_delta = total / divisor
+        norm = math.fsum(entry.weight * entry.norm * entry.scale for entry in updates) / divisor
         if plan.tensor_scales:
             mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
-        effective_count = optimizers.compute_effective_update_count(weights)
+        count = optimizers.compute_effective_update_count(weights)
     else:
         # The noise that rounds share covers frozen tensors too, so that roles can change.
         total = _expand_sum(total, schema, tensors.get_schema(model))
@@ -133,15 +136,16 @@ def derive_version(
             )
         except mechanism.PrivacyViolationError as error:
             raise InvalidRoundError(str(error)) from error
-        mean_delta, effective_count = release.mean_delta, release.effective_update_count
-        account, blobs = release.account, release.blobs
+        mean_delta, count = release.mean_delta, release.effective_update_count
+        # The norms of the updates have no noise.
+        account, blobs, norm = release.account, release.blobs, plan.clip_norm
         sum_tensors[NOISE_KEY_TENSOR_NAME] = np.frombuffer(noise_key, np.uint8)
     # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
     with ThreadPoolExecutor(1) as executor:
         sum_blob = executor.submit(_encode_blob, sum_tensors)
         try:
             model, state = apply_mean_delta(
-                config, model, roles, state or {}, mean_delta, schema, step_number, effective_count
+                config, model, roles, state or {}, mean_delta, schema, step_number, count, norm
             )
         except OptimizerError as error:
             raise InvalidRoundError(str(error)) from error

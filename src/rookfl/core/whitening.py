@@ -36,15 +36,24 @@ def compute_squared_norm(values: NDArray[Any]) -> float:
 
 @numba.njit(nogil=True, cache=True)
 def mix_average(
-    values: Matrix, previous: NDArray[np.float32], weight: float, kept_fraction: float
+    values: Matrix,
+    previous: NDArray[np.float32],
+    weight: float,
+    kept_fraction: float,
+    caution: float,
 ) -> NDArray[np.float32]:
-    """Return the next moving average, and replace all but `kept_fraction` of `values` with it."""
+    """Return the next moving average, and replace all but `kept_fraction` of `values` with it.
+
+    Where a value opposes its replacement, `caution` times the value is added, up to a result of 0.
+    """
     average = np.empty(values.shape, np.float32)
     for row in range(values.shape[0]):
         for column in range(values.shape[1]):
-            mean = (1 - weight) * previous[row, column] + weight * values[row, column]
+            value = values[row, column]
+            mean = (1 - weight) * previous[row, column] + weight * value
             average[row, column] = mean
-            values[row, column] = mean + kept_fraction * (values[row, column] - mean)
+            mean += kept_fraction * (value - mean)
+            values[row, column] = min(max(mean + caution * value, min(mean, 0.0)), max(mean, 0.0))
     return average
 
 

@@ -6,6 +6,8 @@ from typing import Any
 import msgspec
 
 from rookfl.core.config import MANAGED_KEYS, JobConfig, merge_config
+from rookfl.core.optimizer_config import OptimizerConfig, WhitenedConfig
+from rookfl.core.privacy.config import create_private_whitened_config
 from rookfl.protocol.config_files import ConfigError, convert_config
 
 
@@ -14,10 +16,19 @@ def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConf
     table = {k: value for k, value in _convert_whole_floats(table).items() if k not in MANAGED_KEYS}
     if isinstance(optimizer := table.get("optimizer"), dict):
         del table["optimizer"]
-        default = msgspec.to_builtins(convert_config(table, JobConfig, source).optimizer)
+        config = convert_config(table, JobConfig, source)
+        default = msgspec.to_builtins(_select_default_optimizer(config, optimizer))
         is_default_kind = optimizer.get("kind", default["kind"]) == default["kind"]
         table["optimizer"] = default | optimizer if is_default_kind else optimizer
     return convert_config(table, JobConfig, source)
+
+
+def _select_default_optimizer(config: JobConfig, table: dict[str, Any]) -> OptimizerConfig:
+    """Job files for release 0.3.0 omit `kind`, also beside keys that only `whitened` has."""
+    implied_kind = "whitened" if table.keys() & {"fine_tune", "adaptive_rate"} else None
+    if table.get("kind", implied_kind) != "whitened":
+        return config.optimizer
+    return create_private_whitened_config(config.privacy) if config.privacy else WhitenedConfig()
 
 
 def change_job_config(

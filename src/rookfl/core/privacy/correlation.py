@@ -13,6 +13,8 @@ _DECAY_SHIFT = 3
 MAX_ROUNDING_ERROR = (1 << _DECAY_SHIFT - _OUTPUT_SHIFT) + 1
 # The part of a round's independent noise that later rounds never cancel.
 PERSISTENT_FRACTION = 1 / (1 + (1 << _DECAY_SHIFT - _OUTPUT_SHIFT))
+# The multiple of a round's independent noise that is in the next round's noise.
+CONSECUTIVE_CORRELATION = -1 / (1 << _OUTPUT_SHIFT)
 
 
 def correlate_noise(independent: IntVector, buffer: IntVector) -> tuple[IntVector, IntVector]:

@@ -1,0 +1,38 @@
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from benchmarks.reference_optimizers import compute_reference_step
+from rookfl.core.config import AdaptiveConfig
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers import create_optimizer
+from rookfl.core.tensors import flatten_tensors, get_schema
+
+SHAPES = st.sampled_from([(), (0, 3), (7,), (1, 9), (5, 3), (3, 40), (4, 3, 2, 2), (90, 70)])
+
+
+@settings(derandomize=True, deadline=None, max_examples=40)
+@given(
+    st.lists(SHAPES, max_size=4),
+    st.integers(0, 2**32),
+    st.sampled_from([1e-7, 1e-2, 30]),
+    st.sampled_from([0.0, -0.5]),
+)
+def test_steps_match_the_independent_reference(shapes, seed, delta_scale, correlation):
+    generator, config = np.random.default_rng(seed), AdaptiveConfig(decay_rounds=3)
+    model = {
+        f"t{index}": generator.normal(0, 3.0**-index, shape).astype(np.float32)
+        for index, shape in enumerate([*shapes, (2,)])
+    }
+    parent, state, moments = flatten_tensors(model).astype(np.float64), {}, {}
+    signal = generator.normal(size=parent.size)
+    for step_number, sign in enumerate([3, 3, 3, 3, 1, -3, 0, 1], start=1):
+        mean = delta_scale * (sign * signal + generator.normal(size=parent.size))
+        mean *= generator.random(parent.size) < 0.9
+        arguments = (step_number, 10.0, 2 * float(np.linalg.norm(mean)), correlation)
+        inputs = StepInput(model, mean, state, *arguments)
+        step, state = create_optimizer(config).compute_step(inputs)
+        expected, moments = compute_reference_step(
+            config, get_schema(model), parent, moments, mean, *arguments
+        )
+        np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
