@@ -91,11 +91,10 @@ class _AdaptiveReference:
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
         total_slope, decays = 1e-100, {}
         for name, delta in deltas.items():
-            scale = 0.07
+            scale = 0.15
             if delta.shape[1] > 1:
-                scale = (
-                    0.7 * (max(_compute_rms(tensors[name]), 0.1) * len(delta) / row_count) ** 0.5
-                )
+                rms = max(_compute_rms(tensors[name]), 0.1)
+                scale = 0.8 * rms**0.75 * (len(delta) / row_count) ** 0.25
             scale = gains[name] * max(scale, _compute_rms(delta))
             whitened, activities = self._whiten(name, delta, 0.003 * norm / mean.size**0.5)
             momentum = self._update_average((name, "first"), whitened, config.beta1)

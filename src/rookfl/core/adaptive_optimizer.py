@@ -17,9 +17,9 @@ from rookfl.core.whitening import Matrix, compute_row_powers, view_as_tall_matri
 # proportional to the mean delta, and so to the weight of the few devices that changed the row.
 _UPDATE_EPSILON = 0.003
 _TENSOR_EPSILON = 0.04
-_MATRIX_SCALE = 0.7
+_MATRIX_SCALE = 0.8
 _MIN_MATRIX_RMS = 0.1
-_VECTOR_SCALE = 0.07
+_VECTOR_SCALE = 0.15
 _NESTEROV_FRACTION = 0.6
 _CAUTION = 3.0
 _MAX_ROW_AMPLIFICATION = 3.0
@@ -164,7 +164,7 @@ def _compute_scale(tensor: NDArray[Any], delta: Matrix, total_row_count: int) ->
     if delta.shape[1] > 1:
         # With a step proportional to the RMS itself, a tensor could grow exponentially.
         rms = max(_compute_rms(tensor), _MIN_MATRIX_RMS)
-        scale = _MATRIX_SCALE * math.sqrt(rms * len(delta) / total_row_count)
+        scale = _MATRIX_SCALE * math.sqrt(math.sqrt(rms * rms * rms * len(delta) / total_row_count))
     return max(scale, _compute_rms(delta))
 
 
