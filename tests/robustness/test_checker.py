@@ -102,7 +102,9 @@ def replace_model(history, entries):
     mean = total / (sum(entry.weight for entry in entries) * unit_scale) / factors
     count = compute_effective_update_count([entry.weight for entry in entries])
     base, roles = decode_model(run.config, history.models[0])
-    model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count)
+    norms = [entry.norm * entry.scale / unit_scale for entry in entries]
+    norm = np.average(norms, weights=[entry.weight for entry in entries])
+    model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count, norm)
     return change_model(history, 1, model)
 
 

@@ -55,7 +55,7 @@ def apply_mean_delta(
     delta_schema: Schema,
     step_number: int,
     effective_update_count: float,
-    update_norm: float = 1.0,
+    update_norm: float,
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
