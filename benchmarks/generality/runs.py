@@ -1,5 +1,7 @@
 """One federated run of a case."""
 
+import contextlib
+
 import numpy as np
 import torch
 from msgspec import Struct
@@ -33,15 +35,23 @@ class Run(Struct, frozen=True):
 
 
 def create_job(case, config, task, job_type=VirtualJob):
-    # The softmax of a converged model has denormal values, which are slow.
-    torch.set_flush_denormal(True)
     dataset = get_dataset(case.scenario)
     return job_type(config, create_initial_model(case), dataset, task, case.scenario.seed)
 
 
+@contextlib.contextmanager
+def _flush_denormals():
+    """The softmax of a converged model has denormal values, which are slow."""
+    torch.set_flush_denormal(True)
+    try:
+        yield
+    finally:
+        torch.set_flush_denormal(False)
+
+
 def run_job(job, round_count=ROUND_COUNT):
     initial_accuracies = job.task.compute_accuracies(job.model)
-    with np.errstate(over="ignore", invalid="ignore"):
+    with _flush_denormals(), np.errstate(over="ignore", invalid="ignore"):
         attempts = job.run_attempts(round_count)
     accuracies = [initial_accuracies, *(a.accuracies for a in attempts if a.accuracies)]
     return Run(
