@@ -172,7 +172,9 @@ class Environment:
         domain = FAILURE_DOMAINS.get(host.name, host.name)
         node = records.Node(host.name, instance, host.role, domain, host.name, host.name)
         connection = Connection(self, host.name)
-        host.view = view = ClusterView(connection, node, NODE_TIMEOUT_SECONDS)
+        host.view = view = ClusterView(
+            connection, node, NODE_TIMEOUT_SECONDS, asyncio.get_running_loop().time
+        )
         try:
             if host.role == "coordinator":
                 urls = {other.name: other.name for other in self.get_hosts("coordinator")}

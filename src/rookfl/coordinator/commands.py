@@ -95,9 +95,10 @@ class JobCommands:
                 raise UnavailableError(reason)
             tombstone, expected = await read_tombstone(self._view.store, job_id)
             now = self._view.clock.get_time()
-            job = transitions.create_job(
-                job_id, secrets.token_hex(16), config, publication.record, now
+            record = transitions.set_publication_time(
+                publication.record, config, self._view.get_unix_time()
             )
+            job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
             if tombstone.next_generation:
                 job = structs.replace(job, generation=tombstone.next_generation)
                 reason = "the IDs up to this one belong to a deleted job"
@@ -106,13 +107,13 @@ class JobCommands:
             job_key = records.JOB_PREFIX + job_id
             snapshot = await self._view.commit(
                 {job_key: None, **expected},
-                {job_key: job, records.format_version_key(job_id, 0): publication.record},
+                {job_key: job, records.format_version_key(job_id, 0): record},
             )
         if job_id not in snapshot.jobs:
             raise UnavailableError("a coordinator restarted while the model was being stored")
         job = snapshot.jobs[job_id]
         record = await self._replicator.versions.read_version(job, 0)
-        if record == publication.record:
+        if record.manifest_digest == publication.record.manifest_digest:
             return
         if job.first_manifest_version:
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists")
@@ -192,7 +193,10 @@ class JobCommands:
                 raise UnavailableError(f"version {job.latest.version} was published meanwhile")
             reason = f"an operator rolled back to version {version}"
             job = self._abandon_active_round(job, reason)
-            return transitions.add_version(job, publication.record)
+            record = transitions.set_publication_time(
+                publication.record, job.config, self._view.get_unix_time()
+            )
+            return transitions.add_version(job, record)
 
         description = f"version {parent.version + 1} restores version {version}"
         await self.commit_change(job_id, key, description, change, publication)
@@ -223,8 +227,8 @@ class JobCommands:
         if job.active_round is None:
             return job
         progress = self._view.snapshot.get_progress(job.job_id)
-        now = self._view.clock.get_time()
-        return transitions.abandon_round(job, job.active_round, reason, progress, now)
+        now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
+        return transitions.abandon_round(job, job.active_round, reason, progress, now, unix_time)
 
     async def commit_change(
         self,
@@ -240,8 +244,6 @@ class JobCommands:
         if publication:
             job = await self._view.get_job(job_id)
             expected |= await self._replicator.store_publication(job, publication)
-            record = publication.record
-            puts[records.format_version_key(job_id, record.version)] = record
         await self._view.read_job(job_id)
         for _ in range(_MAX_ATTEMPT_COUNT):
             is_applied = await self._is_applied(await self._view.get_job(job_id), key)
@@ -255,6 +257,9 @@ class JobCommands:
                 # The command may remove the cause, so the leader retries at once.
                 blocked_reason=None,
             )
+            changed = transitions.count_state_change(job, changed)
+            if publication:
+                puts[records.format_version_key(job_id, changed.latest.version)] = changed.latest
             # A coordinator of format 2 stores its keys only in the job record.
             for applied_key in (*job.idempotency_keys[:1], key):
                 puts[records.format_command_key(job_id, applied_key)] = True

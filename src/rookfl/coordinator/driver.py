@@ -289,10 +289,11 @@ class JobDriver:
             return await self.fail_round(snapshot, job, active, format_reason(str(error)))
 
         expected = await self._replicator.store_publication(job, publication)
-        record, now = publication.record, self._view.clock.get_time()
+        now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
+        record = transitions.set_publication_time(publication.record, job.config, unix_time)
         return await self.commit_job(
             snapshot,
-            transitions.publish_round(job, active, record, progress, now),
+            transitions.publish_round(job, active, record, progress, now, unix_time),
             {records.format_version_key(job.job_id, record.version): record},
             expected,
             records.format_round_prefixes(job.job_id, active.round_id),
@@ -343,7 +344,7 @@ class JobDriver:
     ) -> None:
         progress = snapshot.get_progress(job.job_id)
         ended = transitions.abandon_round(
-            job, active, reason, progress, self._view.clock.get_time()
+            job, active, reason, progress, self._view.clock.get_time(), self._view.get_unix_time()
         )
         prefixes = records.format_round_prefixes(job.job_id, active.round_id)
         await self.commit_job(snapshot, ended, delete_prefixes=prefixes)
@@ -358,6 +359,7 @@ class JobDriver:
     ) -> None:
         """Write `job` if the leader and the job record are still those of `snapshot`."""
         job_key = records.JOB_PREFIX + job.job_id
+        job = transitions.count_state_change(snapshot.jobs[job.job_id], job)
         result = await self._view.commit(
             {**snapshot.get_expected(records.LEADER_KEY, job_key), **(expected or {})},
             {job_key: job, **(puts or {})},

@@ -65,6 +65,20 @@ def upgrade_job(job: Job) -> Job:
     return structs.replace(job, config=upgrade_config(job.config))
 
 
+def count_state_change(before: Job, after: Job) -> Job:
+    count = before.state_change_count + (before.state != after.state)
+    return structs.replace(after, state_change_count=count)
+
+
+def set_publication_time(
+    record: VersionRecord, config: JobConfig, unix_time: float
+) -> VersionRecord:
+    """A leader of format 2 would drop the time from one of the record's two stored copies."""
+    if config.format_version < 3:
+        return record
+    return structs.replace(record, published_unix_time=unix_time)
+
+
 def add_version(job: Job, record: VersionRecord) -> Job:
     return structs.replace(
         job,
@@ -80,6 +94,7 @@ def open_round(
 ) -> tuple[Job, list[ShardHead]]:
     instances = interleave_domains(aggregators)
     owners = instances[: job.config.max_shard_count]
+    idle_since = max(round_.phase_started_at for round_ in [selecting, *job.ended_rounds[-1:]])
     round_ = advance_round(
         selecting,
         Phase.OPEN,
@@ -90,6 +105,8 @@ def open_round(
         deadline=now + job.config.deadline_seconds,
         invited_count=invited_count,
         shard_count=len(owners),
+        quorum=job.config.quorum,
+        selection_seconds=max(0.0, now - idle_since),
     )
     heads = [
         ShardHead(
@@ -105,19 +122,24 @@ def open_round(
 
 
 def advance_active_round(job: Job, active: Round, phase: Phase, now: float) -> Job:
-    round_ = advance_round(active, phase, now)
+    time_field = "closed_at" if phase is Phase.DRAINING else "sealed_at"
+    round_ = advance_round(active, phase, now, **{time_field: now})
     return structs.replace(update_selection(job, now), active_round=round_)
 
 
 def publish_round(
-    job: Job, active: Round, record: VersionRecord, progress: Progress, now: float
+    job: Job, active: Round, record: VersionRecord, progress: Progress, now: float, unix_time: float
 ) -> Job:
-    round_ = advance_round(active, Phase.PUBLISHED, now)
+    round_ = advance_round(active, Phase.PUBLISHED, now, ended_unix_time=unix_time)
     return _end_round(add_version(job, record), active, round_, progress)
 
 
-def abandon_round(job: Job, active: Round, reason: str, progress: Progress, now: float) -> Job:
-    round_ = advance_round(active, Phase.ABANDONED, now, abandon_reason=reason)
+def abandon_round(
+    job: Job, active: Round, reason: str, progress: Progress, now: float, unix_time: float
+) -> Job:
+    round_ = advance_round(
+        active, Phase.ABANDONED, now, abandon_reason=reason, ended_unix_time=unix_time
+    )
     return _end_round(job, active, round_, progress)
 
 

@@ -112,6 +112,8 @@ class VersionRecord(ExtensibleRecord, frozen=True):
     # The version was published after the backup that the job is restored from, and has no model.
     is_lost: bool = False
     privacy: PrivacyAccount | None = None
+    # Set by the transaction that publishes the version, from format 3 on. No blob depends on it.
+    published_unix_time: float | None = None
 
     @property
     def privacy_digest(self) -> str | None:

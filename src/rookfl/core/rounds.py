@@ -66,7 +66,15 @@ class Round(ExtensibleRecord, frozen=True):
     deadline: float = 0.0
     invited_count: int = 0
     shard_count: int = 0
+    # Release 0.3.0 records neither of these two, nor the three times that follow.
+    quorum: int | None = None
+    # The part of the selection that did not overlap the previous round.
+    selection_seconds: float | None = None
+    # When the round entered `DRAINING` and `SEALED`.
+    closed_at: float | None = None
+    sealed_at: float | None = None
     # The fields below are set when the round ends.
+    ended_unix_time: float | None = None
     update_count: int = 0
     abandon_reason: str | None = None
     outlier_counts: tuple[OutlierCount, ...] = ()

@@ -121,6 +121,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     # Those of the most recent operator commands, oldest first. `format_command_key` has all.
     idempotency_keys: tuple[str, ...] = ()
     blocked_reason: str | None = None
+    # Identifies each change of `state`, so that its observers record one event for it.
+    state_change_count: int = 0
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "format_version", self.config.format_version)

@@ -3,7 +3,8 @@
 import asyncio
 import dataclasses
 import logging
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
 
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage import records
@@ -25,7 +26,13 @@ _MAX_POLL_SECONDS = 0.25
 class ClusterView:
     """Runs one transaction at a time, so `snapshot` never moves backward."""
 
-    def __init__(self, store: MetadataStore, node: Node, timeout_seconds: float) -> None:
+    def __init__(
+        self,
+        store: MetadataStore,
+        node: Node,
+        timeout_seconds: float,
+        get_unix_time: Callable[[], float] = time.time,
+    ) -> None:
         self.node = node
         self.timeout_seconds = timeout_seconds
         self.poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
@@ -33,6 +40,8 @@ class ClusterView:
         self.events = SnapshotEvents()
         self.status = LocalStatus()
         self.clock = ClusterClock(asyncio.get_running_loop().time)
+        # Only for the times that operators read. No decision uses it.
+        self.get_unix_time = get_unix_time
         self.store = store
 
         self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
