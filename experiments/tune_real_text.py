@@ -19,6 +19,9 @@ ROUND_COUNT = 55
 BASELINE_GRID = [
     *itertools.product([12], [0.005, 0.02], [0.003, 0.03]),
     *itertools.product([24, 48], [0.01], [0.01, 0.05]),
+    (24, 0.02, 0.01),
+    (24, 0.02, 0.03),
+    (24, 0.04, 0.01),
 ]
 FEDADAM_SPACE = {
     "local_rate": (0.2, 0.8),

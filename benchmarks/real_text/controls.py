@@ -14,7 +14,7 @@ from testkit.virtual_job import VirtualJob
 
 RELEASE_CONFIG = downgrade_config(JobConfig())
 # Epochs, learning rate and weight decay. The run that is best on validation authors counts.
-BASELINE_SETTINGS = [(12, 0.02, 0.03)]
+BASELINE_SETTINGS = [(24, 0.02, 0.03), (48, 0.01, 0.01)]
 # Each key's value for the LSTM, then for the transformer.
 _FEDADAM_VALUES = {
     "local_rate": (0.457, 0.2),
