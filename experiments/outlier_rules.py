@@ -21,6 +21,7 @@ from benchmarks.generality.runs import LAST_VERSION_COUNT, ROUND_COUNT, create_j
 from benchmarks.generality.task import CaseTask
 from rookfl.core import outliers
 from rookfl.core.config import JobConfig
+from rookfl.core.publication import derive_rollback
 from testkit.cache import ensure_cache_directory
 from testkit.virtual_job import VirtualJob
 from testkit.workers import create_worker_pool
@@ -44,7 +45,7 @@ class UnnormalizedJob(VirtualJob):
         return structs.replace(plan, outlier_rule=rule)
 
 
-def run_variant(case, fault, rule):
+def run_variant(rule, fault, case):
     kind, _, ratio = fault.partition("=")
     task = CaseTask(case, "test") if kind == "none" else variants.FaultyTask(case, "test", kind)
     job_type = UnnormalizedJob if rule == "no-normalization" else VirtualJob
@@ -56,6 +57,10 @@ def run_variant(case, fault, rule):
         if ratio:
             stack.enter_context(mock.patch.object(variants, "_NOISE_RATIOS", [float(ratio)]))
         for round_id in range(1, ROUND_COUNT + 1):
+            if rule == "rollback" and round_id == ROUND_COUNT - LAST_VERSION_COUNT:
+                record = job.latest.record
+                restored = record.version, job.latest.blobs[record.model_digest]
+                job.set_latest(derive_rollback(record, job.manifest, job.config, *restored))
             accuracies += filter(None, [job.run_attempt(round_id).accuracies])
             causes.update({item.cause: item.count for item in job.last_round.outlier_counts})
             plan, updates = job.manifest.plan, job.manifest.updates
@@ -82,7 +87,7 @@ def run_variant(case, fault, rule):
 def main():
     seed, *lists, process_count = sys.argv[1:]
     patterns, faults, rules = (text.split(",") for text in lists)
-    runs = itertools.product(generate_cases(int(seed), patterns), faults, rules)
+    runs = itertools.product(rules, faults, generate_cases(int(seed), patterns))
     with ensure_cache_directory(), create_worker_pool(int(process_count)) as executor:
         for result in executor.map(run_variant, *zip(*runs, strict=True)):
             print(json.dumps(result), flush=True)
