@@ -64,6 +64,10 @@ def decode_flat_model(content: bytes) -> np.ndarray:
     return np.concatenate([tensors[name].ravel() for name in sorted(tensors)], dtype=np.float64)
 
 
+def _compute_norm(delta: np.ndarray) -> float:
+    return math.sqrt(np.einsum("i,i->", delta, delta, dtype=np.float64))
+
+
 def _map_in_threads(function: Callable, items: Sequence) -> list:
     with ThreadPoolExecutor(len(items)) as executor:
         return list(executor.map(function, items))
@@ -143,11 +147,10 @@ class ReferenceModel:
         )
 
         rule_errors = [error for _, errors in results for error in errors]
+        check_entry = self._create_verdict_check(plan)
         for outlier in manifest.outliers:
             delta = sent_updates[outlier.update_id].create_delta() * self._get_factors(plan)
-            norm = np.linalg.norm(delta.astype(np.float64))
-            base = self._get_scaled_parent(plan)
-            rule_errors += check_verdict(plan.outlier_rule, outlier, delta, norm, base)
+            rule_errors += check_entry(outlier, delta, _compute_norm(delta))
 
         self._set_parent(model)
         self._moments = moments
@@ -180,9 +183,12 @@ class ReferenceModel:
             factors[self._spans[name]] = factor
         return factors
 
-    def _get_scaled_parent(self, plan: RoundPlan) -> np.ndarray:
+    def _create_verdict_check(self, plan: RoundPlan) -> Callable[..., list[str]]:
+        """Return a function of an entry, its scaled delta and its norm. It skips frozen values."""
         factors = self._get_factors(plan)
-        return np.where(factors == 0, 0, self._parent) * factors
+        indices = slice(None) if factors.all() else factors != 0
+        rule, base = plan.outlier_rule, self._parent[indices] * factors[indices]
+        return lambda entry, delta, norm: check_verdict(rule, entry, delta[indices], norm, base)
 
     def _set_parent(self, model: bytes) -> None:
         self._tensors = dict(sorted(safetensors.numpy.load(model).items()))
@@ -217,17 +223,17 @@ class ReferenceModel:
         """Return the sum of `weight * rint(delta * scale)`, and entries that break the rule."""
         total = np.zeros_like(self._parent)
         factors = self._get_factors(plan)
-        base = self._get_scaled_parent(plan)
+        check_entry = self._create_verdict_check(plan)
         errors = []
         for entry in entries:
             sent = sent_updates[entry.update_id]
             delta = sent.create_delta()
             if plan.tensor_scales or self._config.privacy:
                 delta = delta * factors
-            norm = math.sqrt(np.einsum("i,i->", delta, delta, dtype=np.float64))
+            norm = _compute_norm(delta)
             ratio = plan.clip_norm / norm
             scale = plan.unit_scale * (ratio if plan.is_normalized else min(1.0, ratio))
-            errors += check_verdict(plan.outlier_rule, entry, delta, norm, base)
+            errors += check_entry(entry, delta, norm)
             example_count = min(sent.example_count, self._config.max_example_count)
             weight = _compute_correction_weight(plan, entry) * example_count
             if entry.weight != weight or weight <= 0:
