@@ -22,8 +22,6 @@ from rookfl.core.tensors import decode_tensors, encode_tensors
 
 COHORT_SIZE = 8
 ONES = encode_tensors({"w": np.ones(16, np.float32)})
-# Until then, a new job without devices still polls for them.
-SETTLING_SECONDS = 10
 
 
 async def create_jobs(operator, active_ids, inactive_ids, settings_size):
@@ -69,16 +67,22 @@ async def run_rounds(cluster, transport, job_id, round_count, training_seconds, 
 
 
 async def measure_rounds(
-    cluster, stored_count, active_count, settings_size, round_count, training_seconds
+    cluster,
+    stored_count,
+    active_count,
+    settings_size,
+    round_count,
+    training_seconds,
+    settling_seconds,
 ):
     job_ids = [f"job-{index}" for index in range(stored_count)]
     active_ids, meter = job_ids[:active_count], ServerMeter(cluster)
     async with HttpTransport() as transport:
         operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
         await create_jobs(operator, active_ids, job_ids[active_count:], settings_size)
-        await asyncio.sleep(SETTLING_SECONDS)
+        await asyncio.sleep(settling_seconds)
         idle_start = meter.get_cpu_seconds()
-        await asyncio.sleep(SETTLING_SECONDS)
+        await asyncio.sleep(settling_seconds)
         load_start = meter.get_cpu_seconds()
         delays = np.linspace(0, training_seconds, active_count, endpoint=False)
         durations = await asyncio.gather(
@@ -95,7 +99,7 @@ async def measure_rounds(
             is_verified &= np.allclose(model["w"], 1 + round_count)
     round_seconds = np.ravel(durations)
     return {
-        "idle_cores": round((load_start - idle_start) / SETTLING_SECONDS, 3),
+        "idle_cores": round((load_start - idle_start) / settling_seconds, 3),
         "cpu_seconds_per_round": round(cpu_seconds / (active_count * round_count), 4),
         "mean_round_seconds": round(statistics.fmean(round_seconds), 3),
         "max_round_seconds": round(round_seconds.max(), 3),
@@ -109,10 +113,12 @@ def run_benchmark(
     settings_size: int = 6000,
     round_count: int = 12,
     training_seconds: float = 2.0,
+    # A new job without devices polls for them during its first seconds.
+    settling_seconds: float = 10.0,
 ) -> None:
     with start_cluster(aggregator_count=3) as cluster:
         arguments = stored_count, active_count, settings_size, round_count, training_seconds
-        summary = uvloop.run(measure_rounds(cluster, *arguments))
+        summary = uvloop.run(measure_rounds(cluster, *arguments, settling_seconds))
     report_summary(summary)
 
 

@@ -40,6 +40,12 @@ def test_capacity_verifies_every_round(run_benchmark, options):
     assert "int4" in options or summary["floor_cpu_seconds"] > 0
 
 
+def test_many_jobs_verifies_every_active_job(run_benchmark):
+    sizes = "--stored-count 6 --active-count 2 --round-count 2"
+    _, summary = run_benchmark("many_jobs", f"{sizes} --training-seconds 0 --settling-seconds 0.5")
+    assert summary["mean_round_seconds"] > 0
+
+
 def test_scaling_round_is_verified_on_limited_links(run_benchmark):
     arguments = "--machine-count 3 --process-count 2 --load-process-count 1 --cohort-size 50"
     _, summary = run_benchmark("scaling", f"{arguments} --parameter-count 300000 --rounds 2")
