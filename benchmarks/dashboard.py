@@ -16,16 +16,21 @@ import typer
 from msgspec import structs
 
 from rookfl.coordinator import transitions
+from rookfl.coordinator.dashboard.archive import ARCHIVE_FILE, AttemptArchive, AttemptRecord
+from rookfl.coordinator.dashboard.archiver import AttemptArchiver
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
-from rookfl.coordinator.dashboard.page import DashboardPage
+from rookfl.coordinator.dashboard.page import DashboardPage, PageQuery
+from rookfl.coordinator.forecast import DiskForecaster
 from rookfl.core import manifest as manifests
 from rookfl.core.config import JobConfig
 from rookfl.core.evaluation import MetricMean, MetricSummary
 from rookfl.core.rounds import Phase, Round
 from rookfl.core.tensors import compute_digest
+from rookfl.server.activity import Attempt, RequestCounts, StratumCounts
 from rookfl.storage import records
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.disk_space import DiskSpace
 from rookfl.storage.transactions import Entry, MetadataStore, Reply
 from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
@@ -87,34 +92,76 @@ def write_versions(directory, version_count):
         yield manifests.VersionRecord(version, version, path.name, "", 0, None, None)
 
 
-async def measure_page(directory, versions):
-    job = transitions.create_job("model", "", JobConfig(), versions[0], 0)
-    rounds = [
-        Round(
-            record.version, Phase.PUBLISHED, 0, base_version=record.version - 1, invited_count=6000
-        )
-        for record in versions[-16:]
-    ]
-    values = {records.format_version_key("model", record.version): record for record in versions}
-    values[records.JOB_PREFIX + "model"] = structs.replace(
-        job, recent_versions=versions[-4:], ended_rounds=rounds
+def create_attempt(round_id):
+    counts = Attempt(
+        strata={
+            name: StratumCounts(1 + secrets.randbelow(400), secrets.randbelow(4096))
+            for name in STRATA
+        },
+        stratum_update_counts={name: secrets.randbelow(200) for name in STRATA},
+        requests={
+            f"aggregator-{n}:{secrets.token_hex(8)}": RequestCounts(900 + n) for n in range(6)
+        },
     )
+    round_ = Round(round_id, Phase.PUBLISHED, 0, base_version=round_id - 1, invited_count=6000)
+    return AttemptRecord("model", round_, counts, {})
+
+
+def measure_archive(path, attempt_count):
+    archive = AttemptArchive(path)
+    archive.write_records(map(create_attempt, range(1, attempt_count + 1)))
+    started_at = time.perf_counter()
+    for index in range(100):
+        archive.write_records([create_attempt(attempt_count + 1 + index)])
+    written_at = time.perf_counter()
+    for _ in range(100):
+        assert len(archive.read_records("model", 21 + secrets.randbelow(attempt_count), 20)) == 20
+    read_at = time.perf_counter()
+    archive.close()
+    print(
+        f"archive of {attempt_count} attempts: {10 * (written_at - started_at):.2f} ms per write, "
+        f"{10 * (read_at - written_at):.2f} ms per read of 20, "
+        f"{path.stat().st_size / (attempt_count + 100):.0f} bytes per attempt"
+    )
+
+
+async def measure_page(directory, versions, job_count):
+    job = transitions.create_job("model", "", JobConfig(), versions[0], 0)
+    rounds = [create_attempt(record.version).round for record in versions[-16:]]
+    values = {records.format_version_key("model", record.version): record for record in versions}
+    for job_id in ["model", *(f"other-{index}" for index in range(1, job_count))]:
+        values[records.JOB_PREFIX + job_id] = structs.replace(
+            job, job_id=job_id, recent_versions=versions[-4:], ended_rounds=rounds
+        )
     node = records.Node("coordinator-0", "coordinator-0:0", "coordinator", "", "", "")
+    values[records.NODE_PREFIX + node.name] = node
+    values[records.HEARTBEAT_PREFIX + node.name] = records.Heartbeat(
+        node.instance, 0.0, True, [], available_disk_bytes=10**12
+    )
     view = ClusterView(ReadOnlyStore(values), node, timeout_seconds=600)
     history = VersionHistory(view, VersionIndex(view.store, None), BlobStore(directory))
-    page = DashboardPage(view, ActivityMonitor(view, None, directory / "activity"), history)
+    monitor = ActivityMonitor(view, None, directory / "activity")
+    archive = AttemptArchive(directory / ARCHIVE_FILE)
+    archiver = AttemptArchiver(view, None, monitor.store, archive, DiskSpace(directory, 0))
+    page = DashboardPage(
+        view, monitor, history, archiver, DiskForecaster(view, BlobStore(directory))
+    )
     job = (await view.commit({}, {})).jobs["model"]
+    view.snapshot.live_nodes[node.instance] = node
     task = asyncio.create_task(history.run())
     initial_memory = psutil.Process().memory_info().rss
 
     async def time_request():
         started_at = time.perf_counter()
-        content = await page.render_content(None, None, is_operator=True)
+        content = await page.render_content(PageQuery("model"), is_operator=True)
         return 1000 * (time.perf_counter() - started_at), len(content)
 
     started_at, max_lag = time.perf_counter(), 0.0
     print(f"first request: {(await time_request())[0]:.0f} ms")
-    while len(history.get_summaries(job)) < len(versions):
+    series_id, offset = "", 0
+    while offset < len(versions):
+        series = history.get_series(job, series_id, offset)
+        series_id, offset = series.series_id, offset + len(series.summaries)
         due_at = time.perf_counter() + 0.05
         await asyncio.sleep(0.05)
         max_lag = max(max_lag, time.perf_counter() - due_at)
@@ -126,11 +173,16 @@ async def measure_page(directory, versions):
     task.cancel()
 
 
-def run_benchmark(version_count: Annotated[int, typer.Option(min=2)] = 3000):
+def run_benchmark(
+    version_count: Annotated[int, typer.Option(min=2)] = 3000,
+    job_count: int = 1,
+    attempt_count: int = 3000,
+):
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         versions = list(write_versions(directory, version_count))
-        asyncio.run(measure_page(directory, versions))
+        measure_archive(directory / ARCHIVE_FILE, attempt_count)
+        asyncio.run(measure_page(directory, versions, job_count))
         content = next((directory / "model" / "1").iterdir()).read_bytes()
     started_at = time.perf_counter()
     for _ in range(100):

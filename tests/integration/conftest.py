@@ -1,6 +1,7 @@
 import pytest
 
 from rookfl.client import HttpTransport
+from tests.integration.browser import open_tabs
 from tests.integration.harness import INITIAL_MODEL, Job, create_config
 
 
@@ -20,3 +21,15 @@ def create_job(cluster, transport):
         return job
 
     return create_shared_job
+
+
+@pytest.fixture
+async def pages():
+    """A browser tab at desktop size, and one at phone size."""
+    async with open_tabs() as tabs:
+        yield tabs
+
+
+@pytest.fixture
+def page(pages):
+    return pages[0]

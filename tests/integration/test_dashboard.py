@@ -3,16 +3,16 @@
 import asyncio
 import math
 import re
-import shutil
 import signal
 
 import pytest
-from playwright.async_api import async_playwright, expect
+from playwright.async_api import expect
 
 from rookfl.client import issue_device_token
 from rookfl.coordinator.dashboard.monitor import ACTIVITY_FILE
 from rookfl.core.privacy.config import PrivacyConfig
 from rookfl.protocol.device import METRICS_HEADER, UPDATE_PATH
+from tests.integration.browser import expect_funnel, locate_node, open_job, sign_in
 from tests.integration.harness import (
     WAIT_TIMEOUT_SECONDS,
     Job,
@@ -24,51 +24,10 @@ from tests.waiting import wait_until
 
 DELTA = {"a": [1, 1], "b": [1]}
 
-expect.set_options(timeout=1000 * WAIT_TIMEOUT_SECONDS)
-
-
-@pytest.fixture
-async def page():
-    """A browser tab. The test fails on a script error or a violation of the security policy."""
-    executable = shutil.which("chromium")
-    assert executable, "these tests need chromium on PATH"
-    async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=executable)
-        tab = await browser.new_page()
-        tab.set_default_timeout(1000 * WAIT_TIMEOUT_SECONDS)
-        messages, script_errors = [], []
-        tab.on("console", lambda message: messages.append(message.text))
-        tab.on("pageerror", lambda error: script_errors.append(error))
-        yield tab
-        await browser.close()
-    assert script_errors == []
-    assert [text for text in messages if "Content Security Policy" in text] == []
-
-
-async def sign_in(page, url, token):
-    await page.goto(url)
-    await page.get_by_label("Token").fill(token)
-    await page.get_by_role("button", name="Sign in").click()
-
-
-async def open_job(page, job, operator_url=None):
-    url = f"{operator_url or job.cluster.operator_urls[0]}/dashboard/?job={job.job_id}"
-    await sign_in(page, url, job.cluster.monitoring_token)
-
-
-async def expect_funnel(page, counts):
-    for label, count in counts.items():
-        row = page.locator("#funnel tr", has=page.get_by_role("rowheader", name=label, exact=True))
-        await expect(row.locator("strong")).to_have_text(str(count))
-
 
 async def download_model(device):
     url = device.assignment.model.url
     assert (await send_request(device.transport, "GET", url, device.token)).status == 200
-
-
-def locate_node(page, name):
-    return page.locator("#nodes tr", has_text=name).locator(".pill")
 
 
 async def test_sign_in_refuses_a_device_token_and_puts_no_token_in_a_url(cluster, page):
@@ -84,7 +43,10 @@ async def test_sign_in_refuses_a_device_token_and_puts_no_token_in_a_url(cluster
     await expect(page.locator("#nodes tbody .pill")).to_have_text(["ready"] * 6)
     await page.reload()
     await expect(page.locator("#nodes")).to_be_visible()
-    assert all(re.fullmatch(re.escape(base_url) + r"/(dashboard/[a-z.]*)?", url) for url in urls)
+    query_pattern = r"(\?job=[\w-]+(&series_id=[0-9a-f]{0,16}&offset=\d+)?)?"
+    url_pattern = re.escape(base_url) + r"/(dashboard/(vendor/)?[a-z.]*)?" + query_pattern
+    assert all(re.fullmatch(url_pattern, url) for url in urls)
+    assert not any(token in url for url in urls for token in (device_token, cluster.operator_token))
     assert await page.context.cookies() == []
 
     await page.get_by_role("button", name="Sign out").click()
@@ -183,8 +145,9 @@ async def test_versions_strata_rollback_and_job_state(create_job, page):
         ]
         assert [reply.status for reply in await asyncio.gather(*uploads)] == [200, 200]
         await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
-    await open_job(page, job)
-    await expect(page.locator("#charts circle")).to_have_count(2)
+    await open_job(page, job, query="&jobs=all")
+    chart = page.locator("metric-chart[data-metric=accuracy]")
+    await expect(chart.locator("output")).to_contain_text("version 1")
     url = job.cluster.operator_urls[0] + "/metrics"
     reply = await send_request(job.transport, "GET", url, job.cluster.monitoring_token)
     accuracy = re.search(rf'job_id="{job.job_id}",metric="accuracy"}} (.+)', reply.body.decode())[1]
@@ -193,8 +156,10 @@ async def test_versions_strata_rollback_and_job_state(create_job, page):
     await job.operator.pause_job(job.job_id)
 
     # (3 * 0.1 + 0.5) / 4 and (3 * 0.5 + 0.9) / 4, each measured on the round's base version.
-    await expect(page.locator("#charts circle")).to_have_text(["version 0: 0.2", "version 1: 0.6"])
-    await expect(page.locator("#charts .rollback")).to_have_text("version 3 restored version 1")
+    await expect(chart.locator("output")).to_have_text("version 1: 0.6")
+    await chart.get_by_role("spinbutton").fill("0")
+    await expect(chart.locator("output")).to_have_text("version 0: 0.2")
+    await expect(chart.locator(".rollbacks")).to_have_text("Dashed: version 3 restored version 1")
     await expect(page.locator("#charts")).to_contain_text("No published round has loss")
     await expect(page.locator("#summary")).to_contain_text("Paused")
     await page.get_by_role("link", name="Round 1", exact=True).click()
@@ -216,13 +181,16 @@ async def test_private_job_shows_its_statistics_only_to_an_operator(create_job, 
     await sign_in(
         page, f"{cluster.operator_urls[0]}/dashboard/?job={job.job_id}", cluster.operator_token
     )
-    await expect(page.locator("#charts circle")).to_have_text("version 0: 0.625")
+    await expect(page.locator("#charts output").first).to_have_text("version 0: 0.625")
     await expect(page.locator("#strata")).to_contain_text("und/0")
 
     await page.get_by_role("button", name="Sign out").click()
     await open_job(page, job)
     await expect(page.locator("#privacy")).to_contain_text("epsilon 5 of 5 at delta 1e-08, 1 of 1")
     assert not re.search(r"0\.625|und/0", await page.content())
+    url = f"{cluster.operator_urls[0]}/dashboard/series?job={job.job_id}"
+    reply = await send_request(job.transport, "GET", url, cluster.monitoring_token)
+    assert reply.json["summaries"] == []
     url = cluster.operator_urls[0] + "/metrics"
     metrics = (
         await send_request(job.transport, "GET", url, cluster.monitoring_token)

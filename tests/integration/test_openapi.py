@@ -111,6 +111,7 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     await second.abort_update()
     await job.wait_for_values(1)
     await first.client.get_latest_version()
+    await client.list_rounds(job_id, 2, 1, "published")
     record = await client.get_version(job_id, 1)
     manifest = json.loads(await client.get_blob(job_id, 1, record.manifest_digest))
     validate_value(manifest, {"$ref": "#/components/schemas/Manifest"})

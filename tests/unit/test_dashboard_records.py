@@ -1,15 +1,12 @@
 from dataclasses import replace
 
 import msgspec
-import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.coordinator.dashboard.activity_store import MAX_EVENT_COUNT, ActivityStore
-from rookfl.coordinator.dashboard.attempts import list_strata
-from rookfl.coordinator.dashboard.charts import MAX_POINT_COUNT, create_chart
 from rookfl.coordinator.dashboard.events import find_changes
-from rookfl.coordinator.dashboard.history import VersionSummary
+from rookfl.coordinator.dashboard.strata import list_strata
 from rookfl.server.activity import Activity, Attempt, Event, RequestCounts, StratumCounts
 from rookfl.storage.records import Heartbeat, Node
 from rookfl.storage.snapshot import Snapshot
@@ -101,27 +98,3 @@ def test_weights_restore_the_invited_shares():
         for row in list_strata(attempt, None)
     ]
     assert shares == [("fast", 0.75, 60 / 65, 0.75), ("slow", 0.25, 5 / 65, 0.25)]
-
-
-def create_summaries(values):
-    return [
-        msgspec.convert(
-            {"version": version, "evaluation": {"loss": {"mean": value}}}, VersionSummary
-        )
-        for version, value in enumerate(values, 1)
-    ]
-
-
-@given(st.lists(st.floats(-1e30, 1e30), min_size=1, max_size=20))
-def test_chart_stays_within_its_axes(values):
-    chart = create_chart("loss", create_summaries(values))
-    assert all(0 <= point.x <= 100 and 0 <= point.y <= 100 for point in chart.points)
-    labels = [label for _, label in chart.y_ticks]
-    assert 2 <= len(labels) == len(set(labels)) <= 8
-
-
-def test_long_history_is_averaged_and_keeps_the_latest_value():
-    chart = create_chart("loss", create_summaries(range(3000)))
-    assert len(chart.points) == MAX_POINT_COUNT
-    assert chart.points[0].label == "mean of versions 0 to 9: 4.5"
-    assert (chart.latest_version, chart.latest_value) == (2999, pytest.approx(2999))

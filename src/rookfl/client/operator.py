@@ -4,7 +4,7 @@ import asyncio
 import secrets
 from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Protocol, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 import aiohttp
 import msgspec
@@ -14,6 +14,7 @@ from rookfl.client.transport import Transport
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import Manifest, VersionRecord, decode_manifest
 from rookfl.core.migrations import import_record
+from rookfl.core.rounds import Phase, Round
 from rookfl.core.unknown_fields import Fields
 from rookfl.protocol import administration
 from rookfl.protocol import operator as wire
@@ -170,6 +171,19 @@ class OperatorClient:
             "POST", path, object, self._retry_timeout_seconds, body=msgspec.json.encode(request)
         )
         return await self.get_job(job_id)
+
+    async def list_rounds(
+        self,
+        job_id: str,
+        before_round_id: int | None = None,
+        count: int = wire.DEFAULT_LIST_COUNT,
+        phase: Phase | None = None,
+    ) -> list[Round]:
+        """Return the last `count` ended attempts below `before_round_id`, newest first."""
+        parameters = {"before": before_round_id, "count": count, "phase": phase}
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        path = format_job_path(wire.ROUNDS_PATH, job_id)
+        return await self._get_message(f"{path}?{query}", list[Round])
 
     async def get_version(self, job_id: str, version: int) -> VersionRecord:
         path = format_job_path(wire.VERSION_PATH, job_id, version=version)

@@ -24,7 +24,7 @@ from rookfl.server.http import create_json_response, create_token_middleware, se
 from rookfl.server.listener import READY_PATH
 from rookfl.server.runtime import create_runtime
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.peers import GetActivity, PeerRequest
+from rookfl.storage.peers import GetActivity, GetAttempts, PeerRequest
 from rookfl.storage.view import ClusterView
 
 
@@ -45,13 +45,15 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
         disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
         history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
-        monitoring = Monitoring(runtime, history, disk_collector)
+        monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
         is_compiled = asyncio.Event()
 
         async def handle_peer_request(request: PeerRequest) -> bytes:
             if isinstance(request, GetActivity):
                 activity = monitoring.activity.store.get_activity(request.sequence)
                 return msgspec.msgpack.encode(activity)
+            if isinstance(request, GetAttempts):
+                return await monitoring.archiver.encode_batch(request)
             return await coordinator.handle_peer_request(request)
 
         async def get_readiness(request: web.Request) -> web.Response:

@@ -9,6 +9,7 @@ import msgspec
 
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import Manifest, VersionRecord
+from rookfl.core.rounds import Phase, Round
 from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY
 from rookfl.protocol import administration as admin
 from rookfl.protocol import device, operator
@@ -49,6 +50,15 @@ _UPLOAD = [
 ]
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
 _FIRST = [_describe_parameter(admin.FIRST_VERSION_PARAMETER, "query", _COUNT, False)]
+_ROUND_QUERY = [
+    _describe_parameter("before", "query", _COUNT, False),
+    _describe_parameter(
+        "count", "query", _COUNT | {"minimum": 1, "maximum": operator.MAX_LIST_COUNT}, False
+    ),
+    _describe_parameter(
+        "phase", "query", _TEXT | {"enum": [Phase.PUBLISHED, Phase.ABANDONED]}, False
+    ),
+]
 _RANGE = [_describe_parameter(name, "header", _TEXT, False) for name in ("Range", "If-Range")]
 _KEY = [_describe_parameter(operator.IDEMPOTENCY_KEY_HEADER, "header", _TEXT, False)]
 
@@ -93,6 +103,7 @@ _OPERATOR_OPERATIONS = [
         "archiveManifests", "post", operator.ARCHIVE_PATH, JobStatus, operator.Archive, _KEY
     ),
     _Operation("deleteJob", "delete", operator.JOB_PATH, Json, None, _KEY),
+    _Operation("listRounds", "get", operator.ROUNDS_PATH, list[Round], None, _ROUND_QUERY),
     _Operation("getVersion", "get", operator.VERSION_PATH, VersionRecord),
     _Operation("getBlob", "get", operator.BLOB_PATH, bytes),
     _Operation("removeNode", "delete", admin.NODE_PATH, Json),

@@ -1,14 +1,15 @@
 """Paths and JSON messages of the operator API (docs/protocol.md)."""
 
 import re
-from typing import Literal
+from datetime import UTC, datetime
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from rookfl.core.config import JobConfig
 from rookfl.core.manifest import VersionRecord
 from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
-from rookfl.core.rounds import Progress, Round
+from rookfl.core.rounds import Phase, Progress, Round
 from rookfl.core.settings import PositiveInt, Settings
 from rookfl.protocol.device import NonNegativeInt
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -27,6 +28,7 @@ PRUNE_PATH = "/v1/jobs/{job_id}/prune"
 ARCHIVE_PATH = "/v1/jobs/{job_id}/archive"
 PIN_PATH = "/v1/jobs/{job_id}/pin"
 UNPIN_PATH = "/v1/jobs/{job_id}/unpin"
+ROUNDS_PATH = "/v1/jobs/{job_id}/rounds"
 VERSION_PATH = "/v1/jobs/{job_id}/versions/{version}"
 BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
 
@@ -34,6 +36,11 @@ BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
 
 JOB_ID_PATTERN = r"[a-z0-9][a-z0-9_-]{0,62}"
+
+DEFAULT_LIST_COUNT = 20
+MAX_LIST_COUNT = 1000
+# Operators are warned of a lower `DiskForecast.seconds_until_full`.
+DISK_WARNING_SECONDS = 30 * 86_400
 
 Role = Literal["coordinator", "aggregator"]
 JobState = Literal["running", "blocked", "paused", "stopped", "finished"]
@@ -57,6 +64,14 @@ class Archive(Settings, frozen=True):
     before_version: PositiveInt
     # That of the last stored manifest. It names all earlier ones through its parents.
     manifest_digest: str
+
+
+class RoundQuery(Settings, frozen=True):
+    """The query of `ROUNDS_PATH`: the last `count` ended rounds with an ID below `before`."""
+
+    before: NonNegativeInt | None = None
+    count: Annotated[int, Meta(ge=1, le=MAX_LIST_COUNT)] = DEFAULT_LIST_COUNT
+    phase: Phase | None = None
 
 
 class DiskForecast(Struct, frozen=True):
@@ -116,6 +131,13 @@ class ClusterStatus(Struct, frozen=True):
     nodes: list[NodeStatus]
     # By job ID: why the answering coordinator cannot decode the job's records.
     unreadable_jobs: dict[str, str] = {}
+
+
+def format_unix_time(unix_time: float | None) -> str:
+    """Return the time in UTC. Records of release 0.3.0 have none."""
+    if unix_time is None:
+        return "unknown"
+    return f"{datetime.fromtimestamp(unix_time, UTC):%Y-%m-%dT%H:%M:%SZ}"
 
 
 def parse_job_id(text: str) -> str:

@@ -53,6 +53,8 @@ class Attempt(Struct):
     stratum_update_counts: dict[str, int] = msgspec.field(default_factory=dict)
     # By instance, so that the counts of an aggregator outlive its process.
     requests: dict[str, RequestCounts] = msgspec.field(default_factory=dict)
+    # The cluster time at which a coordinator first saw a quorum of committed updates.
+    quorum_reached_at: float | None = None
 
     def get_download_count(self) -> int:
         return sum(counts.download_count for counts in self.requests.values())
@@ -109,6 +111,9 @@ def merge_attempts(first: Attempt, second: Attempt) -> Attempt:
             first.stratum_update_counts, second.stratum_update_counts
         ),
         requests=requests,
+        quorum_reached_at=min(
+            filter(None, (first.quorum_reached_at, second.quorum_reached_at)), default=None
+        ),
     )
 
 

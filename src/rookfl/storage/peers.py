@@ -99,6 +99,13 @@ class GetActivity(Struct, frozen=True, tag=True):
     sequence: int
 
 
+class GetAttempts(Struct, frozen=True, tag=True):
+    """To a coordinator, for the archived attempts after `sequence`, or all if its ID differs."""
+
+    archive_id: str
+    sequence: int
+
+
 PeerRequest = (
     GetBlob
     | PutBlob
@@ -110,6 +117,7 @@ PeerRequest = (
     | GetCandidates
     | ReadState
     | GetActivity
+    | GetAttempts
 )
 
 

@@ -2,12 +2,14 @@
 
 import typer
 
-from rookfl.cli.job import control, retention, status, versions
+from rookfl.cli.job import control, history, retention, status, versions
 
 app = typer.Typer(help="Create, control and inspect training jobs.", no_args_is_help=True)
 app.command("create")(control.create_job)
 app.command("list")(status.list_jobs)
 app.command("status")(status.print_status)
+app.command("rounds")(history.list_rounds)
+app.command("versions")(history.list_versions)
 app.command("wait")(status.wait_for_version)
 app.command("pause")(control.pause_job)
 app.command("resume")(control.resume_job)

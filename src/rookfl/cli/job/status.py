@@ -16,13 +16,12 @@ from rookfl.cli.output import create_progress, format_size, print_json
 from rookfl.core.evaluation import format_invalid_values
 from rookfl.core.outlier_records import OutlierCount
 from rookfl.core.privacy.config import format_budget
-from rookfl.protocol.operator import DiskForecast, JobStatus
+from rookfl.protocol.operator import DISK_WARNING_SECONDS, DiskForecast, JobStatus, format_unix_time
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
 
 _PRINTED_ROUND_COUNT = 10
-_WARNING_SECONDS = 30 * 86_400
 
 
 @operator_command
@@ -97,6 +96,8 @@ def print_job(job: JobStatus, as_json: bool) -> None:
         return
     print(f"Job      {job.job_id}")
     print(f"Version  {job.latest.version} (model digest {job.latest.model_digest})")
+    if job.latest.published_unix_time:
+        print(f"         published at {format_unix_time(job.latest.published_unix_time)}")
     print(f"Cohort   {job.config.cohort_size} devices, quorum {job.config.quorum}")
     print(f"State    {_format_state(job)}")
     _print_outliers(job.progress.outlier_counts)
@@ -141,7 +142,11 @@ def _print_storage(job: JobStatus) -> None:
 
 def warn_of_full_disk(job: JobStatus) -> None:
     disk = job.disk
-    if disk and disk.seconds_until_full is not None and disk.seconds_until_full < _WARNING_SECONDS:
+    if (
+        disk
+        and disk.seconds_until_full is not None
+        and disk.seconds_until_full < DISK_WARNING_SECONDS
+    ):
         typer.echo(
             f"warning: {_format_exhaustion(disk)}; set [retention], round_interval_seconds or "
             "max_version, or lower verifiable_version_count",

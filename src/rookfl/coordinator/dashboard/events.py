@@ -46,9 +46,12 @@ def _find_node_changes(
 
 
 def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterator[Change]:
-    job = after.jobs[job_id]
-    if job.state != before.jobs[job_id].state:
+    previous, job = before.jobs[job_id], after.jobs[job_id]
+    if job.state != previous.state or job.state_change_count > previous.state_change_count:
         key = f"job/{job_id}/{job.state}/{job.last_round_id}"
+        # A node of format 2 drops the count, and derives the key above.
+        if after.format_version >= 3:
+            key = f"job/{job_id}/{job.state}/{job.salt_digest[:16]}/{job.state_change_count}"
         message = f"job {job_id} is {job.state} at version {job.latest.version}"
         if job.blocked_reason:
             message += f": {job.blocked_reason}"

@@ -2,14 +2,15 @@
 
 import asyncio
 import contextlib
-import itertools
-from collections.abc import Sized
+import logging
+import secrets
 from dataclasses import dataclass, field
 
 import msgspec
 from async_lru import alru_cache
-from msgspec import Struct
+from msgspec import Raw, Struct
 
+from rookfl.coordinator.dashboard.series import summarize_version
 from rookfl.core.evaluation import Evaluation
 from rookfl.core.manifest import VersionRecord, decode_manifest
 from rookfl.core.round_statistics import RoundStatistics, compute_round_statistics
@@ -19,20 +20,19 @@ from rookfl.storage.records import Job
 from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
 
+logger = logging.getLogger(__name__)
+
 _BATCH_SIZE = 16
 _CACHE_SIZE = 64
+_MAX_PAGE_SIZE = 2000
 
 
-class _OverallMean(Struct, frozen=True):
-    mean: float
+class SeriesPage(Struct, frozen=True):
+    """Part of an append-only list of `VersionSummary`. A new `series_id` starts a new list."""
 
-
-class VersionSummary(Struct, frozen=True):
-    """The fields of a manifest that are kept for every version. Decoding skips the updates."""
-
-    version: int
-    rollback_version: int | None = None
-    evaluation: dict[str, _OverallMean] = msgspec.field(default_factory=dict)
+    series_id: str
+    summaries: list[Raw]
+    remaining_count: int
 
 
 @dataclass(frozen=True)
@@ -44,8 +44,11 @@ class VersionDetails:
 
 @dataclass
 class _JobHistory:
-    summaries: dict[int, VersionSummary] = field(default_factory=dict)
-    records: dict[int, VersionRecord] = field(default_factory=dict)
+    series_id: str = field(default_factory=lambda: secrets.token_hex(8))
+    # In the order in which they were read.
+    summaries: list[Raw] = field(default_factory=list)
+    manifest_digests: dict[int, str] = field(default_factory=dict)
+    unread_records: dict[int, VersionRecord] = field(default_factory=dict)
 
 
 class VersionHistory:
@@ -61,29 +64,38 @@ class VersionHistory:
         self._load_details = alru_cache(_CACHE_SIZE)(self._read_details)
         view.events.job_listeners.append(self._discard_history)
 
-    def get_summaries(self, job: Job) -> list[VersionSummary]:
-        """Return the summaries read so far, oldest first, and request the missing ones."""
-        summaries = self._jobs.setdefault(job.job_id, _JobHistory()).summaries
-        if count_unread_versions(job, summaries) and job.job_id not in self._pending_job_ids:
+    def get_series(self, job: Job, series_id: str, offset: int) -> SeriesPage:
+        """Return the summaries after the caller's first `offset`, and request the unread ones."""
+        history = self._jobs.setdefault(job.job_id, _JobHistory())
+        version_count = job.latest.version + 1 - job.first_manifest_version
+        if len(history.summaries) < version_count and job.job_id not in self._pending_job_ids:
             self._pending_job_ids.add(job.job_id)
             self._requested.put_nowait(job.job_id)
-        return [summaries[version] for version in sorted(summaries)]
+        start = offset if series_id == history.series_id else 0
+        summaries = history.summaries[start : start + _MAX_PAGE_SIZE]
+        return SeriesPage(history.series_id, summaries, version_count - start - len(summaries))
 
     async def load_details(self, job: Job, version: int) -> VersionDetails | None:
         """Return None if this coordinator does not have the manifest yet."""
-        known_records = self._jobs.get(job.job_id, _JobHistory()).records
-        record = next((r for r in job.recent_versions if r.version == version), None)
-        if record := record or known_records.get(version):
+        digest = next(
+            (r.manifest_digest for r in job.recent_versions if r.version == version), None
+        )
+        if digest is None and job.job_id in self._jobs:
+            digest = self._jobs[job.job_id].manifest_digests.get(version)
+        if digest:
             with contextlib.suppress(FileNotFoundError):
-                return await self._load_details(job.job_id, record)
+                return await self._load_details(job.create_blob_id(version, digest))
         return None
 
     async def run(self) -> None:
         while True:
             job_id = await self._requested.get()
-            with contextlib.suppress(ProtocolError):
-                if job := self._view.snapshot.jobs.get(job_id):
-                    await self._read_summaries(job, self._jobs.get(job_id, _JobHistory()))
+            job, history = self._view.snapshot.jobs.get(job_id), self._jobs.get(job_id)
+            try:
+                if job and history:
+                    await self._read_summaries(job, history)
+            except (ProtocolError, OSError, msgspec.DecodeError) as error:
+                logger.warning("cannot read the manifests of job %s: %s", job_id, error)
             self._pending_job_ids.remove(job_id)
 
     def _discard_history(self, job_id: str, before: Job | None, after: Job | None) -> None:
@@ -91,41 +103,37 @@ class VersionHistory:
             self._jobs.pop(job_id, None)
 
     async def _read_summaries(self, job: Job, history: _JobHistory) -> None:
-        history.records |= {record.version: record for record in job.recent_versions}
-        if count_unread_versions(job, history.records):
-            numbers = itertools.count(job.first_manifest_version)
-            first_version = next(number for number in numbers if number not in history.records)
+        first_version = job.first_manifest_version + len(history.manifest_digests)
+        records = [record for record in job.recent_versions if record.version >= first_version]
+        if first_version < job.recent_versions[0].version:
             records = await self._versions.read_all_versions(job, first_version)
-            history.records |= {record.version: record for record in records}
-        missing = sorted(history.records.keys() - history.summaries.keys(), reverse=True)
-        for start in range(0, len(missing), _BATCH_SIZE):
-            batch = [history.records[version] for version in missing[start : start + _BATCH_SIZE]]
-            history.summaries |= await asyncio.to_thread(self._decode_summaries, job.job_id, batch)
+        history.manifest_digests |= {record.version: record.manifest_digest for record in records}
+        history.unread_records |= {record.version: record for record in records}
+        unread_records = list(reversed(history.unread_records.values()))
+        for start in range(0, len(unread_records), _BATCH_SIZE):
+            batch = unread_records[start : start + _BATCH_SIZE]
+            summaries = await asyncio.to_thread(self._encode_summaries, job, batch)
+            for version, summary in summaries.items():
+                history.summaries.append(summary)
+                del history.unread_records[version]
 
-    def _decode_summaries(
-        self, job_id: str, records: list[VersionRecord]
-    ) -> dict[int, VersionSummary]:
-        return {
-            record.version: msgspec.json.decode(content, type=VersionSummary)
-            for record in records
-            if (content := self._read_manifest(job_id, record))
-        }
+    def _encode_summaries(self, job: Job, records: list[VersionRecord]) -> dict[int, Raw]:
+        summaries = {}
+        for record in records:
+            blob_id = job.create_blob_id(record.version, record.manifest_digest)
+            if content := self._store.read_blob(blob_id):
+                summary = summarize_version(record, content)
+                summaries[record.version] = Raw(msgspec.json.encode(summary))
+        return summaries
 
-    async def _read_details(self, job_id: str, record: VersionRecord) -> VersionDetails:
+    async def _read_details(self, blob_id: BlobId) -> VersionDetails:
         def decode_details() -> VersionDetails:
-            content = self._read_manifest(job_id, record)
+            content = self._store.read_blob(blob_id)
             if content is None:
-                raise FileNotFoundError(record.manifest_digest)
+                raise FileNotFoundError(blob_id.digest)
             manifest = decode_manifest(content)
             plan = manifest.plan
             statistics = compute_round_statistics(plan, manifest.updates) if plan else None
             return VersionDetails(statistics, manifest.evaluation)
 
         return await asyncio.to_thread(decode_details)
-
-    def _read_manifest(self, job_id: str, record: VersionRecord) -> bytes | None:
-        return self._store.read_blob(BlobId(job_id, record.version, record.manifest_digest))
-
-
-def count_unread_versions(job: Job, read_versions: Sized) -> int:
-    return max(0, job.latest.version + 1 - job.first_manifest_version - len(read_versions))

@@ -79,6 +79,8 @@ class ActivityMonitor:
                 update_counts = snapshot.get_stratum_update_counts(job_id)
                 abort_count = snapshot.get_progress(job_id).abort_count
                 attempt = Attempt(abort_count, stratum_update_counts=update_counts)
+                if update_counts.total() >= snapshot.jobs[job_id].config.quorum:
+                    attempt.quorum_reached_at = self._view.clock.get_time()
                 self.store.merge_attempt((job_id, heads[0].round_id), attempt)
 
     def _count_ended_rounds(self, before: Snapshot, after: Snapshot) -> None:
@@ -92,7 +94,7 @@ class ActivityMonitor:
         self.event_counts[change.kind] += 1
         logger.info("%s", change.message, extra={"event": change.kind})
         now = self._view.clock.get_time()
-        event = Event(change.kind, change.message, time.time(), now, change.job_id)
+        event = Event(change.kind, change.message, self._view.get_unix_time(), now, change.job_id)
         self.store.merge_event(change.key, event)
 
     async def _record_plans(self) -> None:

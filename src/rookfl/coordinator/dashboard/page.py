@@ -1,28 +1,74 @@
 """Renders the dashboard from local state alone, so it also works without an etcd majority."""
 
 import time
-from datetime import UTC, datetime
+from operator import attrgetter
+from typing import Literal
+from urllib.parse import urlencode
 
 import jinja2
+import msgspec
+from msgspec import Struct
 
-from rookfl.coordinator.dashboard.attempts import create_funnel, list_strata
-from rookfl.coordinator.dashboard.charts import create_chart
-from rookfl.coordinator.dashboard.history import VersionHistory, count_unread_versions
+from rookfl.coordinator.dashboard.archiver import AttemptArchiver
+from rookfl.coordinator.dashboard.attempts import STAGE_NAMES, Funnel, create_funnel
+from rookfl.coordinator.dashboard.health import list_job_health, list_low_disk_names
+from rookfl.coordinator.dashboard.history import SeriesPage, VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
+from rookfl.coordinator.dashboard.series import compute_group_means
+from rookfl.coordinator.dashboard.strata import list_strata
+from rookfl.coordinator.forecast import DiskForecaster
 from rookfl.core.privacy.config import format_budget
 from rookfl.core.rounds import Phase
-from rookfl.server.activity import Attempt, Event, list_recent_rounds
+from rookfl.core.selection import BUILT_IN_ATTRIBUTES
+from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.operator import DISK_WARNING_SECONDS, format_unix_time
 from rookfl.storage.records import Job
 from rookfl.storage.view import ClusterView
+
+_ATTEMPTS_PER_PAGE = 20
+
+
+class PageQuery(Struct, frozen=True):
+    """The URL's parameters. They hold the whole selection, so that a link reproduces the view."""
+
+    job: str | None = None
+    round: int | None = None
+    # These two select the listed attempts.
+    before: int | None = None
+    phase: Phase | None = None
+    # The attribute by which strata are totalled.
+    group: str | None = None
+    sort: Literal[
+        "name",
+        "completion_rate",
+        "update_count",
+        "invited_share",
+        "surviving_share",
+        "weighted_share",
+    ] = "invited_share"
+    order: Literal["ascending", "descending"] = "descending"
+    jobs: Literal["first", "all"] = "first"
+
+    def format_link(self, **changes: object) -> str:
+        fields = msgspec.structs.asdict(self) | changes
+        defaults = msgspec.structs.asdict(PageQuery())
+        return "?" + urlencode({key: v for key, v in fields.items() if v != defaults[key]})
 
 
 class DashboardPage:
     def __init__(
-        self, view: ClusterView, monitor: ActivityMonitor, history: VersionHistory
+        self,
+        view: ClusterView,
+        monitor: ActivityMonitor,
+        history: VersionHistory,
+        archiver: AttemptArchiver,
+        forecaster: DiskForecaster,
     ) -> None:
         self._view = view
         self._monitor = monitor
         self._history = history
+        self._archiver = archiver
+        self._forecaster = forecaster
         environment = jinja2.Environment(
             loader=jinja2.PackageLoader(__package__),
             autoescape=True,
@@ -33,23 +79,30 @@ class DashboardPage:
         environment.filters |= {
             "number": "{:,}".format,
             "percent": "{:.1%}".format,
-            "significant": "{:.4g}".format,
             "duration": _format_duration,
-            "timestamp": lambda value: f"{datetime.fromtimestamp(value, UTC):%b %d %H:%M:%S}",
+            "timestamp": format_unix_time,
         }
-        environment.globals["format_budget"] = format_budget
+        environment.globals.update(
+            format_budget=format_budget,
+            stage_names=STAGE_NAMES,
+            disk_warning_seconds=DISK_WARNING_SECONDS,
+        )
         self._template = environment.get_template("content.html")
 
-    async def render_content(
-        self, job_id: str | None, round_id: int | None, is_operator: bool
-    ) -> str:
-        """Return the page's sections. The default job is the first that is running."""
+    def get_series(self, job_id: str, series_id: str, offset: int, is_operator: bool) -> SeriesPage:
+        job = self._view.snapshot.jobs.get(job_id)
+        if job is None or _is_restricted(job, is_operator):
+            return SeriesPage("", [], 0)
+        return self._history.get_series(job, series_id, offset)
+
+    async def render_content(self, query: PageQuery, is_operator: bool) -> str:
+        """Return the page's sections. The default job is the most urgent one."""
         view, monitor = self._view, self._monitor
-        snapshot = view.snapshot
-        jobs = sorted(snapshot.jobs.values(), key=lambda job: (job.state != "running", job.job_id))
-        job = next((job for job in jobs if job_id in (None, job.job_id)), None)
-        events = sorted(monitor.store.events.values(), key=lambda event: event.unix_time)
+        snapshot, now = view.snapshot, view.clock.get_time()
         age = None if monitor.observed_at is None else time.monotonic() - monitor.observed_at
+        jobs = list_job_health(snapshot, now)
+        health = next((item for item in jobs if query.job in (None, item.job_id)), None)
+        job = snapshot.jobs.get(health.job_id) if health else None
         return self._template.render(
             node=view.node,
             snapshot=snapshot,
@@ -57,53 +110,76 @@ class DashboardPage:
             is_stale=age is None or age > view.timeout_seconds,
             ready_nodes=snapshot.get_ready_nodes(),
             reachable_instances=monitor.reachable_instances,
-            now=view.clock.get_time(),
-            events=events,
+            low_disk_names=list_low_disk_names(snapshot),
+            now=now,
+            events=sorted(monitor.store.events.items(), key=lambda item: -item[1].unix_time),
             jobs=jobs,
+            health=health,
             job=job,
-            # The means and the counts by stratum of a private job have no noise.
-            is_restricted=bool(job and job.config.privacy) and not is_operator,
-            requested_job_id=job_id,
-            requested_round_id=round_id,
-            **(await self._describe_job(job, round_id, events) if job else {}),
+            is_restricted=job and _is_restricted(job, is_operator),
+            query=msgspec.structs.replace(query, job=health.job_id) if health else query,
+            disk=(await self._forecaster.forecast_jobs([job]))[0] if job else None,
+            **(await self._describe_attempts(job, query) if job else {}),
         )
 
-    async def _describe_job(
-        self, job: Job, round_id: int | None, events: list[Event]
-    ) -> dict[str, object]:
-        def get_attempt(attempt_round_id: int) -> Attempt:
-            return self._monitor.store.attempts.get((job.job_id, attempt_round_id), Attempt())
-
+    async def _describe_attempts(self, job: Job, query: PageQuery) -> dict[str, object]:
+        archiver, archive_error, requested = self._archiver, None, []
         now, progress = self._view.clock.get_time(), self._view.snapshot.get_progress(job.job_id)
-        funnels = [
-            create_funnel(job.job_id, round_, get_attempt(round_.round_id), events, now, progress)
-            for round_ in reversed(list_recent_rounds(job))
-        ]
-        selected = next((f for f in funnels if round_id in (None, f.round.round_id)), None)
-        # The shares of a round that has just opened say little, so an ended one is the default.
-        last_ended = next((funnel for funnel in funnels if funnel.has_ended), None)
-        strata_funnel = last_ended if round_id is None and last_ended else selected
-        strata, details = [], None
-        if strata_funnel:
-            round_ = strata_funnel.round
-            if round_.phase is Phase.PUBLISHED:
-                details = await self._history.load_details(job, round_.base_version + 1)
-            strata = list_strata(get_attempt(round_.round_id), details)
-        summaries = self._history.get_summaries(job)
+        rounds = filter(None, [job.active_round, *reversed(job.ended_rounds)])
+        recent = [archiver.get_recent_attempt(job.job_id, round_) for round_ in rounds]
+        try:
+            count = _ATTEMPTS_PER_PAGE + 1
+            listed = await archiver.list_attempts(job, query.before, count, query.phase)
+            if query.round is not None:
+                requested = await archiver.list_attempts(job, query.round + 1, 1)
+            if job.active_round and query.before is None and query.phase is None:
+                listed.insert(0, recent[0])
+        except UnavailableError as error:
+            listed, archive_error = recent, str(error)
+        candidates = [create_funnel(record, now, progress) for record in [*requested, *recent]]
+        selected = next((f for f in candidates if query.round in (None, f.round.round_id)), None)
+        # The figures of a round that has just opened say little, so an ended one is the default.
+        detailed = selected
+        if query.round is None:
+            detailed = next((funnel for funnel in candidates if funnel.has_ended), selected)
         return {
-            "funnels": funnels,
+            "funnels": [create_funnel(r, now, progress) for r in listed[:_ATTEMPTS_PER_PAGE]],
+            "has_older_attempts": len(listed) > _ATTEMPTS_PER_PAGE,
+            "archive_error": archive_error,
             "selected": selected,
-            "last_ended": last_ended,
-            "strata_funnel": strata_funnel,
-            "strata": strata,
-            "details": details,
-            "charts": {name: create_chart(name, summaries) for name in job.config.metrics},
-            "unread_version_count": count_unread_versions(job, summaries),
-            "rollbacks": [summary for summary in summaries if summary.rollback_version is not None],
+            "detailed": detailed,
+            **(await self._describe_strata(job, detailed, query) if detailed else {"strata": []}),
         }
+
+    async def _describe_strata(
+        self, job: Job, funnel: Funnel, query: PageQuery
+    ) -> dict[str, object]:
+        attributes = (*BUILT_IN_ATTRIBUTES, *job.config.stratum_attributes)
+        index = attributes.index(query.group) if query.group in attributes else None
+        details, means = None, {}
+        if funnel.round.phase is Phase.PUBLISHED:
+            details = await self._history.load_details(job, funnel.round.base_version + 1)
+        statistics = details.statistics if details else None
+        if details:
+            mean_weights = {
+                row.name: row.weighted_share / max(1, row.update_count)
+                for row in list_strata(funnel.counts, statistics)
+            }
+            for name, summary in list(details.evaluation.items())[:1]:
+                means[name] = compute_group_means(summary, mean_weights, index)
+        rows = list_strata(funnel.counts, statistics, index)
+        rows.sort(key=attrgetter(query.sort), reverse=query.order == "descending")
+        return {"attributes": attributes, "strata": rows, "statistics": statistics, "means": means}
+
+
+def _is_restricted(job: Job, is_operator: bool) -> bool:
+    """The means and the counts by stratum of a private job have no noise."""
+    return job.is_private and not is_operator
 
 
 def _format_duration(seconds: float) -> str:
     if seconds < 600:
-        return f"{max(0.0, seconds):.{int(seconds < 10)}f} s"
-    return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.1f} h"
+        return f"{max(0.0, seconds):.{(seconds < 10) + (seconds < 1)}f} s"
+    if seconds < 7200:
+        return f"{seconds / 60:.0f} min"
+    return f"{seconds / 3600:.1f} h" if seconds < 172_800 else f"{seconds / 86_400:,.0f} days"

@@ -1,25 +1,33 @@
 """The dashboard's HTTP routes. The static files hold no data, and need no token."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from importlib import resources
 
+import msgspec
 from aiohttp import web
 
-from rookfl.coordinator.dashboard.page import DashboardPage
+from rookfl.coordinator.dashboard.page import DashboardPage, PageQuery
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.server.http import create_json_response
 from rookfl.server.listener import parse_integer
 
 DASHBOARD_PATH = "/dashboard/"
 CONTENT_PATH = "/dashboard/content"
+SERIES_PATH = "/dashboard/series"
 
+_SCRIPTS = ("dashboard.js", "charts.js", "vendor/chart.umd.min.js", "vendor/idiomorph.min.js")
 # The file name and the content type, by path.
 _STATIC_FILES = {
     DASHBOARD_PATH: ("index.html", "text/html"),
     DASHBOARD_PATH + "dashboard.css": ("dashboard.css", "text/css"),
-    DASHBOARD_PATH + "dashboard.js": ("dashboard.js", "text/javascript"),
     DASHBOARD_PATH + "icon.svg": ("icon.svg", "image/svg+xml"),
+    **{DASHBOARD_PATH + name: (name, "text/javascript") for name in _SCRIPTS},
 }
 _REDIRECTED_PATHS = ("/", "/dashboard")
 PUBLIC_PATHS = (*_STATIC_FILES, *_REDIRECTED_PATHS)
+
+# A link that is copied from a sentence can end with these. No valid parameter does.
+_TRAILING_PUNCTUATION = ".,;:!?)]'\" "
 
 _HEADERS = {
     "Cache-Control": "no-store",
@@ -45,16 +53,35 @@ def create_dashboard_routes(
         return web.Response(text=texts[request.path], content_type=content_type, headers=_HEADERS)
 
     async def get_content(request: web.Request) -> web.Response:
-        query = request.query
-        round_id = parse_integer(query["round"], "round") if "round" in query else None
-        content = await page.render_content(query.get("job"), round_id, is_operator(request))
+        content = await page.render_content(parse_page_query(request.query), is_operator(request))
         return web.Response(text=content, content_type="text/html", headers=_HEADERS)
 
+    async def get_series(request: web.Request) -> web.Response:
+        job_id, series_id = request.query.get("job", ""), request.query.get("series_id", "")
+        offset = parse_integer(request.query.get("offset", "0"), "offset")
+        return create_json_response(
+            page.get_series(job_id, series_id, offset, is_operator(request))
+        )
+
     async def redirect_to_dashboard(request: web.Request) -> web.Response:
-        raise web.HTTPFound(DASHBOARD_PATH)
+        raise web.HTTPFound(request.rel_url.with_path(DASHBOARD_PATH).with_query(request.query))
 
     return [
         web.get(CONTENT_PATH, get_content),
+        web.get(SERIES_PATH, get_series),
         *(web.get(path, get_file) for path in _STATIC_FILES),
         *(web.get(path, redirect_to_dashboard) for path in _REDIRECTED_PATHS),
     ]
+
+
+def parse_page_query(parameters: Mapping[str, str]) -> PageQuery:
+    """Unknown and empty parameters are ignored. Raises `RefusalError`."""
+    fields = {
+        name: parse_integer(text, name) if name in ("round", "before") else text
+        for name, value in parameters.items()
+        if (text := value.rstrip(_TRAILING_PUNCTUATION).strip())
+    }
+    try:
+        return msgspec.convert(fields, PageQuery)
+    except msgspec.ValidationError as error:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error

@@ -1,20 +1,39 @@
 // Fetches the sections that the coordinator renders. The token travels only in a request header.
 
+import { VersionSeries } from "./charts.js";
+
 const REFRESH_MILLISECONDS = 1500;
+const STALE_MILLISECONDS = 4000;
 const TIMEOUT_MILLISECONDS = 8000;
 const TOKEN_KEY = "rookfl-token";
 
 const main = document.querySelector("main");
 const errorBanner = document.getElementById("error");
+const errorText = document.getElementById("error-text");
+const errorAge = document.getElementById("error-age");
+const errorLinks = document.getElementById("error-links");
 const signInForm = document.getElementById("sign-in");
 const signOutButton = document.getElementById("sign-out");
 const tokenInput = document.getElementById("token");
 
 let refreshTimer;
 let requestNumber = 0;
+let receivedAt = 0;
+let lastError = null;
+let series = new VersionSeries();
+let isFetchingSeries = false;
 
-function showError(message) {
-  errorBanner.textContent = message;
+class ReplyError extends Error {
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+function showError(message, age = "", links = "") {
+  if (errorText.textContent !== message) errorText.textContent = message;
+  errorAge.textContent = age;
+  Idiomorph.morph(errorLinks, links, { morphStyle: "innerHTML" });
   errorBanner.hidden = !message;
 }
 
@@ -22,6 +41,8 @@ function signOut(message) {
   requestNumber += 1;
   clearTimeout(refreshTimer);
   sessionStorage.removeItem(TOKEN_KEY);
+  series = new VersionSeries();
+  lastError = null;
   main.replaceChildren();
   showError(message);
   signInForm.hidden = false;
@@ -29,29 +50,89 @@ function signOut(message) {
   tokenInput.focus();
 }
 
-// Replacing only the nodes that changed keeps the scroll positions, the focus and selected text.
-function updateChildren(current, next) {
-  const nextChildren = [...next.childNodes];
-  if (current.childNodes.length !== nextChildren.length) {
-    current.replaceChildren(...nextChildren);
-    return;
+// A timer also calls this, because a request to a paused coordinator does not fail.
+function updateStaleness() {
+  if (!sessionStorage.getItem(TOKEN_KEY) || document.hidden) return;
+  const source = document.getElementById("source");
+  const elapsedMilliseconds = source ? Date.now() - receivedAt : 0;
+  const isDisconnected = lastError !== null || elapsedMilliseconds > STALE_MILLISECONDS;
+  let message = source?.dataset.problem ?? "";
+  let links = source?.innerHTML ?? "";
+  if (lastError?.status === 400) {
+    message = `This link is invalid: ${lastError.message}.`;
+    const query = new URLSearchParams({ job: new URLSearchParams(location.search).get("job") ?? "" });
+    links = `<a href="./?${query}">Open the live view</a>`;
+  } else if (lastError?.status) {
+    message = `The request failed with status ${lastError.status}: ${lastError.message}.`;
+  } else if (isDisconnected) {
+    message = "This coordinator does not answer.";
   }
-  [...current.childNodes].forEach((child, index) => {
-    const nextChild = nextChildren[index];
-    if (child.cloneNode().isEqualNode(nextChild.cloneNode())) {
-      updateChildren(child, nextChild);
-    } else {
-      child.replaceWith(nextChild);
-    }
-  });
+  const stateAge = source?.dataset.ageSeconds;
+  const ageSeconds = Math.round(Number(stateAge) + elapsedMilliseconds / 1000);
+  const age = ageSeconds < 600 ? `${ageSeconds} s` : `${Math.round(ageSeconds / 60)} min`;
+  showError(message, stateAge ? `This page is stale: ${age} old.` : "", links);
+  main.classList.toggle("stale", message !== "");
+  main.classList.toggle("disconnected", isDisconnected);
+  if (isDisconnected) {
+    for (const element of main.querySelectorAll("[data-live]")) element.textContent = "unknown";
+  }
 }
 
-async function fetchContent() {
-  const response = await fetch(`content${location.search}`, {
+async function fetchReply(url) {
+  const response = await fetch(url, {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     signal: AbortSignal.timeout(TIMEOUT_MILLISECONDS),
   });
-  return { status: response.status, text: await response.text() };
+  if (response.ok) return response;
+  // A proxy's error page is not JSON.
+  const reply = await response.json().catch(() => null);
+  throw new ReplyError(response.status, reply?.message ?? "no coordinator answered");
+}
+
+function isRowInUse(node) {
+  if (!node.matches?.("tr[id], li[id]")) return false;
+  const selection = getSelection();
+  const isSelected = !selection.isCollapsed && selection.containsNode(node, true);
+  return isSelected || node.contains(document.activeElement);
+}
+
+function renderContent(html) {
+  const content = new DOMParser().parseFromString(html, "text/html").body;
+  if (!content.querySelector("#source")) throw new Error("the reply is not the dashboard");
+  // Idiomorph would match the whitespace between rows and move the rows, which clears a selection.
+  for (const element of content.querySelectorAll("[id]")) {
+    for (const sibling of [element.previousSibling, element.nextSibling]) {
+      if (sibling instanceof Text && !sibling.data.trim()) sibling.remove();
+    }
+  }
+  Idiomorph.morph(main, [...content.childNodes], {
+    morphStyle: "innerHTML",
+    callbacks: {
+      beforeNodeMorphed: (node) => !node.matches?.("metric-chart, timing-chart"),
+      beforeNodeRemoved: (node) => !isRowInUse(node),
+    },
+  });
+  main.querySelector("timing-chart")?.renderAttempts();
+  // The default job depends on the jobs' states, so the URL keeps the one that was shown first.
+  const url = new URL(location);
+  const { jobId } = document.getElementById("source").dataset;
+  if (jobId && !url.searchParams.get("job")) {
+    url.searchParams.set("job", jobId);
+    history.replaceState(null, "", url);
+  }
+  if (series.jobId !== jobId) series = new VersionSeries(jobId);
+}
+
+async function refreshSeries() {
+  if (isFetchingSeries || !main.querySelector("metric-chart")) return;
+  isFetchingSeries = true;
+  const requested = series;
+  const page = await fetchReply(`series?${requested.formatQuery()}`)
+    .then((response) => response.json())
+    .catch(() => null);
+  isFetchingSeries = false;
+  if (page) requested.addPage(page);
+  for (const chart of main.querySelectorAll("metric-chart")) chart.renderSeries(series);
 }
 
 async function refreshContent() {
@@ -59,39 +140,50 @@ async function refreshContent() {
   if (!sessionStorage.getItem(TOKEN_KEY)) return signOut("");
   if (document.hidden) return;
   const number = ++requestNumber;
-  const reply = await fetchContent().catch(() => null);
-  if (number !== requestNumber) return;
-  if (reply?.status === 401) {
-    return signOut("The token was refused. Use the monitoring token or the operator token.");
-  }
-  if (reply?.status === 200) {
-    updateChildren(main, new DOMParser().parseFromString(reply.text, "text/html").body);
-    showError("");
-  } else if (reply) {
-    showError(`The coordinator answered with status ${reply.status}: ${reply.text.slice(0, 200)}`);
-  } else {
-    showError("This coordinator does not answer, so the page is out of date. Every coordinator serves the dashboard.");
-  }
   signInForm.hidden = true;
   signOutButton.hidden = false;
+  try {
+    const html = await (await fetchReply(`content${location.search}`)).text();
+    if (number !== requestNumber) return;
+    renderContent(html);
+    receivedAt = Date.now();
+    lastError = null;
+    refreshSeries();
+  } catch (error) {
+    if (number !== requestNumber) return;
+    if (error.status === 401) {
+      return signOut("The token was refused. Use the monitoring token or the operator token.");
+    }
+    console.warn(error);
+    lastError = error;
+  }
+  updateStaleness();
   refreshTimer = setTimeout(refreshContent, REFRESH_MILLISECONDS);
 }
 
 signInForm.addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem(TOKEN_KEY, tokenInput.value.trim());
+  // A token is often copied together with its header name, its scheme or quotes.
+  const token = tokenInput.value.replace(/^[\s"']*(authorization:\s*)?(bearer\s+)?|[\s"']+$/gi, "");
   signInForm.reset();
+  if (!/^[!-~]{1,4096}$/.test(token)) {
+    return signOut("A token has only visible ASCII characters and no spaces. Copy it again.");
+  }
+  sessionStorage.setItem(TOKEN_KEY, token);
   refreshContent();
 });
-main.addEventListener("click", (event) => {
+main.addEventListener("click", async (event) => {
   const link = event.target.closest("a[href^='?']");
   if (link && !(event.ctrlKey || event.metaKey || event.shiftKey)) {
     event.preventDefault();
+    const { scrollTo } = link.dataset;
     history.pushState(null, "", link.href);
-    refreshContent();
+    await refreshContent();
+    document.getElementById(scrollTo)?.scrollIntoView({ block: "nearest" });
   }
 });
 signOutButton.addEventListener("click", () => signOut(""));
 document.addEventListener("visibilitychange", refreshContent);
 window.addEventListener("popstate", refreshContent);
+setInterval(updateStaleness, 500);
 refreshContent();
