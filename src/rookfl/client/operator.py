@@ -1,6 +1,7 @@
 """The client of the coordinators' operator API (docs/protocol.md)."""
 
 import asyncio
+import math
 import secrets
 from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Protocol, TypeVar
@@ -27,6 +28,7 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 
 _POLL_INTERVAL_SECONDS = 0.1
+_ARCHIVE_CONCURRENCY = 16
 
 
 class Archive(Protocol):
@@ -106,13 +108,15 @@ class OperatorClient:
         if before_version <= job.first_manifest_version:
             return job
         last = await self.get_version(job_id, before_version - 1)
-        digest = last.manifest_digest
-        for version in reversed(range(job.first_manifest_version, before_version)):
-            content = await asyncio.to_thread(archive.read_blob, job_id, version, digest)
-            if content is None:
-                content = await self.get_blob(job_id, version, digest)
-                await asyncio.to_thread(archive.write_blob, job_id, version, digest, content)
-            digest = msgspec.json.decode(content, type=_ParentLink).parent_manifest_digest or ""
+        versions = range(job.first_manifest_version, before_version)
+        size = math.ceil(len(versions) / _ARCHIVE_CONCURRENCY)
+        parts = (versions[start : start + size] for start in range(0, len(versions), size))
+        tasks = [asyncio.create_task(self._copy_manifests(job_id, part, archive)) for part in parts]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
         request = wire.Archive(before_version, last.manifest_digest)
         return await self._send_command("POST", wire.ARCHIVE_PATH, job_id, request)
 
@@ -254,6 +258,15 @@ class OperatorClient:
             rollback_version = decode_manifest(blobs[record.manifest_digest]).rollback_version
             restored = await self.get_version(job_id, rollback_version or 0)
         return await asyncio.to_thread(verify_version, record, parent, blobs, restored)
+
+    async def _copy_manifests(self, job_id: str, versions: range, archive: Archive) -> None:
+        digest = (await self.get_version(job_id, versions[-1])).manifest_digest
+        for version in reversed(versions):
+            content = await asyncio.to_thread(archive.read_blob, job_id, version, digest)
+            if content is None:
+                content = await self.get_blob(job_id, version, digest)
+                await asyncio.to_thread(archive.write_blob, job_id, version, digest, content)
+            digest = msgspec.json.decode(content, type=_ParentLink).parent_manifest_digest or ""
 
     async def _add_blobs(
         self, job_id: str, record: VersionRecord, blobs: dict[str, bytes], archive: Archive | None
