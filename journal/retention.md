@@ -80,3 +80,11 @@ A restored private job needs a new salt for noise and tickets, and the old one f
 participation limit would silently restart. Tags also depend on `cluster.key`, which coordinators lack,
 so aggregators report a fingerprint and the backup records it. That no version was lost is checked
 against the tombstone in the same cluster. After the loss of a cluster it rests on `--last-version`.
+
+## Measured
+
+On an 8-vCPU AMD EPYC virtual machine, once each, with a history of 10,000 versions: a coordinator
+restarts in 2.2 s, as with one version; the records leave etcd in 5.8 s; listing them takes 1.4 s;
+`backup expire` 1.7 s; setting a policy 28 ms; and `job delete` 20 ms. Archiving one manifest at a time
+took 153 s, so 16 now run at once. On a loaded machine, three alternating batches of 200 took 28 to 33 ms
+per manifest in sequence, and 5.5 to 6.1 ms concurrently.
