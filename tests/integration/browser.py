@@ -54,3 +54,19 @@ async def expect_funnel(page, counts):
 
 def locate_node(page, name):
     return page.locator("#nodes tr", has_text=name).locator(".pill")
+
+
+async def wait_for_refresh(page):
+    """The page requests its content again only after it has rendered the previous reply."""
+    for _ in range(2):
+        await page.wait_for_event("request", lambda request: "/content" in request.url)
+
+
+async def assert_no_horizontal_overflow(page):
+    overflowing = await page.evaluate(
+        """() => [...document.querySelectorAll("body, .card, .scroll, td, th")]
+            .filter((element) => element.scrollWidth > element.clientWidth + 1)
+            .map((element) => element.outerHTML.slice(0, 200))"""
+    )
+    assert overflowing == []
+    assert await page.evaluate("innerWidth") == page.viewport_size["width"]

@@ -1,4 +1,5 @@
 from dataclasses import replace
+from urllib.parse import parse_qsl
 
 import msgspec
 from hypothesis import given
@@ -6,7 +7,10 @@ from hypothesis import strategies as st
 
 from rookfl.coordinator.dashboard.activity_store import MAX_EVENT_COUNT, ActivityStore
 from rookfl.coordinator.dashboard.events import find_changes
+from rookfl.coordinator.dashboard.page import PageQuery
+from rookfl.coordinator.dashboard.routes import parse_page_query
 from rookfl.coordinator.dashboard.strata import list_strata
+from rookfl.protocol.errors import RefusalError
 from rookfl.server.activity import Activity, Attempt, Event, RequestCounts, StratumCounts
 from rookfl.storage.records import Heartbeat, Node
 from rookfl.storage.snapshot import Snapshot
@@ -17,6 +21,7 @@ ATTEMPTS = st.builds(
     abort_count=st.integers(0, 9),
     strata=st.sampled_from([{}, {"a": StratumCounts(9, 1)}]),
     stratum_update_counts=COUNTS,
+    quorum_reached_at=st.none() | st.floats(1, 9),
     requests=st.dictionaries(
         st.sampled_from("xy"), st.builds(RequestCounts, st.integers(0, 9), COUNTS)
     ),
@@ -98,3 +103,16 @@ def test_weights_restore_the_invited_shares():
         for row in list_strata(attempt, None)
     ]
     assert shares == [("fast", 0.75, 60 / 65, 0.75), ("slow", 0.25, 5 / 65, 0.25)]
+
+
+QUERY_VALUES = st.text() | st.sampled_from(["2.", " 3 ", "abandoned", "name", "ascending", "all"])
+
+
+@given(st.dictionaries(st.sampled_from([*PageQuery.__struct_fields__, "other"]), QUERY_VALUES))
+def test_query_is_refused_or_is_reproduced_by_its_link(parameters):
+    try:
+        query = parse_page_query(parameters)
+    except RefusalError as error:
+        assert any(name in str(error) for name in parameters)
+    else:
+        assert parse_page_query(dict(parse_qsl(query.format_link()[1:]))) == query

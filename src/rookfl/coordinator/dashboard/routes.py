@@ -79,7 +79,7 @@ def parse_page_query(parameters: Mapping[str, str]) -> PageQuery:
     fields = {
         name: parse_integer(text, name) if name in ("round", "before") else text
         for name, value in parameters.items()
-        if (text := value.rstrip(_TRAILING_PUNCTUATION).strip())
+        if (text := value.rstrip(_TRAILING_PUNCTUATION).lstrip())
     }
     try:
         return msgspec.convert(fields, PageQuery)

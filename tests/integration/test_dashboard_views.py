@@ -1,0 +1,109 @@
+"""The dashboard's charts and tables. Each test uses both screens."""
+
+import asyncio
+import re
+
+import msgspec
+import pytest
+from playwright.async_api import expect
+
+from rookfl.client import AsyncDeviceClient
+from rookfl.coordinator.dashboard.history import SeriesPage
+from rookfl.coordinator.dashboard.series import MetricPoint, VersionSummary
+from rookfl.protocol.device import METRICS_HEADER
+from tests.integration.browser import assert_no_horizontal_overflow, open_job, wait_for_refresh
+from tests.integration.harness import encode_values
+
+DELTA = {"a": [1, 1], "b": [1]}
+
+
+def locate_chart(page):
+    return page.locator("metric-chart[data-metric=accuracy]")
+
+
+async def serve_series(page, version_count):
+    """Answer the page's requests with versions whose accuracy is their number / 10,000."""
+    summaries = [
+        VersionSummary(number + 1, None, None, {"accuracy": MetricPoint(number / 10_000, {})})
+        for number in range(version_count)
+    ]
+    body = msgspec.json.encode(SeriesPage(str(version_count), summaries, 0))
+    await page.route("**/series?*", lambda route: route.fulfill(body=body))
+    await expect(locate_chart(page).locator("output")).to_contain_text(f" {version_count - 1}:")
+
+
+async def test_each_version_is_reached_by_pointer_touch_and_keyboard(create_job, pages):
+    job = await create_job(1, 1)
+    await job.operator.pause_job(job.job_id)
+
+    async def check_page(page, action):
+        await open_job(page, job)
+        canvas, output = (locate_chart(page).locator(name) for name in ("canvas", "output"))
+        await serve_series(page, 95)
+        x = await canvas.evaluate(
+            "(canvas) => Chart.getChart(canvas).scales.x.getPixelForValue(40)"
+        )
+        await getattr(canvas, action)(position={"x": round(x), "y": 20})
+        await wait_for_refresh(page)
+        await expect(output).to_have_text("version 40: 0.004")
+        for version_count in (330, 5000):
+            await canvas.press("End")
+            await serve_series(page, version_count)
+            await locate_chart(page).get_by_role("spinbutton").fill("301")
+            await expect(output).to_have_text("version 301: 0.0301")
+            await page.keyboard.press("Shift+Tab")
+            await page.keyboard.press("ArrowRight")
+            await expect(output).to_have_text("version 302: 0.0302")
+
+    await asyncio.gather(*map(check_page, pages, ("hover", "tap")))
+
+
+async def test_totals_by_locale_and_link_class_and_the_stages_of_a_round(create_job, pages):
+    job = await create_job(6, 2, min_metric_group_size=1)
+    strata = [("en-us", 1), ("en-us", 2), ("hi-in", 2), ("hi-in", 1), ("hi-in", 1), ("hi-in", 3)]
+    for device, (locale, link_class) in zip(job.devices, strata, strict=True):
+        arguments = job.cluster.device_urls, job.job_id, device.token, job.transport
+        device.client = AsyncDeviceClient(*arguments, locale=locale, link_class=link_class)
+    for version, accuracies in enumerate([(0.1, 0.5, 0.3), (0.5, 0.9, 0.4)], 1):
+        devices = await job.open_round()
+        for device, accuracy, count in zip(devices, accuracies, "311", strict=False):
+            headers = {METRICS_HEADER: f'{{"accuracy":{accuracy}}}', "Rookfl-Example-Count": count}
+            assert (await device.send_upload(encode_values(DELTA), headers)).status == 200
+        await devices[3].send_upload(encode_values({"a": [1]}))
+        await asyncio.gather(*(device.abort_update() for device in devices[3:]))
+        await job.wait_for_values(version)
+    second, first = await job.operator.list_rounds(job.job_id)
+
+    for page in pages:
+        await open_job(page, job)
+        chart, table = locate_chart(page), page.locator("#strata")
+        # en-us has (3 * 0.5 + 0.9) / 4, and before that (3 * 0.1 + 0.5) / 4.
+        legend = chart.locator(".series label")
+        await expect(legend).to_have_text(["All devices 0.56", "en-us 0.6", "hi-in 0.4"])
+        await chart.get_by_role("spinbutton").fill("0")
+        await expect(legend).to_have_text(["All devices 0.22", "en-us 0.2", "hi-in 0.3"])
+        await expect(chart.locator("time")).to_have_text(re.compile(r"published \d{4}-.*Z"))
+
+        names, rates = table.locator("tbody th"), table.locator("[data-label=Completion]")
+        await table.get_by_role("link", name="By link class").click()
+        await expect(names).to_have_text(["1", "2", "3"])
+        await table.get_by_role("link", name="Completion").click()
+        await expect(names).to_have_text(["3", "1", "2"])
+        await expect(rates).to_have_text(["0.0%", "33.3%", "100.0%"])
+        await table.get_by_role("link", name="By locale").click()
+        await expect(names).to_have_text(["hi-in", "en-us"])
+        await table.get_by_role("link", name="Completion").click()
+        await expect(table.locator("[data-label=Accepted]")).to_have_text(["2 of 2", "1 of 4"])
+
+        await expect(page.locator("#timing h2")).to_have_text("Where the time went in round 2")
+        stage_seconds = await page.locator("#timing canvas").evaluate(
+            "(canvas) => Chart.getChart(canvas).data.datasets.map((dataset) => dataset.data[1])"
+        )
+        assert len(stage_seconds) == 5 and min(stage_seconds) >= 0
+        assert sum(stage_seconds) == pytest.approx(second.phase_started_at - first.phase_started_at)
+
+        await page.route("**/content?*", lambda route: None)
+        await page.locator("#funnel strong, #attempts td.number").evaluate_all(
+            "(cells) => cells.forEach((cell) => { cell.textContent = '60,000'; })"
+        )
+        await assert_no_horizontal_overflow(page)
