@@ -7,7 +7,7 @@ FLOWER_INSTALLED := build/flower/.installed
 # A test worker runs whole clusters, so it gets several cores.
 TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores >= 32 ? 8 : (cores + 3) / 4)))
 
-.PHONY: install demo test lint lock
+.PHONY: install demo test programs lint lock
 
 # With PYTHONDONTWRITEBYTECODE, every start of an editable installation would compile the sources.
 install: $(INSTALLED)
@@ -17,8 +17,12 @@ install: $(INSTALLED)
 demo: install
 	$(BIN)/rookfl demo
 
-test: lint $(FLOWER_INSTALLED)
+test: lint programs $(FLOWER_INSTALLED)
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist worksteal
+
+# Installs nginx, Chromium and the other programs of the tests, unless they are on PATH.
+programs: install $(DEV_INSTALLED)
+	$(BIN)/python -m tests.programs
 
 lint: install $(DEV_INSTALLED)
 	$(BIN)/ruff check

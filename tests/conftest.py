@@ -1,5 +1,6 @@
 """Fixtures that run real clusters."""
 
+import os
 import shutil
 from contextlib import ExitStack, contextmanager
 
@@ -7,9 +8,28 @@ import pytest
 from hypothesis import settings
 
 from rookfl.cluster.local import LocalCluster
+from tests.programs import extend_search_path
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
+extend_search_path()
+
+
+def reject_skip_in_ci(report):
+    if report.skipped and os.environ.get("CI") == "true":
+        report.outcome = "failed"
+        report.longrepr = f"no test may be skipped when CI=true: {report.longrepr}"
+    return report
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    return reject_skip_in_ci((yield))
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_make_collect_report():
+    return reject_skip_in_ci((yield))
 
 
 @pytest.fixture(scope="session")

@@ -3,6 +3,7 @@ import pytest
 from rookfl.client import HttpTransport
 from tests.integration.browser import open_tabs
 from tests.integration.harness import INITIAL_MODEL, Job, create_config
+from tests.programs import require_program
 
 
 @pytest.fixture
@@ -26,6 +27,7 @@ def create_job(cluster, transport):
 @pytest.fixture
 async def pages():
     """A browser tab at desktop size, and one at phone size."""
+    require_program("chromium")
     async with open_tabs() as tabs:
         yield tabs
 

@@ -7,10 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+from tests.programs import require_program
+
 PAGE = Path(__file__).parents[2] / "docs/curl.md"
 
 
 def test_walkthrough_publishes_the_uploaded_delta(tmp_path):
+    require_program("xxd")
     script = "".join(re.findall(r"^```sh\n(.*?)^```", PAGE.read_text(), re.DOTALL | re.MULTILINE))
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     options = {"cwd": tmp_path, "env": environment, "capture_output": True, "text": True}

@@ -1,0 +1,144 @@
+"""The programs that tests run. `python -m tests.programs` installs them, and needs no root."""
+
+import asyncio
+import os
+import shlex
+import shutil
+import subprocess
+import sysconfig
+import tempfile
+from pathlib import Path
+
+import platformdirs
+import pytest
+
+from rookfl.cluster.conda_packages import install_conda_packages
+from rookfl.cluster.file_lock import lock_file
+
+CACHE_DIRECTORY = platformdirs.user_cache_path("rookfl") / "test-programs"
+BIN_DIRECTORY = CACHE_DIRECTORY / "bin"
+
+# Package name to its programs.
+CONDA_PACKAGES = {
+    "curl": ["curl"],
+    "git": ["git"],
+    "jq": ["jq"],
+    "kubernetes-helm": ["helm"],
+    "nginx": ["nginx"],
+    "nodejs": ["node"],
+    "openssl": ["openssl"],
+    "prometheus": ["prometheus", "promtool"],
+}
+# Program name to its packages and its path. conda-forge has none of these.
+DEBIAN_PROGRAMS = {
+    "chromium": (["chromium", "fonts-dejavu-core"], "usr/lib/chromium/chromium"),
+    "haproxy": (["haproxy"], "usr/sbin/haproxy"),
+    "ip": (["iproute2"], "**/bin/ip"),
+    "xxd": (["xxd"], "usr/bin/xxd"),
+}
+# Under the name `etcd`, it would replace the build that `make demo` uses in every test.
+ETCD_3_5 = "etcd-3.5"
+ETCD_3_5_SUITE = "trixie"
+
+
+def extend_search_path():
+    os.environ["PATH"] += f":/usr/sbin:/sbin:{BIN_DIRECTORY}"
+
+
+def require_program(name):
+    """Return the path of program `name`, or skip the test. In CI, a skip is a failure."""
+    return shutil.which(name) or pytest.skip(f"{name} is not on PATH; see `make programs`")
+
+
+def write_launcher(name, executable, **environment):
+    command = ["env", *(f"{key}={value}" for key, value in environment.items()), str(executable)]
+    (BIN_DIRECTORY / name).write_text(f'#!/bin/sh\nexec {shlex.join(command)} "$@"\n')
+    (BIN_DIRECTORY / name).chmod(0o755)
+
+
+def install_conda_programs():
+    for package, names in CONDA_PACKAGES.items():
+        if not all(map(shutil.which, names)):
+            print(f"Installing {package} from conda-forge", flush=True)
+            prefix = CACHE_DIRECTORY / package
+            asyncio.run(install_conda_packages([package], prefix))
+            for name in names:
+                # nginx has a wrapper with fixed options in `bin`, and its executable in `sbin`.
+                write_launcher(name, max(prefix.glob(f"*bin/{name}")))
+
+
+class PrivateApt:
+    """Runs apt-get with its package lists and downloads in `directory`."""
+
+    def __init__(self, directory, source=None):
+        self._directory = directory
+        (directory / "lists/partial").mkdir(parents=True)
+        self._options = [f"Dir::State::Lists={directory}/lists", f"Dir::Cache={directory}"]
+        self._options += ["Debug::NoLocking=true", "APT::Install-Recommends=false"]
+        if source:
+            (directory / "sources.list").write_text(source)
+            self._options += [f"Dir::Etc::SourceList={directory}/sources.list"]
+            self._options += ["Dir::Etc::SourceParts=-"]
+        # One unreachable source fails the update, although the others may have every package.
+        self.run_command("update", check=False)
+
+    def run_command(self, *arguments, check=True):
+        command = ["apt-get", "-qq", *(f"-o{option}" for option in self._options), *arguments]
+        options = {"cwd": self._directory, "stdout": subprocess.PIPE, "text": True}
+        return subprocess.run(command, check=check, **options).stdout
+
+    def extract_program(self, name, path_pattern):
+        """Unpack and delete the downloaded packages, and write the launcher of `name`."""
+        prefix = CACHE_DIRECTORY / name
+        for archive in self._directory.rglob("*.deb"):
+            subprocess.run(["dpkg-deb", "--extract", archive, prefix], check=True)
+            archive.unlink()
+        triplet = sysconfig.get_config_var("MULTIARCH")
+        libraries = [f"lib/{triplet}", f"usr/lib/{triplet}", f"usr/lib/{triplet}/pulseaudio"]
+        (prefix / "fonts.conf").write_text(
+            '<fontconfig><dir prefix="relative">usr/share/fonts</dir><dir>/usr/share/fonts</dir>'
+            '<cachedir prefix="xdg">fontconfig</cachedir></fontconfig>'
+        )
+        write_launcher(
+            name,
+            next(prefix.glob(path_pattern)),
+            LD_LIBRARY_PATH=":".join(str(prefix / path) for path in libraries),
+            FONTCONFIG_FILE=prefix / "fonts.conf",
+        )
+
+
+def install_debian_programs(names, directory):
+    apt = PrivateApt(directory / "system")
+    mirrors = apt.run_command("indextargets", "--format=$(REPO_URI)", "Label: Debian").split()
+    # Debian's derivatives have no such suite, and Ubuntu's Chromium is a snap.
+    for name in sorted(names if mirrors else names - {ETCD_3_5, "chromium"}):
+        print(f"Installing {name} with apt", flush=True)
+        if name == ETCD_3_5:
+            suite_apt = PrivateApt(directory / "suite", f"deb {mirrors[0]} {ETCD_3_5_SUITE} main")
+            suite_apt.run_command("download", "etcd-server")
+            suite_apt.extract_program(name, "usr/bin/etcd")
+        else:
+            packages, path_pattern = DEBIAN_PROGRAMS[name]
+            apt.run_command("install", "--download-only", "--reinstall", *packages)
+            apt.extract_program(name, path_pattern)
+
+
+def find_missing_programs():
+    return {name for name in (*DEBIAN_PROGRAMS, ETCD_3_5) if not shutil.which(name)}
+
+
+def install_programs():
+    extend_search_path()
+    BIN_DIRECTORY.mkdir(parents=True, exist_ok=True)
+    with lock_file(CACHE_DIRECTORY / "lock"), tempfile.TemporaryDirectory() as directory:
+        install_conda_programs()
+        if (names := find_missing_programs()) and shutil.which("apt-get"):
+            # Under root, apt downloads as the user `_apt`.
+            Path(directory).chmod(0o755)
+            install_debian_programs(names, Path(directory))
+    if names := find_missing_programs():
+        print(f"The tests that need {', '.join(sorted(names))} on PATH will be skipped")
+
+
+if __name__ == "__main__":
+    install_programs()
