@@ -48,7 +48,7 @@ async def start_nginx(directory, aggregator_url, certificate_file):
     config = CONFIG_FILE.read_text()
     for documented, local in [
         ("/var/cache/nginx/rookfl", "cache"),
-        ("127.0.0.1:7000", urlsplit(aggregator_url).netloc),
+        ("127.0.0.1:8000", urlsplit(aggregator_url).netloc),
         ("listen 443", f"listen {HOST}:{port}"),
         ("/etc/rookfl/public.pem", str(certificate_file)),
         ("/etc/rookfl/public.key", str(certificate_file)),

@@ -2,18 +2,22 @@
 
 import json
 import shutil
+import socket
 import stat
 import subprocess
 import sys
 
 import pytest
 import tomli_w
+from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.cluster.certificates import read_hosts
+from rookfl.cluster.config import ListenerConfig
 from rookfl.cluster.directory import ClusterDirectory
 from rookfl.cluster.errors import ClusterError
+from rookfl.cluster.etcd_binary import resolve_member_binary
 from rookfl.cluster.inventory import Inventory, write_deployment
 from rookfl.cluster.rotation import SecretRotation
 from rookfl.cluster.secret_files import Secret, load_key_ring
@@ -21,6 +25,7 @@ from rookfl.core.config import merge_tables
 from rookfl.protocol import key_rings
 from rookfl.protocol.config_files import ConfigError, read_config
 from rookfl.protocol.key_rings import FileKeyRing, derive_key
+from rookfl.server.listener import open_listener
 from rookfl.server.log_file import MAX_LOG_BYTES
 
 INVENTORY = {
@@ -86,6 +91,41 @@ def test_upload_listener_is_in_the_certificate_and_needs_a_free_port(tmp_path):
         add_upload_listener(8001)
 
 
+def test_server_certificate_has_a_lifetime_that_ios_accepts(tmp_path):
+    content = (generate_files(tmp_path).directory / "a2/secrets/node.pem").read_bytes()
+    certificate = x509.load_pem_x509_certificate(content)
+    assert 730 < (certificate.not_valid_after_utc - certificate.not_valid_before_utc).days < 825
+
+
+def test_named_hosts_can_all_bind_every_interface(tmp_path):
+    hosts = {name: {"host": f"{name}.Example.org", "bind_address": "::"} for name in ("a1", "a3")}
+    cluster = generate_files(tmp_path, {"aggregators": hosts})
+    expected = ListenerConfig(8000, "https://a3.example.org:8000", "::")
+    assert cluster.read_node_config("a3").listener == expected
+    assert read_hosts(cluster.directory / "a3/secrets/node.pem") == {"a3.example.org"}
+
+
+def test_ipv6_wildcard_accepts_both_families():
+    server_socket, _ = open_listener(ListenerConfig(0, "http://localhost", "::"), None)
+    with server_socket:
+        for host in ("127.0.0.1", "::1"):
+            with socket.create_connection((host, server_socket.getsockname()[1])) as connection:
+                assert connection.getpeername()[0] == host
+
+
+def test_production_member_installs_no_outdated_etcd(tmp_path, monkeypatch, caplog):
+    member = generate_files(tmp_path).read_node_config("c1").etcd_member
+    monkeypatch.setenv("PATH", str(tmp_path))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
+    with pytest.raises(ClusterError, match=r"put etcd 3\.5 on PATH"):
+        resolve_member_binary(member)
+    for version, is_outdated in [("3.5.30", False), ("3.4.23", True)]:
+        (tmp_path / "etcd").write_text(f"#!/bin/sh\necho etcd Version: {version}")
+        (tmp_path / "etcd").chmod(0o755)
+        assert resolve_member_binary(member) == tmp_path / "etcd"
+        assert ("outdated" in caplog.text) == is_outdated
+
+
 def test_adding_a_node_changes_no_other_node(tmp_path):
     cluster = generate_files(tmp_path)
     before = read_files(cluster.directory)
@@ -109,7 +149,10 @@ def test_adding_a_node_changes_no_other_node(tmp_path):
         ({"aggregators": {"secrets": {"host": "192.0.2.9"}}}, "names must be unique"),
         ({"aggregators": {"../a": {"host": "192.0.2.9"}}}, "aggregators"),
         ({"aggregators": {"a1": {"host": "192.0.2.1", "port": 7003}}}, "both use port 7003"),
-        ({"aggregators": {"a1": {"host": "a.example"}}}, "IPv4 or IPv6 address"),
+        ({"aggregators": {"a1": {"host": "a.example:80"}}}, "IPv4 or IPv6 address"),
+        ({"aggregators": {"a1": {"host": "192.0.2.256"}}}, "IPv4 or IPv6 address"),
+        ({"aggregators": {"a1": {"bind_address": "a.example"}}}, "IPv4 or IPv6 address"),
+        ({"aggregators": {"a1": {"proxy_url": "http://a.example"}}}, "proxy_url"),
         ({"aggregators": {"a1": {"host": "0.0.0.0"}}}, "address of one interface"),
         ({"settings": {"node_timeout": 3}}, "node 'c1'.*unknown field `node_timeout`"),
         ({"settings": {"data_directory": 3}}, "data_directory"),

@@ -14,7 +14,9 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from rookfl.cluster.errors import ClusterError
 from rookfl.protocol.administration import CertificateStatus
 
-_LIFETIME = datetime.timedelta(days=3650)
+_CA_LIFETIME = datetime.timedelta(days=3650)
+# iOS and macOS refuse a server certificate that is valid for over 825 days, whatever its CA.
+_NODE_LIFETIME = datetime.timedelta(days=820)
 _MAX_CLOCK_SKEW = datetime.timedelta(days=1)
 
 
@@ -86,7 +88,7 @@ class CertificateAuthority:
             .public_key(key.public_key())
             .serial_number(x509.random_serial_number())
             .not_valid_before(now - _MAX_CLOCK_SKEW)
-            .not_valid_after(now + _LIFETIME)
+            .not_valid_after(now + (_CA_LIFETIME if is_ca else _NODE_LIFETIME))
             .add_extension(x509.BasicConstraints(ca=is_ca, path_length=None), critical=True)
             .add_extension(key_usage, critical=True)
         )

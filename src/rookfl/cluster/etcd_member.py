@@ -15,7 +15,7 @@ from aiohttp import web
 
 from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.etcd_admin import EtcdAdmin, Member, MembershipError
-from rookfl.cluster.etcd_binary import resolve_etcd_binary
+from rookfl.cluster.etcd_binary import resolve_member_binary
 from rookfl.cluster.etcd_process import ExitCause, create_etcd_arguments, run_etcd
 from rookfl.cluster.etcd_space import EtcdSpace
 from rookfl.cluster.member_state import MemberDirectory
@@ -39,7 +39,7 @@ class EtcdMember:
         assert config.etcd_member is not None
         self._config = config
         self._member = config.etcd_member
-        self._binary = resolve_etcd_binary(self._member.binary)
+        self._binary = resolve_member_binary(self._member)
         self._directory = MemberDirectory(config)
         self._witness = Witness(
             config, self._directory, self._member.client_listener.url, peer_token

@@ -9,6 +9,7 @@ import platform
 import re
 from pathlib import Path
 
+from rookfl.cluster.addresses import resolve_bind_address
 from rookfl.cluster.config import CoordinatorConfig, EtcdMemberConfig, format_url
 from rookfl.cluster.parent_death import bind_to_parent
 
@@ -72,9 +73,9 @@ def create_etcd_arguments(
     flags: dict[str, object] = {
         "name": config.name,
         "data-dir": data_directory,
-        "listen-client-urls": format_url(client.host, client.port, has_tls),
+        "listen-client-urls": format_url(resolve_bind_address(client.host), client.port, has_tls),
         "advertise-client-urls": client.url,
-        "listen-peer-urls": format_url(peer.host, peer.port, has_tls),
+        "listen-peer-urls": format_url(resolve_bind_address(peer.host), peer.port, has_tls),
         "initial-advertise-peer-urls": peer.url,
         "initial-cluster": ",".join(f"{name}={url}" for name, url in initial_members.items()),
         "initial-cluster-state": "new" if is_bootstrap else "existing",
@@ -100,6 +101,9 @@ def create_etcd_arguments(
             flags[f"{prefix}key-file"] = tls.key_file
             flags[f"{prefix}trusted-ca-file"] = tls.ca_file
             flags[f"{prefix}client-cert-auth"] = "true"
+        # etcd would also require a peer's source address in its certificate. With NAT or several
+        # interfaces, that is not the address at which the peer is reached.
+        flags["experimental-peer-skip-client-san-verification"] = "true"
     return [f"--{name}={value}" for name, value in flags.items()]
 
 

@@ -1,6 +1,7 @@
 """The inventory: the hosts of a deployment, from which its files are generated."""
 
 import ipaddress
+import re
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -14,15 +15,34 @@ from rookfl.core.settings import PositiveInt, Settings
 
 Port = Annotated[int, Meta(ge=1, le=65_532)]
 
+# The last label starts with a letter, so that a mistyped IPv4 address is not taken for a name.
+_HOST_NAME_PATTERN = re.compile(r"([a-z0-9][a-z0-9-]{0,62}\.)*[a-z][a-z0-9-]{0,62}")
+
 
 class _Host(Settings, frozen=True):
     host: str
+    bind_address: str | None = None
     settings: dict[str, Any] = {}  # noqa: RUF012
 
     def __post_init__(self) -> None:
-        # etcd binds only IP addresses, and the other nodes must be able to reach this one.
-        if ipaddress.ip_address(self.host).is_unspecified:
-            raise ValueError(f"host is {self.host!r}; expected the address of one interface")
+        if _normalize_host(self.host) in ("0.0.0.0", "::"):
+            raise ValueError(
+                f"host is {self.host!r}; expected a name or the address of one interface "
+                "(set bind_address to listen on all interfaces)"
+            )
+        if self.bind_address is not None:
+            ipaddress.ip_address(self.bind_address)
+
+
+def _normalize_host(host: str) -> str:
+    if _HOST_NAME_PATTERN.fullmatch(host.lower()):
+        return host.lower()
+    try:
+        return str(ipaddress.ip_address(host))
+    except ValueError:
+        raise ValueError(
+            f"host is {host!r}; expected a host name, or an IPv4 or IPv6 address"
+        ) from None
 
 
 class CoordinatorHost(_Host, frozen=True):
@@ -32,6 +52,8 @@ class CoordinatorHost(_Host, frozen=True):
 class AggregatorHost(_Host, frozen=True):
     port: Port = 8000
     failure_domain: NodeName | None = None
+    # The public URL of a proxy on the same host that terminates TLS.
+    proxy_url: Annotated[str, Meta(pattern=r"\Ahttps://[^/\s]+\Z")] | None = None
 
 
 class Inventory(Settings, frozen=True):
@@ -45,7 +67,7 @@ class Inventory(Settings, frozen=True):
 
 
 def write_deployment(inventory: Inventory, directory: Path) -> None:
-    """Create or update `directory`. Every listener uses TLS, and the internal ones mutual TLS."""
+    """Create or update `directory`. Devices connect with TLS, and nodes with mutual TLS."""
 
     def create_address(name: str, node: CoordinatorHost | AggregatorHost) -> NodeAddress:
         settings = {"data_directory": f"{inventory.data_directory}/{name}", **inventory.settings}
@@ -53,10 +75,12 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
             settings.setdefault("min_quorum", inventory.min_quorum)
         return NodeAddress(
             name,
-            str(ipaddress.ip_address(node.host)),
+            _normalize_host(node.host),
             node.port,
             node.failure_domain if isinstance(node, AggregatorHost) else None,
             merge_tables(settings, node.settings),
+            node.bind_address,
+            node.proxy_url if isinstance(node, AggregatorHost) else None,
         )
 
     update_cluster_files(

@@ -19,7 +19,6 @@ from rookfl.cluster.config import (
     ListenerConfig,
     NodeConfig,
     format_url,
-    is_loopback,
 )
 from rookfl.cluster.directory import (
     AUTHORITY_KEY_FILE,
@@ -45,19 +44,24 @@ from rookfl.storage.durable_files import sync_directory
 PORTS_PER_NODE = 4
 _LISTENER, _PEER_LISTENER, _ETCD_CLIENT_LISTENER, _ETCD_PEER_LISTENER = range(PORTS_PER_NODE)
 
+_MAX_NAME_LENGTH = 63
 _RESERVED_NAMES = {SECRETS_DIRECTORY, AUTHORITY_KEY_FILE.parts[0], CA_FILE, CLUSTER_FILE}
 
 
 @dataclass(frozen=True)
 class NodeAddress:
     name: str
-    # The IP address that the node binds, and at which the other nodes reach it.
+    # The host name or IP address at which the other nodes reach the node.
     host: str
     first_port: int
     # Of an aggregator. The default is `host`.
     failure_domain: str | None = None
     # Merged over the generated node file. With `etcd_endpoints`, a coordinator runs no etcd.
     settings: Mapping[str, Any] = field(default_factory=dict)
+    # The default is the address of `host`.
+    bind_address: str | None = None
+    # If set, the listener serves plain HTTP on loopback to a proxy that has this URL.
+    proxy_url: str | None = None
 
 
 def write_cluster_files(
@@ -142,13 +146,13 @@ def _get_public_listeners(config: NodeConfig) -> list[ListenerConfig]:
 
 
 def _check_ports(configs: Mapping[str, NodeConfig]) -> None:
-    owners: dict[tuple[str, int], str] = {}
+    owners: dict[tuple[str | None, int], str] = {}
     for name, config in configs.items():
         listeners = [*_get_public_listeners(config), config.peer_listener]
         if isinstance(config, CoordinatorConfig) and (member := config.etcd_member):
             listeners += [member.client_listener, member.peer_listener]
         for listener in listeners:
-            address = config.peer_listener.host, listener.port
+            address = urlsplit(config.peer_listener.url).hostname, listener.port
             if address in owners:
                 raise ClusterError(
                     f"{owners[address]} and {name} both use port {listener.port} on {address[0]}"
@@ -192,10 +196,7 @@ def _create_secrets(directory: Path, use_tls: bool) -> None:
 
 def _get_certificate_hosts(node: NodeAddress, config: NodeConfig) -> set[str]:
     urls = [listener.url for listener in _get_public_listeners(config)]
-    hosts = {node.host, *(urlsplit(url).hostname or node.host for url in urls)}
-    # etcd checks a peer's source address against its certificate, and the source address of a
-    # connection to any address in 127.0.0.0/8 is 127.0.0.1.
-    return hosts | {"127.0.0.1"} if is_loopback(node.host) else hosts
+    return {node.host, *(urlsplit(url).hostname or node.host for url in urls)}
 
 
 def _create_node_table(
@@ -203,7 +204,8 @@ def _create_node_table(
 ) -> dict[str, Any]:
     def create_listener(offset: int) -> dict[str, Any]:
         port = node.first_port + offset
-        return {"host": node.host, "port": port, "url": format_url(node.host, port, use_tls)}
+        url = format_url(node.host, port, use_tls)
+        return {"host": node.bind_address or node.host, "port": port, "url": url}
 
     def get_coordinator_urls(offset: int) -> dict[str, str]:
         return {
@@ -225,8 +227,12 @@ def _create_node_table(
             "key_file": f"{SECRETS_DIRECTORY}/{KEY_FILE}",
         }
         table["peer_tls"] = table["tls"] | {"ca_file": f"{SECRETS_DIRECTORY}/{CA_FILE}"}
+    if node.proxy_url:
+        del table["tls"]
+        table["listener"] |= {"host": "127.0.0.1", "url": node.proxy_url}
     if node not in coordinators:
-        table["failure_domain"] = node.failure_domain or node.host.replace(":", "-").lstrip("-")
+        host_domain = node.host.replace(":", "-").lstrip("-")[:_MAX_NAME_LENGTH]
+        table["failure_domain"] = node.failure_domain or host_domain
     else:
         table["coordinators"] = get_coordinator_urls(_PEER_LISTENER)
         if "etcd_endpoints" not in node.settings:

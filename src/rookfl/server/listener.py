@@ -4,6 +4,7 @@ import re
 import socket
 import ssl
 
+from rookfl.cluster.addresses import resolve_bind_address
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -20,8 +21,12 @@ def open_listener(
 ) -> tuple[socket.socket, ssl.SSLContext | None]:
     try:
         ssl_context = tls.create_server_context() if tls else None
-        family = socket.AF_INET6 if ":" in listener.host else socket.AF_INET
-        server_socket = socket.create_server((listener.host, listener.port), family=family)
+        address = resolve_bind_address(listener.host)
+        server_socket = socket.create_server(
+            (address, listener.port),
+            family=socket.AF_INET6 if ":" in address else socket.AF_INET,
+            dualstack_ipv6=address == "::",
+        )
     except OSError as error:
         raise ConfigError(f"cannot listen on {listener.host}:{listener.port}: {error}") from error
     limit_unsent_bytes(server_socket)
