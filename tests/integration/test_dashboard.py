@@ -12,7 +12,13 @@ from rookfl.client import issue_device_token
 from rookfl.coordinator.dashboard.monitor import ACTIVITY_FILE
 from rookfl.core.privacy.config import PrivacyConfig
 from rookfl.protocol.device import METRICS_HEADER, UPDATE_PATH
-from tests.integration.browser import expect_funnel, locate_node, open_job, sign_in
+from tests.integration.browser import (
+    assert_no_horizontal_overflow,
+    expect_funnel,
+    locate_node,
+    open_job,
+    sign_in,
+)
 from tests.integration.harness import (
     WAIT_TIMEOUT_SECONDS,
     Job,
@@ -202,7 +208,8 @@ async def test_private_job_shows_its_statistics_only_to_an_operator(create_job, 
     assert f'rookfl_job_evaluation{{job_id="{job.job_id}"' not in metrics
 
 
-async def test_rejections_are_listed_by_app_version(create_job, page):
+async def test_rejections_are_listed_by_app_version(create_job, pages):
+    page, phone = pages
     model, markup = {"w": list(range(300))}, "<img src=x onerror=alert(1)>"
     job = await create_job(2, 1, model)
     device, other_device = await job.open_round()
@@ -216,6 +223,12 @@ async def test_rejections_are_listed_by_app_version(create_job, page):
     await other_device.upload_values({"w": 300 * [1]})
     await expect(page.locator("#funnel .pill")).to_have_text("published")
     await expect(cells).to_have_text(expected)
+    await job.open_round()
+    await open_job(phone, job)
+    await expect(phone.locator("#alerts")).to_contain_text(f"from app version {markup}")
+    await phone.get_by_role("link", name="Show its funnel").click()
+    await expect(phone.locator("#outliers tbody tr > *")).to_have_text(expected)
+    await assert_no_horizontal_overflow(phone)
 
 
 async def test_markup_in_a_link_stays_text(cluster, page):
