@@ -17,18 +17,18 @@ RELEASE_CONFIG = downgrade_config(JobConfig())
 BASELINE_SETTINGS = [(24, 0.02, 0.03), (48, 0.01, 0.01)]
 # Each key's value for the LSTM, then for the transformer.
 _FEDADAM_VALUES = {
-    "local_rate": (0.533, 0.2),
-    "max_step_count": (7, 5),
-    "max_example_count": (25, 32),
-    "learning_rate": (0.0226, 0.05),
-    "embedding_factor": (12.8, 3),
-    "vector_factor": (6.02, 1.5),
-    "beta1": (0.634, 0.7),
-    "beta2": (0.823, 0.9),
-    "warmup_rounds": (1, 4),
-    "decay_rounds": (122, 100),
-    "min_rate_fraction": (0.0928, 0.1),
-    "average_power": (12.9, 12),
+    "local_rate": (0.533, 0.376),
+    "max_step_count": (7, 6),
+    "max_example_count": (25, 18),
+    "learning_rate": (0.0226, 0.0305),
+    "embedding_factor": (12.8, 31.9),
+    "vector_factor": (6.02, 2.04),
+    "beta1": (0.634, 0.606),
+    "beta2": (0.823, 0.831),
+    "warmup_rounds": (1, 1),
+    "decay_rounds": (122, 124),
+    "min_rate_fraction": (0.0928, 0.0869),
+    "average_power": (12.9, 14.5),
 }
 FEDADAM_SETTINGS = {
     preset: {key: values[index] for key, values in _FEDADAM_VALUES.items()}
