@@ -83,7 +83,7 @@ def patch_step_normalization(class_exponent, stratum_exponent):
 # Each arm has job settings, a patch of the core, or both.
 SETTINGS = {
     "no-short-rounds": {"short_round_count": 0},
-    **{f"cap-{count}": {"max_example_count": count} for count in (1, 4, 64)},
+    **{f"cap-{count}": {"max_example_count": count} for count in (1, 8, 64)},
     "example-weights": {
         "correct_dropout": False,
         "max_example_count": 512,
@@ -92,7 +92,8 @@ SETTINGS = {
 }
 PATCHES = {
     **{f"exponent-{exponent}": patch_lateness(exponent) for exponent in (0, 1, 1.25)},
-    **{f"offset-{offset}": patch_lateness(1.5, offset) for offset in (0.02, 0.05)},
+    "offset-0.05": patch_lateness(1.5, 0.05),
+    "no-step-ratio": patch.object(dropout_correction, "_MAX_STEP_RATIO", 1.0),
     "class-steps-0.5": patch_step_normalization(0.5, 0),
     "class-steps-1": patch_step_normalization(1, 0),
     "all-steps-0.5": patch_step_normalization(0.5, 0.5),
@@ -101,7 +102,9 @@ ARMS = ["default", *SETTINGS, *PATCHES]
 
 
 def run_variant(case, arm):
-    with PATCHES.get(arm, contextlib.nullcontext()):
+    # The step normalizations are alternatives to the step ratio.
+    ratio_patch = PATCHES["no-step-ratio"] if "-steps-" in arm else contextlib.nullcontext()
+    with ratio_patch, PATCHES.get(arm, contextlib.nullcontext()):
         run = run_arm(case, settings=SETTINGS.get(arm))
     return {
         "case": case.name,

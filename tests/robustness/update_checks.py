@@ -2,6 +2,7 @@
 
 import functools
 import json
+import math
 import zlib
 from collections import Counter
 from collections.abc import Iterator
@@ -70,6 +71,10 @@ def check_manifests(index: HistoryIndex) -> Violations:
             expected = (f"{request['locale']}/{request['link_class']}", example_count)
             if (entry.stratum, entry.example_count) != expected:
                 yield "P2", f"{subject} should have the stratum and capped count {expected}"
+            max_step_count = manifest.config.assigned_training["max_step_count"]
+            step_count = min(math.ceil(uploads[0].example_count / 16), max_step_count)
+            if manifest.format_version >= 3 and entry.step_count != step_count:
+                yield "P2", f"{subject} should have step_count {step_count}"
             earliest, latest = _find_arrival_range(index, manifest, entry, uploads)
             if manifest.format_version >= 3 and not earliest <= entry.arrival_seconds <= latest:
                 yield "P2", f"{subject} should have arrival_seconds from {earliest} to {latest}"

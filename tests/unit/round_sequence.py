@@ -33,10 +33,13 @@ class RoundSequence:
             shares[name] += share
         return dict(shares)
 
-    def publish_rounds(self, invited_counts, arrivals=None, round_count=1, loss=None):
+    def publish_rounds(
+        self, invited_counts, arrivals=None, round_count=1, loss=None, step_counts=None
+    ):
+        arrivals = arrivals or list_arrivals(invited_counts)
         entries = [
-            UpdateEntry("", "", name, 1, 1, 1.0, 1.0, 0, arrival_seconds=float(seconds))
-            for seconds, name in arrivals or list_arrivals(invited_counts)
+            UpdateEntry("", "", name, 1, 1, 1.0, 1.0, 0, arrival_seconds=float(time), step_count=n)
+            for (time, name), n in zip(arrivals, step_counts or [1] * len(arrivals), strict=True)
         ]
         evaluation = {} if loss is None else {"loss": MetricSummary(loss, len(entries), {})}
         for _ in range(round_count):

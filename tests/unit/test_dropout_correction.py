@@ -3,8 +3,10 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.core.config import MAX_CORRECTION_WEIGHT
+from rookfl.core.accumulator import Accumulator
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
 from rookfl.core.privacy.config import PrivacyConfig
+from tests.unit.builders import add_update
 from tests.unit.round_sequence import RoundSequence, list_arrivals, spread_arrivals
 
 # Of 1,000 fast and 500 slow devices that declare the same stratum, 900 and 100 finish.
@@ -35,6 +37,35 @@ def test_arrival_time_is_ignored(job_settings, invited_count, arrivals):
     job = RoundSequence(**job_settings)
     job.publish_rounds({"en/0": invited_count}, arrivals, round_count=3)
     assert len(set(job.compute_weights({"en/0": invited_count}, arrivals))) == 1
+
+
+@pytest.mark.parametrize(("fast_step_count", "slow_step_count"), [(1, 4), (4, 2)])
+def test_weights_counteract_unequal_step_counts(fast_step_count, slow_step_count):
+    job, step_counts = RoundSequence(), [fast_step_count] * 700 + [slow_step_count] * 300
+    job.publish_rounds(INVITED_COUNTS, ARRIVALS, round_count=10)
+    unadjusted = job.compute_weights(INVITED_COUNTS, ARRIVALS)
+    job.publish_rounds(INVITED_COUNTS, ARRIVALS, round_count=10, step_counts=step_counts)
+    adjusted = job.compute_weights(INVITED_COUNTS, ARRIVALS)
+    expected, unadjusted_share, share = (
+        masses[700:].sum() / masses.sum()
+        for masses in (unadjusted, unadjusted * step_counts, adjusted * step_counts)
+    )
+    assert abs(share - expected) < 0.85 * abs(unadjusted_share - expected)
+
+
+@pytest.mark.parametrize(
+    ("training", "example_count", "expected"),
+    [
+        ({}, 17, 2),
+        ({"max_step_count": 5}, 2**52, 5),
+        ({"batch_size": 2.0}, 5, 3),
+        ({"batch_size": "all"}, 5, 1),
+        ({"batch_size": 0}, 17, 2),
+    ],
+)
+def test_entry_has_the_step_count_of_one_epoch(training, example_count, expected):
+    entry = add_update(Accumulator(1), JobConfig(training=training), 0, [1], example_count)
+    assert entry.step_count == expected
 
 
 def test_informative_strata_are_not_corrected_twice():

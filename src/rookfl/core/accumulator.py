@@ -13,6 +13,7 @@ from msgspec import Struct, structs
 from rookfl.core import kernels
 from rookfl.core.clipping import compute_scale
 from rookfl.core.config import JobConfig
+from rookfl.core.dropout_correction import estimate_step_count
 from rookfl.core.evaluation import MetricSums, add_metric_sums, create_metric_sums
 from rookfl.core.kernels import EncodedDelta
 from rookfl.core.manifest import RoundPlan, UpdateEntry
@@ -115,7 +116,16 @@ class Accumulator:
         scale = compute_scale(plan, norm)
         capped_count = min(example_count, config.max_example_count)
         entry = UpdateEntry(
-            pseudonym, update_id, stratum, capped_count, weight, norm, scale, 0, arrival_seconds
+            pseudonym,
+            update_id,
+            stratum,
+            capped_count,
+            weight,
+            norm,
+            scale,
+            0,
+            arrival_seconds,
+            step_count=estimate_step_count(config, example_count),
         )
         if plan.outlier_rule:
             entry = structs.replace(entry, density=density, base_projection=base_projection)

@@ -34,6 +34,10 @@ _MAX_RARE_RELATIVE_WEIGHT = 4.0
 _RELATIVE_WEIGHT_PER_SHARE = 200.0
 # The weight of the prior slope of 1. Link classes that are drawn at random give about a tenth.
 _PRIOR_SLOPE_WEIGHT = 200.0
+# For a job whose `training` table has no `batch_size`.
+_ASSUMED_BATCH_SIZE = 16
+# Step counts are estimated from declarations, so their effect is bounded.
+_MAX_STEP_RATIO = 3.0
 
 
 def add_correction(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:
@@ -45,6 +49,8 @@ def add_correction(config: JobConfig, state: LearningState, plan: RoundPlan) -> 
     class_bounds = () if config.privacy else compute_class_bounds(state.arrivals)
     link_histories = _sum_by_link_class(state.strata)
     late_share = _estimate_late_share(link_histories.values()) if class_bounds else 0.0
+    # A delta grows with its step count, so late updates with more steps need less weight.
+    late_share /= late_share + (1 - late_share) * state.late_step_ratio
     strata = {}
     for name, invited_count in invited_counts.items():
         link_excess = _estimate_excess_lateness(link_histories[get_link_class(name)], 0.0)
@@ -66,6 +72,29 @@ def compute_correction_weight(plan: RoundPlan, stratum: str, arrival_seconds: fl
     return min(max(weight, 1), MAX_CORRECTION_WEIGHT)
 
 
+def estimate_step_count(config: JobConfig, example_count: int) -> int:
+    """Return the steps of one epoch, up to the job's `max_step_count`."""
+    counts = {
+        key: int(value)
+        for key, value in config.assigned_training.items()
+        if not isinstance(value, str) and value >= 1
+    }
+    batch_count = -(-example_count // counts.get("batch_size", _ASSUMED_BATCH_SIZE))
+    return min(batch_count, counts.get("max_step_count", 1))
+
+
+def advance_step_ratio(
+    ratio: float, entries: Collection[UpdateEntry], class_bounds: Sequence[float]
+) -> float:
+    """Return the `late_step_ratio` after a published round."""
+    pairs = [(_get_lateness(class_bounds, entry), entry.step_count) for entry in entries]
+    late_total = math.fsum(lateness * step_count for lateness, step_count in pairs)
+    late_mean = late_total / math.fsum(lateness for lateness, _ in pairs)
+    round_ratio = late_mean * len(entries) / sum(entry.step_count for entry in entries)
+    round_ratio = min(max(round_ratio, 1 / _MAX_STEP_RATIO), _MAX_STEP_RATIO)
+    return round_ratio + _COMPLETION_DECAY * (ratio - round_ratio)
+
+
 def advance_histories(
     histories: Histories,
     plan: RoundPlan,
@@ -76,7 +105,7 @@ def advance_histories(
     """Return `histories` after a published round, whose arrival classes have `class_bounds`."""
     excesses = defaultdict(list)
     for entry in entries:
-        lateness = CLASS_LATENESS[find_arrival_class(class_bounds, entry.arrival_seconds)]
+        lateness = _get_lateness(class_bounds, entry)
         excesses[entry.stratum].append(lateness - 1 if class_bounds else 0.0)
     share_decay = 0.0 if restarts_long_run else _SHARE_DECAY
     strata = {}
@@ -150,6 +179,10 @@ def _estimate_late_share(link_histories: Collection[StratumHistory]) -> float:
         squares.append(deviation * deviation * history.completed)
     slope = math.fsum(products) / math.fsum(squares)
     return min(max(slope, 0.0), 1.0) * missing_count / total.invited
+
+
+def _get_lateness(class_bounds: Sequence[float], entry: UpdateEntry) -> float:
+    return CLASS_LATENESS[find_arrival_class(class_bounds, entry.arrival_seconds)]
 
 
 def _estimate_excess_lateness(history: StratumHistory, prior: float) -> float:

@@ -28,6 +28,8 @@ class UpdateEntry(Struct, frozen=True, omit_defaults=True):
     density: float = 0.0
     # The multiple of the base model that the update contains, if their norms are similar.
     base_projection: float | None = None
+    # The number of local steps that the declared example count suggests.
+    step_count: int = 1
 
 
 class StratumPlan(Struct, frozen=True):
@@ -94,6 +96,8 @@ class LearningState(Struct, frozen=True):
     remaining_short_round_count: int = 0
     tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
     arrivals: ArrivalState = ArrivalState()
+    # The mean `step_count` of late updates over that of all updates.
+    late_step_ratio: float = 1.0
     # The mean loss that devices reported in the last two rounds, while rounds may be short.
     recent_losses: tuple[float, ...] = ()
     outlier_limits: OutlierLimits | None = None

@@ -15,6 +15,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.dropout_correction import (
     add_correction,
     advance_histories,
+    advance_step_ratio,
     compute_correction_weight,
 )
 from rookfl.core.evaluation import Evaluation
@@ -124,9 +125,13 @@ def _advance_participation(
         return structs.replace(state, strata=advance_histories(state.strata, plan, entries))
     arrivals = advance_arrival_state(state.arrivals, plan, (e.arrival_seconds for e in entries))
     has_changed = has_population_changed(state.strata, plan.invited_counts)
-    strata = advance_histories(
-        state.strata, plan, entries, get_last_class_bounds(arrivals), has_changed
-    )
+    class_bounds = get_last_class_bounds(arrivals)
     loss = evaluation.get("loss")
     losses = (*state.recent_losses[-1:], loss.mean) if loss and remaining_count else ()
-    return structs.replace(state, strata=strata, arrivals=arrivals, recent_losses=losses)
+    return structs.replace(
+        state,
+        strata=advance_histories(state.strata, plan, entries, class_bounds, has_changed),
+        arrivals=arrivals,
+        late_step_ratio=advance_step_ratio(state.late_step_ratio, entries, class_bounds),
+        recent_losses=losses,
+    )
