@@ -21,7 +21,7 @@ from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, Retry
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.protocol.tickets import Ticket
 from rookfl.protocol.tokens import verify_device_token
-from rookfl.server.listener import parse_bearer_token, parse_integer
+from rookfl.server.listener import READY_PATH, parse_bearer_token, parse_integer
 
 _MAX_CHECK_IN_SIZE = 4096
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)
@@ -65,8 +65,11 @@ class DeviceRoutes:
             for method, pattern, handler in self._routes:
                 if method == request_method and (match := pattern.fullmatch(request.path)):
                     return await handler(request, *match.groups())
-            if request_method == "GET" and request.path in self._node_routes:
+            if request_method in ("GET", "OPTIONS") and request.path in self._node_routes:
                 return self._node_routes[request.path](request)
+            # HAProxy's default health check is `OPTIONS /`.
+            if request_method == "OPTIONS":
+                return self._node_routes[READY_PATH](request)
             raise RefusalError(ErrorCode.NOT_FOUND, f"no route for {request.method} on this path")
         except ProtocolError as error:
             self._counters.count_error(request.path, error.code)
@@ -74,7 +77,8 @@ class DeviceRoutes:
 
     async def handle_update_request(self, request: Request) -> Response:
         """Serve only ticket holders, so that other devices gain nothing by connecting here."""
-        if not _compile_path(device.UPDATE_PATH).fullmatch(request.path):
+        is_health_check = request.method == "OPTIONS" or request.path == READY_PATH
+        if not (is_health_check or _compile_path(device.UPDATE_PATH).fullmatch(request.path)):
             raise RefusalError(ErrorCode.NOT_FOUND, "this listener serves only `update_url`")
         return await self.handle_request(request)
 

@@ -73,11 +73,17 @@ class Monitoring:
             ),
         ]
 
-    def extend_middleware(self, check_operator_token: Middleware) -> Middleware:
+    def extend_middleware(
+        self, check_operator_token: Middleware, get_readiness: Handler
+    ) -> Middleware:
         """Open the paths without data to all, and the read-only ones to the monitoring token."""
 
         @web.middleware
         async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+            # HAProxy's default health check is `OPTIONS /`.
+            if request.method == "OPTIONS":
+                check_health = self._get_liveness if request.path == LIVE_PATH else get_readiness
+                return await check_health(request)
             if request.path in (LIVE_PATH, *PUBLIC_PATHS):
                 return await handler(request)
             if request.path in (METRICS_PATH, CONTENT_PATH, SERIES_PATH) and has_token(

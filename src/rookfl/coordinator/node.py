@@ -21,6 +21,7 @@ from rookfl.core.privacy.noise import compile_sampler
 from rookfl.protocol.errors import UnavailableError
 from rookfl.server.compilation import compile_durably
 from rookfl.server.http import create_json_response, create_token_middleware, serve_routes
+from rookfl.server.http_protocol import HalfCloseHandler
 from rookfl.server.listener import READY_PATH
 from rookfl.server.runtime import create_runtime
 from rookfl.storage.blobs import BlobStore
@@ -77,9 +78,10 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                 config.tls,
                 routes,
                 monitoring.extend_middleware(
-                    create_token_middleware(operator_token, "operator token")
+                    create_token_middleware(operator_token, "operator token"), get_readiness
                 ),
                 MAX_REQUEST_SIZE,
+                HalfCloseHandler,
             ),
             asyncio.TaskGroup() as task_group,
         ):

@@ -1,6 +1,8 @@
 """The aiohttp listeners of the operator API and of requests between nodes."""
 
+import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncIterator, Iterable
 
 import msgspec
@@ -17,10 +19,10 @@ from rookfl.protocol.errors import (
     create_error_reply,
 )
 from rookfl.protocol.key_rings import KeyRing
+from rookfl.server.http_protocol import IDLE_TIMEOUT_SECONDS, limit_body_stall
 from rookfl.server.listener import BACKLOG, READY_PATH, open_listener, parse_bearer_token
 from rookfl.storage.peers import BUFFER_SIZE
 
-_KEEPALIVE_SECONDS = 75.0
 # A client that is still writing sees a reset, not the refusal, unless its body is read to the end.
 _LINGER_SECONDS = 120.0
 _SHUTDOWN_SECONDS = 0.1
@@ -75,25 +77,35 @@ async def serve_routes(
     routes: Iterable[web.AbstractRouteDef],
     token_middleware: Middleware,
     max_body_size: int,
+    protocol_type: type[web.RequestHandler] = web.RequestHandler,
 ) -> AsyncIterator[None]:
     """Listen for the duration of the context. A handler is cancelled if its client disconnects."""
     application = web.Application(
-        middlewares=[_convert_errors, token_middleware], client_max_size=max_body_size
+        middlewares=[_convert_errors, token_middleware, limit_body_stall],
+        client_max_size=max_body_size,
     )
     application.add_routes(routes)
     server_socket, ssl_context = open_listener(listener, tls)
     runner = web.AppRunner(
-        application,
-        access_log=None,
-        handler_cancellation=True,
-        keepalive_timeout=_KEEPALIVE_SECONDS,
-        lingering_time=_LINGER_SECONDS,
-        read_bufsize=BUFFER_SIZE,
-        shutdown_timeout=_SHUTDOWN_SECONDS,
+        application, handler_cancellation=True, shutdown_timeout=_SHUTDOWN_SECONDS
     )
     await runner.setup()
+    assert runner.server is not None
+    loop = asyncio.get_running_loop()
+    create_protocol = functools.partial(
+        protocol_type,
+        runner.server,
+        loop=loop,
+        access_log=None,  # type: ignore[arg-type]
+        keepalive_timeout=IDLE_TIMEOUT_SECONDS,
+        lingering_time=_LINGER_SECONDS,
+        read_bufsize=BUFFER_SIZE,
+    )
     try:
-        await web.SockSite(runner, server_socket, ssl_context=ssl_context, backlog=BACKLOG).start()
-        yield
+        server = await loop.create_server(
+            create_protocol, sock=server_socket, ssl=ssl_context, backlog=BACKLOG
+        )
+        with contextlib.closing(server):
+            yield
     finally:
         await runner.cleanup()

@@ -12,6 +12,8 @@ from rookfl.protocol.errors import UnavailableError
 # Requests in progress, and separately idle connections. A device needs one of each, but a phone
 # whose address changes leaves the old ones open until they time out.
 MAX_COUNT_PER_DEVICE = 8
+# Enough for the connection pools of load balancers. Phones that connect directly exceed it.
+MAX_IDLE_COUNT = 4096
 
 
 class Connection:
@@ -93,6 +95,14 @@ class ConnectionTable:
         self.anonymous[connection] = None
         stream.task = asyncio.create_task(serve(connection))
         stream.task.add_done_callback(close_connection)
+
+    def check_timeouts(self, now: float) -> None:
+        """Idle connections get their long timeout only while they are few and descriptors free."""
+        streams = [connection.stream for connection in self.connections]
+        idle_count = sum(stream.is_idle for stream in streams)
+        keeps_idle = idle_count <= MAX_IDLE_COUNT and len(streams) <= self._max_count // 2
+        for stream in streams:
+            stream.check_timeout(now, keeps_idle)
 
     async def close(self) -> None:
         tasks = [connection.stream.task for connection in self.connections]

@@ -12,11 +12,16 @@ _HUGE_PAGE_SIZE = 2 * 2**20
 _MAX_COLLAPSED_SIZE = 32 * 2**20
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
+_MFD_CLOEXEC = 1
+_LIBC = ctypes.CDLL(None, use_errno=True)
 
 
 class MemoryFile:
     def __init__(self, content: bytes) -> None:
-        self.descriptor = os.memfd_create("response")
+        # A Python built against an old glibc, such as conda-forge's, has no `os.memfd_create`.
+        self.descriptor: int = _LIBC.memfd_create(b"response", _MFD_CLOEXEC)
+        if self.descriptor < 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         weakref.finalize(self, os.close, self.descriptor)
         with os.fdopen(self.descriptor, "wb", closefd=False) as file:
             file.write(content)
@@ -32,7 +37,7 @@ class MemoryFile:
             offset = -address % _HUGE_PAGE_SIZE
             span = ctypes.c_void_p(address + offset), ctypes.c_size_t(size)
             flags = mmap.PROT_READ, mmap.MAP_SHARED | _MAP_FIXED
-            ctypes.CDLL(None).mmap(*span, *flags, self.descriptor, ctypes.c_long(0))
+            _LIBC.mmap(*span, *flags, self.descriptor, ctypes.c_long(0))
             reservation.madvise(_MADV_COLLAPSE, offset, size)
 
 

@@ -57,9 +57,7 @@ async def serve_requests(
     async def check_connections() -> None:
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
-            now = asyncio.get_running_loop().time()
-            for connection in table.connections:
-                connection.stream.check_timeout(now)
+            table.check_timeouts(asyncio.get_running_loop().time())
             if any(acceptor.measure_backlog_seconds() > OVERLOAD_SECONDS for acceptor in acceptors):
                 report_overload()
 
@@ -79,6 +77,7 @@ async def _serve_connection(connection: Connection, handler: Handler) -> None:
     await connection.stream.complete_handshake()
     while await _serve_request(connection, handler):
         connection.finish_request()
+    await connection.stream.prepare_close()
 
 
 async def _serve_request(connection: Connection, handler: Handler) -> bool:

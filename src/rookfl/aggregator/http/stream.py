@@ -9,11 +9,11 @@ import struct
 from rookfl.aggregator.http.memory_files import get_memory_file
 from rookfl.aggregator.http.scheduler import ReadyQueue, Scheduler
 from rookfl.protocol.retransmission import limit_retransmission_timeout
+from rookfl.server.http_protocol import IDLE_TIMEOUT_SECONDS, TRANSFER_TIMEOUT_SECONDS
 from rookfl.server.listener import limit_unsent_bytes
 
-# For the handshake and each request's head. Phones would keep idle connections open for minutes.
+# For the handshake and each request's head.
 HEAD_TIMEOUT_SECONDS = 10.0
-TRANSFER_TIMEOUT_SECONDS = 60.0
 
 # A longer body makes its request a transfer.
 _SHORT_BODY_SIZE = 16 * 1024
@@ -24,7 +24,8 @@ _SILENCE_SECONDS = 0.5
 # `tcpi_last_data_recv` of `struct tcp_info`, in milliseconds.
 _TCP_INFO = struct.Struct("52xI")
 _DEFAULT_MAX_RETRANSMISSION_SECONDS = 120
-_DISCONNECT_EVENTS = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
+# Every response starts with this byte.
+_RESPONSE_PREFIX = memoryview(b"H")
 # Filled and copied without an await in between, so all streams share it.
 _SCRATCH = memoryview(bytearray(_SHORT_BODY_SIZE))
 
@@ -47,10 +48,14 @@ class Stream:
     _turn_size = 4 * 2**20
     # The most bytes that can have left the kernel without being readable yet.
     _withheld_size = 0
+    _disconnect_events = select.EPOLLHUP | select.EPOLLERR
 
     def __init__(self, connection: socket.socket, scheduler: Scheduler) -> None:
         # Received bytes that the task has not consumed.
         self.pending = bytearray()
+        # Whether a response has been sent, and no byte of the next request has arrived.
+        self.is_idle = False
+        self._sent_prefix_size = 0
         self._connection = connection
         self._descriptor = connection.fileno()
         self._scheduler = scheduler
@@ -72,8 +77,10 @@ class Stream:
         limit_retransmission_timeout(self._connection, _DEFAULT_MAX_RETRANSMISSION_SECONDS)
         self._connection.close()
 
-    def check_timeout(self, now: float) -> None:
+    def check_timeout(self, now: float, keeps_idle: bool) -> None:
         limit = HEAD_TIMEOUT_SECONDS if self._is_between_requests else TRANSFER_TIMEOUT_SECONDS
+        if self.is_idle and keeps_idle:
+            limit = IDLE_TIMEOUT_SECONDS
         is_waiting = self._waiter is not None or self._is_between_requests
         if is_waiting and now - self._active_at > limit:
             if self._low_watermark == 1:
@@ -91,14 +98,21 @@ class Stream:
     async def complete_handshake(self) -> None:
         """A plain connection has none."""
 
+    async def prepare_close(self) -> None:
+        """A plain connection sends nothing after its last response."""
+
     async def wait_for_request(self) -> None:
         """Wait for a turn, so that a client that pipelines requests gets no more than others."""
+        self.is_idle = not self._is_between_requests
         self._is_between_requests = True
         self._active_at = self._loop.time()
         self._select_queue(self._scheduler.requests)
         self._set_low_watermark(1)
         has_input = self.pending or self._has_buffered_input()
         await self._wait_for_events(select.EPOLLOUT if has_input else select.EPOLLIN)
+        if self.is_idle:
+            self.is_idle = False
+            self.record_activity()
 
     def start_request(self) -> None:
         self._is_between_requests = self._is_drained = False
@@ -139,6 +153,7 @@ class Stream:
         return size
 
     async def send(self, head: bytes, body: bytes | memoryview = b"") -> None:
+        head, self._sent_prefix_size = head[self._sent_prefix_size :], 0
         if len(body) <= _SHORT_BODY_SIZE:
             await self._write_all(memoryview(head + body))
         else:
@@ -236,19 +251,35 @@ class Stream:
     def _handle_events(self, events: int) -> None:
         # The partial batch of a cut upload is read first, so that the device can resume after it.
         has_batch = self._waiter is not None and self._low_watermark > 1 and events & select.EPOLLIN
-        if events & _DISCONNECT_EVENTS and not has_batch:
+        if events & self._disconnect_events and not has_batch:
             self.task.cancel()
             # A handler that is slow to finish would be cancelled again in every iteration.
             self._queue.remove_socket(self._descriptor)
-        elif self._waiter is None:
+        elif self._waiter is not None:
+            if not self._waiter.done():
+                self._waiter.set_result(None)
+        elif events & select.EPOLLRDHUP:
             self._select_events(0)
-        elif not self._waiter.done():
-            self._waiter.set_result(None)
+            self._probe_client()
+        else:
+            self._select_events(select.EPOLLRDHUP)
+
+    def _probe_client(self) -> None:
+        """Send the first byte of the response early, after a FIN from the client.
+
+        A half-closed client still expects the response (RFC 9112, section 9.6). A closed one
+        answers the byte with a reset, which cancels the handler.
+        """
+        if not (self._is_between_requests or self._sent_prefix_size):
+            try:
+                self._sent_prefix_size = self._write_available(_RESPONSE_PREFIX)
+            except asyncio.CancelledError:
+                self.task.cancel()
 
     def _select_events(self, events: int) -> None:
         if events != self._events:
             self._events = events
-            self._queue.epoll.modify(self._descriptor, events | _DISCONNECT_EVENTS)
+            self._queue.epoll.modify(self._descriptor, events | self._disconnect_events)
 
     def _select_queue(self, queue: ReadyQueue) -> None:
         if queue is not self._queue:
@@ -257,7 +288,7 @@ class Stream:
             self._register_socket()
 
     def _register_socket(self) -> None:
-        events = self._events | _DISCONNECT_EVENTS
+        events = self._events | self._disconnect_events
         self._queue.add_socket(self._descriptor, events, self._handle_events)
 
     def _set_low_watermark(self, size: int) -> None:

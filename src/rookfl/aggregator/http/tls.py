@@ -45,6 +45,8 @@ def create_tls_context(tls: TlsConfig, policy: ssl.SSLContext) -> SSL.Context:
     context.set_options(
         SSL.OP_CIPHER_SERVER_PREFERENCE | SSL.OP_NO_COMPRESSION | SSL.OP_NO_RENEGOTIATION
     )
+    # HTTP's framing detects a truncated request, and a half-closed client expects its response.
+    context.set_options(SSL.OP_IGNORE_UNEXPECTED_EOF)
     context.set_mode(SSL.MODE_RELEASE_BUFFERS)
     context.clear_mode(_MODE_PARTIAL_WRITE)
     context.use_certificate_chain_file(tls.certificate_file)
@@ -57,6 +59,9 @@ class TlsStream(Stream):
     fast_batch_size = 256 * 1024
     _turn_size = 2**20
     _withheld_size = _RECORD_SIZE
+    # A client that sends FIN before the key exchange cannot send a request.
+    _disconnect_events = Stream._disconnect_events | select.EPOLLRDHUP
+    _is_established = False
 
     def __init__(
         self,
@@ -80,6 +85,8 @@ class TlsStream(Stream):
 
     def close(self) -> None:
         if self._descriptor_lock.acquire(blocking=False):
+            if self._is_established:
+                self._send_close_notify()
             super().close()
         else:
             # A new connection could get the same descriptor, and the thread would write to it.
@@ -96,12 +103,30 @@ class TlsStream(Stream):
                 _abort_connection()
             # The key exchange, which is the costly step, follows the complete ClientHello.
             is_first = not any(self._session.server_random() or b"")
+            if is_first:
+                self._disconnect_events = TlsStream._disconnect_events
+        self._is_established = True
         _limit_state_changes(self._session, self._connection)
+
+    async def prepare_close(self) -> None:
+        """Wait until the socket can take `close_notify`."""
+        await self._wait_for_events(select.EPOLLOUT)
+        # With the client's alert unread, the close would reset the connection.
+        self._read_available(memoryview(bytearray(1)))
+
+    def _send_close_notify(self) -> None:
+        """RFC 9112, section 9.8, requires the attempt, but no wait for the client's alert."""
+        try:
+            self._session.shutdown()
+        except SSL.Error:
+            Binding.lib.ERR_clear_error()
 
     def _advance_handshake(self) -> int:
         """Runs on another thread. Return the events to wait for, or 0 if none are needed."""
         if not self._descriptor_lock.acquire(blocking=False):
             return 0
+        # The client's request and FIN can arrive before the task resumes.
+        self._disconnect_events = Stream._disconnect_events
         try:
             self._session.do_handshake()
         except SSL.WantReadError:
@@ -113,7 +138,7 @@ class TlsStream(Stream):
         return 0
 
     def _has_buffered_input(self) -> bool:
-        return self._session.pending() > 0
+        return bool(self._session.pending() or self._session.get_shutdown())
 
     def _read_available(self, target: memoryview) -> int:
         size, capacity, receive_into = 0, len(target), self._session.recv_into
@@ -124,6 +149,9 @@ class TlsStream(Stream):
                     break
         except SSL.WantReadError:
             pass
+        except SSL.ZeroReturnError:
+            if not size:
+                _abort_connection()
         except SSL.Error:
             _abort_connection()
         return size
