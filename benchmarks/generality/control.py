@@ -10,6 +10,9 @@ from rookfl.core.migrations import downgrade_config
 from testkit.cache import cache_on_disk
 
 _MAX_LINE_SEARCH_STEP_COUNT = 5
+_COHORT_SIZE = 6000
+# A search at the full size takes twice the CPU time (journal/generality-benchmark.md).
+_SEARCH_COHORT_SIZE = 1500
 
 
 class ControlSettings(Struct, frozen=True):
@@ -17,6 +20,7 @@ class ControlSettings(Struct, frozen=True):
     local_rate: float
     max_step_count: int = 4
     betas: tuple[float, float] = (0.7, 0.9)
+    cohort_size: int = _SEARCH_COHORT_SIZE
     # If set, a round closes at this many updates.
     goal_count: int | None = None
 
@@ -27,7 +31,8 @@ def create_control_config(settings, round_count):
     return replace(
         # The rules of format 2 are fixed, so no change to the defaults reaches the control.
         downgrade_config(JobConfig()),
-        max_cohort_size=6000,
+        cohort_size=settings.cohort_size,
+        max_cohort_size=settings.cohort_size,
         quorum=1,
         goal_count=settings.goal_count,
         deadline_seconds=400.0,
@@ -57,10 +62,10 @@ def run_control(case, settings, round_count, split):
 
 
 def tune_control(case, round_count=ROUND_COUNT):
-    """Return the settings that a coordinate search finds, in about 11 full runs."""
-    server_rate = 0.3 if case.architecture == "bigram" else 0.06
+    """Search each setting in turn with a small cohort, then the server rate at the full size."""
+    server_rate = 0.75 if case.architecture == "bigram" else 0.15
     if case.start == "converged":
-        server_rate /= 9
+        server_rate /= 50
     best, accuracies = ControlSettings(server_rate, case.local_rate), {}
 
     def try_change(**changes):
@@ -82,9 +87,12 @@ def tune_control(case, round_count=ROUND_COUNT):
     try_change()
     search_line("server_rate", 2.5)
     search_line("local_rate", 3)
-    if not try_change(max_step_count=1):
-        try_change(max_step_count=12)
+    try_change(max_step_count=12)
     try_change(betas=(0.9, 0.99))
+    accuracies.clear()
+    try_change(cohort_size=_COHORT_SIZE)
+    # One step uses the fewest examples, so a small cohort would misjudge it.
+    try_change(max_step_count=1)
     search_line("server_rate", 1.5)
     return best
 
