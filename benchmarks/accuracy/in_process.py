@@ -42,7 +42,8 @@ class InProcessJob(VirtualJob):
             metrics = None
             if index % _PHONES_PER_EVALUATION == 0:
                 metrics = next_word.evaluate_model(base, examples[: self.settings.batch_size])
-            yield LocalUpdate(index, delta, phone.example_count, metrics)
+            trained_count = next_word.count_trained_examples(len(examples), self.settings)
+            yield LocalUpdate(index, delta, min(len(examples), trained_count), metrics)
 
     def compute_delta(self, base, examples, seed, stratum):
         settings, parameters = self.settings, base.copy()
