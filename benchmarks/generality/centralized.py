@@ -7,6 +7,7 @@ from torch.nn import functional
 from benchmarks.generality import architectures
 from benchmarks.generality.dataset import find_distinct_contexts, get_dataset
 from benchmarks.generality.task import compute_accuracies
+from benchmarks.generality.variants import fit_oracle_weights
 from testkit.cache import cache_on_disk
 
 STEP_COUNT = 4000
@@ -45,19 +46,29 @@ def train_centrally(case, model, names, mix, learning_rate, step_count):
 def _count_successors(scenario, mix):
     """Return the distinct contexts, and the weighted count of each word after each."""
     dataset, size = get_dataset(scenario), scenario.language.vocabulary_size
+    contexts, indices = find_distinct_contexts(dataset.examples)
+    cells = indices * size + dataset.examples[:, 2]
+    counts = np.bincount(cells, _weight_examples(dataset, mix), len(contexts) * size)
+    return torch.from_numpy(contexts), counts.reshape(-1, size)
+
+
+def _weight_examples(dataset, mix):
+    if mix == "finishers":
+        indices = [
+            index for index, behavior in enumerate(dataset.behaviors) if not behavior.dropout
+        ]
+        finishers = [(dataset.phones[index], dataset.behaviors[index], None) for index in indices]
+        counts = np.array([phone.example_count for phone in dataset.phones])
+        weights = np.zeros(len(counts))
+        weights[indices] = fit_oracle_weights("observable-oracle", finishers)
+        return np.repeat(weights / counts, counts)
     totals = np.bincount(dataset.example_dialects)
     dialect_weights = {
         "pooled": np.ones(len(totals)),
         "balanced": 1 / totals,
         "best-connected": 1.0 * (np.arange(len(totals)) < len(totals) / 3),
-    }[mix]
-    contexts, indices = find_distinct_contexts(dataset.examples)
-    cells, weights = (
-        indices * size + dataset.examples[:, 2],
-        dialect_weights[dataset.example_dialects],
-    )
-    counts = np.bincount(cells, weights, len(contexts) * size)
-    return torch.from_numpy(contexts), counts.reshape(-1, size)
+    }
+    return dialect_weights[mix][dataset.example_dialects]
 
 
 def _create_random_model(case, deviation=None):
@@ -80,7 +91,7 @@ def create_initial_model(case):
 
 
 @cache_on_disk
-def compute_baseline(case, step_count=STEP_COUNT):
+def compute_baseline(case, step_count=STEP_COUNT, mixes=("pooled", "balanced")):
     """Return the accuracy per split of the mix and rate that do best on the validation users.
 
     Unless the case freezes tensors, training starts from a well-scaled random model.
@@ -91,7 +102,7 @@ def compute_baseline(case, step_count=STEP_COUNT):
         model = _create_random_model(case)
     models = [
         train_centrally(case, model, names, mix, learning_rate, step_count)
-        for mix in ("pooled", "balanced")
+        for mix in mixes
         for learning_rate in LEARNING_RATES
     ]
     results = [

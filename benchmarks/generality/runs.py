@@ -7,7 +7,7 @@ import torch
 from msgspec import Struct
 
 from benchmarks.generality import variants
-from benchmarks.generality.centralized import create_initial_model
+from benchmarks.generality.centralized import STEP_COUNT, compute_baseline, create_initial_model
 from benchmarks.generality.dataset import get_dataset
 from benchmarks.generality.task import CaseTask
 from rookfl.core.migrations import downgrade_config
@@ -16,7 +16,7 @@ from testkit.virtual_job import VirtualJob
 
 ROUND_COUNT = 60
 LAST_VERSION_COUNT = 10
-ARMS = ("default", "format-2", *variants.FAULTS, *variants.ORACLES)
+ARMS = ("default", "format-2", *variants.FAULTS, *variants.ORACLES, "central-oracle")
 
 
 class Run(Struct, frozen=True):
@@ -63,6 +63,9 @@ def run_job(job, round_count=ROUND_COUNT):
 
 def run_arm(case, arm="default", settings=None, round_count=ROUND_COUNT, split="test"):
     """`settings` is the table of a `job.toml`, and `arm` one of `ARMS`."""
+    if arm == "central-oracle":
+        # Converged training on what a server can obtain shows whether any method can pass the case.
+        return Run([compute_baseline(case, STEP_COUNT, ("finishers",))["test"]], 0.0, 0.0)
     settings, task = settings or {}, CaseTask(case, split)
     if arm in variants.FAULTS:
         task = variants.FaultyTask(case, split, arm)

@@ -43,37 +43,35 @@ class FaultyTask(CaseTask):
 
 
 class OracleTask(CaseTask):
-    """Fits one weight per cell of phones, so that every dialect's steps have an equal total weight.
-
-    The fit uses the true dialects. The cells of "observable-oracle" use only what a server sees, so
-    it estimates the best that a dropout correction could do.
-    """
+    """Replaces the dropout correction by `fit_oracle_weights` on each round's local steps."""
 
     def __init__(self, case, split, oracle):
         super().__init__(case, split)
         self._oracle = oracle
 
     def train_phones(self, base, training, invitations, round_id):
-        weights = self._fit_weights(parse_case_settings(self._case, training), invitations)
+        example_counts = np.array([phone.example_count for phone, _, _ in invitations])
+        step_counts = count_steps(example_counts, parse_case_settings(self._case, training))
+        weights = fit_oracle_weights(self._oracle, invitations, step_counts)
         counts = np.ceil(ORACLE_SETTINGS["max_example_count"] * weights / weights.max())
         for update in super().train_phones(base, training, invitations, round_id):
             yield update._replace(example_count=int(counts[update.index]))
 
-    def _fit_weights(self, settings, invitations):
-        phones = [phone for phone, _, _ in invitations]
-        dialects = np.array([phone.dialect for phone in phones])
-        step_counts = count_steps(np.array([phone.example_count for phone in phones]), settings)
-        partitions = (
-            [dialects] if self._oracle == "dialect-oracle" else _list_observables(invitations)
-        )
-        weights = np.ones(len(phones))
-        for cells in partitions * _FITTING_ITERATION_COUNT:
-            masses = weights * step_counts
-            ratios = 1 / np.bincount(dialects, masses)[dialects]
-            weights *= (
-                np.bincount(cells, masses * ratios)[cells] / np.bincount(cells, masses)[cells]
-            )
-        return weights
+
+def fit_oracle_weights(oracle, invitations, sizes=1):
+    """Return one weight per phone, such that `weight * size` has a similar total in every dialect.
+
+    The fit uses the true dialects. With "observable-oracle", a weight is a product of factors that
+    depend only on what a server sees.
+    """
+    dialects = np.array([phone.dialect for phone, _, _ in invitations])
+    partitions = [dialects] if oracle == "dialect-oracle" else _list_observables(invitations)
+    weights = np.ones(len(invitations))
+    for cells in partitions * _FITTING_ITERATION_COUNT:
+        masses = weights * sizes
+        ratios = 1 / np.bincount(dialects, masses)[dialects]
+        weights *= np.bincount(cells, masses * ratios)[cells] / np.bincount(cells, masses)[cells]
+    return weights
 
 
 def _list_observables(invitations):
