@@ -307,10 +307,11 @@ def test_invalid_entry_urls_are_refused(urls):
 
 
 @given(st.integers(300, 599), st.binary())
-def test_foreign_error_response_is_retried_only_if_transient(status, content):
+def test_foreign_error_response_is_retried(status, content):
     error = parse_error_response("http://a", status, content)
     assert isinstance(error, ProtocolError)
-    assert isinstance(error, RetryableError) == (status >= 500 or status in (408, 429))
+    assert isinstance(error, RetryableError)
+    assert str(status) in error.message
 
 
 async def read_request_body(request):

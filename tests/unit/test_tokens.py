@@ -18,6 +18,7 @@ from rookfl.protocol.tokens import issue_device_token, verify_device_token
 KEY = "0123456789abcdef" * 4
 OTHER_KEY = "fedcba9876543210" * 4
 AUDIENCE = "rookfl-device"
+UNSET_SUBJECTS = ("", "None", "null", "undefined", "<nil>")
 NOW = int(time.time())
 VALID_CLAIMS = {"sub": "phone", "aud": AUDIENCE, "exp": NOW + 86_400}
 
@@ -31,7 +32,8 @@ def verify_with_pyjwt(token):
     try:
         options = {"require": ["sub", "exp"]}
         key = jwt.Key.from_secret(KEY, "HS256")
-        return jwt.decode(token, key, options=options, audience=AUDIENCE)["sub"]
+        device_id = jwt.decode(token, key, options=options, audience=AUDIENCE)["sub"]
+        return None if device_id in UNSET_SUBJECTS else device_id
     except (jwt.InvalidTokenError, UnicodeError):
         return None
 
@@ -53,7 +55,7 @@ def sign_segments(header, payload):
     return (signing_input + b"." + encode_segment(signature)).decode()
 
 
-@given(st.text())
+@given(st.text().filter(lambda text: text not in UNSET_SUBJECTS))
 def test_issued_token_is_a_standard_jwt(device_id):
     token = issue_device_token(KEY, device_id)
     assert verify_with_pyjwt(token) == verify_with_rookfl(token) == device_id
@@ -122,3 +124,27 @@ def test_every_key_of_a_ring_is_accepted():
     token = issue_device_token(KEY, "phone")
     assert verify_with_rookfl(token, KeyRing(OTHER_KEY, [KEY])) == "phone"
     assert verify_with_rookfl(token, KeyRing(OTHER_KEY)) is None
+
+
+def sign_changed_claims(**changes):
+    return sign_segments(b'{"alg":"HS256"}', json.dumps(VALID_CLAIMS | changes).encode())
+
+
+ISSUER_MISTAKES = {
+    "exp is .*not milliseconds": sign_changed_claims(exp=1000 * NOW),
+    "iat is .*not milliseconds": sign_changed_claims(iat=1000 * NOW),
+    "exp is 3600.*duration": sign_changed_claims(exp=3600),
+    "sub is ''": sign_changed_claims(sub=""),
+    "sub is 'undefined'": sign_changed_claims(sub="undefined"),
+    "got `int`.*sub": sign_changed_claims(sub=7),
+    "no quotes": str(sign_changed_claims().encode()),
+    "spaces": f"Bearer {sign_changed_claims()}",
+    "86 characters.*HS256": sign_changed_claims() + "A" * 43,
+    "without the line break": issue_device_token(KEY + "\n", "phone"),
+}
+
+
+@pytest.mark.parametrize("expected_message", ISSUER_MISTAKES)
+def test_refusal_names_the_mistake_of_the_issuer(expected_message):
+    with pytest.raises(RefusalError, match=expected_message):
+        verify_device_token(KEY, ISSUER_MISTAKES[expected_message])

@@ -5,6 +5,7 @@ import math
 import re
 from collections.abc import Awaitable, Callable, Mapping
 from http import HTTPStatus
+from typing import Any
 from urllib.parse import parse_qsl, urljoin
 
 import msgspec
@@ -18,6 +19,7 @@ from rookfl.aggregator.urls import get_outages
 from rookfl.core.outlier_records import UNKNOWN_APP_VERSION
 from rookfl.protocol import device
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
+from rookfl.protocol.json_input import decode_message
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.protocol.tickets import Ticket
 from rookfl.protocol.tokens import verify_device_token
@@ -25,7 +27,7 @@ from rookfl.server.listener import READY_PATH, parse_bearer_token, parse_integer
 
 _MAX_CHECK_IN_SIZE = 4096
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)
-_METRICS_DECODER = msgspec.json.Decoder(dict[str, float | None])
+_METRICS_DECODER = msgspec.json.Decoder(dict[str, Any])
 _UPDATE_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
 _APP_VERSION_PATTERN = re.compile(device.APP_VERSION_PATTERN)
 _RANGE_PATTERN = re.compile(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
@@ -195,9 +197,9 @@ def _compile_path(template: str) -> re.Pattern[str]:
 def _parse_check_in(content: bytearray | memoryview) -> device.CheckIn:
     try:
         return _CHECK_IN_DECODER.decode(content or b"{}")
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        message = f"the check-in is invalid: {error}"
-        raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        # The typed decoder is the fast path.
+        return decode_message(content, device.CheckIn, "the check-in")
 
 
 def _get_header(request: Request, name: str, default: str | None = None) -> str:
@@ -219,10 +221,18 @@ def _parse_metrics(request: Request) -> dict[str, float]:
     text = _get_header(request, device.METRICS_HEADER, default="{}")
     try:
         values = _METRICS_DECODER.decode(text)
-    except msgspec.DecodeError as error:
+    except (msgspec.DecodeError, RecursionError) as error:
         message = f"{device.METRICS_HEADER} must be a JSON object of numbers: {error}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
-    return {name: math.nan if value is None else value for name, value in values.items()}
+    return {name: _convert_metric(value) for name, value in values.items()}
+
+
+def _convert_metric(value: object) -> float:
+    """Return NaN for a value that is not a number, so that it does not cost the update."""
+    try:
+        return msgspec.convert(value, float)
+    except (msgspec.ValidationError, OverflowError):
+        return math.nan
 
 
 def _parse_app_version(request: Request) -> str:

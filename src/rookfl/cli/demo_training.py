@@ -10,6 +10,7 @@ from rookfl.cli.demo_display import DemoDisplay
 from rookfl.cli.demo_plan import DemoPlan
 from rookfl.cli.options import CommandError
 from rookfl.client.operator import OperatorClient
+from rookfl.client.proxies import bypass_proxy_for_loopback
 from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.tensors import decode_tensors, encode_tensors
@@ -38,6 +39,7 @@ async def train_demo_model(
 ) -> DemoResult:
     # BLAS threads spin while they wait, which would take cores from the cluster.
     threadpool_limits(1)
+    bypass_proxy_for_loopback(cluster.operator_urls + cluster.device_urls)
     target = Target(cluster.device_urls, _JOB_ID, cluster.device_key)
     simulation = Simulation(
         plan.scenario, target, plan.simulator_process_count, corpus_name=plan.workload.corpus_name

@@ -1,6 +1,8 @@
 """The `rookfl` command."""
 
+import io
 import sys
+from typing import Annotated
 
 import typer
 
@@ -50,8 +52,34 @@ app.command("simulate")(simulate.simulate_phones)
 app.command("demo")(demo.run_demo)
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        typer.echo(f"rookfl {version('rookfl')}")
+        raise typer.Exit
+
+
+@app.callback()
+def declare_global_options(
+    version: Annotated[
+        bool,
+        typer.Option(
+            "--version", callback=_print_version, is_eager=True, help="Print the version."
+        ),
+    ] = False,
+) -> None:
+    pass
+
+
+def _escape_unprintable(text: str) -> str:
+    return "".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text)
+
+
 def run_cli() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="rookfl")
     except (ClusterError, CommandError, ConfigError, CorpusError, OSError, ProtocolError) as error:
-        sys.exit(f"error: {error}")
+        sys.exit(f"error: {_escape_unprintable(str(error))}")

@@ -1,5 +1,7 @@
 """The output formats that the commands share."""
 
+import json
+import re
 import sys
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
@@ -12,7 +14,9 @@ if TYPE_CHECKING:
 
 
 def print_json(value: object) -> None:
-    print(msgspec.json.encode(value).decode())
+    """Print ASCII, which is valid JSON in every locale."""
+    text = msgspec.json.encode(value).decode()
+    print(re.sub(r"[^ -~]+", lambda match: json.dumps(match[0])[1:-1], text))
 
 
 def print_table(headers: list[str], rows: Iterable[Iterable[object]]) -> None:

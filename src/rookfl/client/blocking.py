@@ -1,10 +1,13 @@
-"""The device client for programs that have no event loop."""
+"""The device client for synchronous programs, and for notebooks."""
 
 import asyncio
+import functools
 import inspect
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Self
+from queue import SimpleQueue
+from typing import Any, Self, TypeVar
 
 from rookfl.client.device import AsyncDeviceClient, RoundResult
 from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
@@ -14,6 +17,8 @@ from rookfl.core.config import TrainingSettings
 from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import ModelVersion
 from rookfl.protocol.encodings import decode_quantized
+
+T = TypeVar("T")
 
 
 class DeviceClient:
@@ -33,7 +38,9 @@ class DeviceClient:
         highest_version: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
-        self._runner = asyncio.Runner()
+        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+        # Functions for the calling thread to run. None follows the last one of an operation.
+        self._calls: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
         self._transport = HttpTransport(ca_file)
         self._client = AsyncDeviceClient(
             urls,
@@ -62,17 +69,51 @@ class DeviceClient:
         """Wait for an assignment and complete it. `train` runs on the calling thread."""
 
         async def call_train(model: Tensors, settings: TrainingSettings) -> TrainingResult | None:
-            result = train(model, settings)
+            future: Future[Any] = Future()
+            self._calls.put(
+                functools.partial(_resolve_future, future, lambda: train(model, settings))
+            )
+            result: TrainingResult | None = await asyncio.wrap_future(future)
             return await result if inspect.isawaitable(result) else result
 
-        return self._runner.run(self._client.run_round(call_train))
+        return self._run_coroutine(self._client.run_round(call_train))
 
     def get_latest_version(self) -> ModelVersion:
-        return self._runner.run(self._client.get_latest_version())
+        return self._run_coroutine(self._client.get_latest_version())
 
     def download_tensors(self, model: ModelVersion) -> Tensors:
-        return decode_quantized(self._runner.run(self._client.download_model(model)))
+        return decode_quantized(self._run_coroutine(self._client.download_model(model)))
 
     def close(self) -> None:
-        self._runner.run(self._transport.close())
-        self._runner.close()
+        self._run_coroutine(self._transport.close())
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(self._runner.close).result()
+
+    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        """Run the event loop on another thread, because the calling one may have a running loop."""
+        loop = self._runner.get_loop()
+        task = loop.create_task(coroutine)
+        self._calls = SimpleQueue()
+        with ThreadPoolExecutor(1) as executor:
+            try:
+                future = executor.submit(loop.run_until_complete, task)
+                future.add_done_callback(lambda _: self._calls.put(None))
+                while call := self._calls.get():
+                    call()
+            except BaseException:
+                loop.call_soon_threadsafe(task.cancel)
+                raise
+        return future.result()
+
+
+def _resolve_future(future: Future[T], function: Callable[[], T]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(function())
+        except StopIteration as error:
+            # An asyncio future cannot hold this type, and its waiter would hang.
+            wrapper = RuntimeError("the training function raised StopIteration")
+            wrapper.__cause__ = error
+            future.set_exception(wrapper)
+        except Exception as error:
+            future.set_exception(error)

@@ -1,5 +1,6 @@
 """Conversion of an HTTP response to a message or an error."""
 
+import http.client
 import random
 import re
 import time
@@ -10,10 +11,8 @@ import msgspec
 
 from rookfl.client.transport import Response
 from rookfl.protocol.errors import (
-    ErrorCode,
     ErrorReply,
     ProtocolError,
-    RefusalError,
     RetryableError,
     UnavailableError,
     parse_error_reply,
@@ -42,10 +41,9 @@ def parse_error_response(url: str, status: int, content: bytes) -> ProtocolError
     try:
         return parse_error_reply(msgspec.json.decode(content, type=ErrorReply))
     except (msgspec.DecodeError, UnicodeDecodeError):
-        message = f"{url}: HTTP status {status} without a rookfl error body"
-    if status >= 500 or status in (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS):
-        return UnavailableError(message)
-    return RefusalError(ErrorCode.INVALID_REQUEST, message)
+        # Only a node's refusal is final. Another entry URL may have a working proxy.
+        status_text = f"{status} {http.client.responses.get(status, '')}".strip()
+        return UnavailableError(f"{url}: HTTP status {status_text} without a rookfl error body")
 
 
 async def check_status(url: str, response: Response) -> None:

@@ -5,22 +5,24 @@ import functools
 import socket
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Protocol, Self
+from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
 
+from rookfl.client.proxies import find_proxy
 from rookfl.protocol.device import MAX_HOLD_SECONDS
 from rookfl.protocol.errors import UnavailableError
-from rookfl.protocol.retransmission import limit_retransmission_timeout
+from rookfl.protocol.retransmission import TCP_NOTSENT_LOWAT, limit_retransmission_timeout
 
 DEFAULT_READ_TIMEOUT_SECONDS = MAX_HOLD_SECONDS + 4
 
 _CHUNK_BYTES = 128 * 2**10
-# An aggregator closes a connection that has been idle for 10 s.
+# A busy aggregator closes a connection that has been idle for 10 s.
 _KEEPALIVE_SECONDS = 8.0
 _TIMEOUT_STEP_COUNT = 25
 
@@ -79,6 +81,7 @@ class HttpTransport:
         self._ssl_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._connect_timeout_seconds = connect_timeout_seconds
         self._read_timeout_seconds = read_timeout_seconds
+        self._find_proxy = functools.lru_cache(find_proxy)
 
     async def __aenter__(self) -> Self:
         return self
@@ -109,6 +112,7 @@ class HttpTransport:
                 headers=request.headers,
                 data=body,
                 allow_redirects=False,
+                proxy=self._find_proxy(*urlsplit(request.url)[:2]),
             ) as response:
                 yield Response(response.status, response.headers, _iterate_response(response))
         except (aiohttp.ClientError, TransportError) as error:
@@ -229,10 +233,15 @@ def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     connection = socket.socket(*address_info[:3])
     # Otherwise the kernel queues megabytes of an upload, and the read timeout expires while a
     # slow link is still sending them.
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+    # Some kernels lack the option.
+    with suppress(OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
     limit_retransmission_timeout(connection)
     return connection
 
 
 def _convert_error(url: str, error: Exception) -> TransportError:
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        # Its text has the proxy's URL, which may contain a password.
+        return TransportError(f"{url}: the proxy refused the tunnel with status {error.status}")
     return TransportError(f"{url}: {str(error) or type(error).__name__}")

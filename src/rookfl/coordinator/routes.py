@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any, TypeVar
 
 import aiohttp
-import msgspec
 from aiohttp import web
 
 from rookfl.coordinator.commands import MAX_CONFIG_SIZE
@@ -21,6 +20,7 @@ from rookfl.protocol import operator
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.json_input import decode_message
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
 from rookfl.server.http import create_json_response
 from rookfl.server.listener import parse_integer
@@ -92,12 +92,10 @@ class OperatorRoutes:
         if len(parts["config"]) > MAX_CONFIG_SIZE:
             message = f"config has {len(parts['config'])} bytes; the limit is {MAX_CONFIG_SIZE}"
             raise RefusalError(ErrorCode.OVERSIZED_BODY, message)
+        table = decode_message(parts["config"], dict[str, Any], "config")
         try:
-            table = msgspec.json.decode(parts["config"], type=dict)
-            model = await asyncio.to_thread(import_model, parts["model"])
             config = convert_job_config(table, "config is invalid")
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-            raise RefusalError(ErrorCode.INVALID_REQUEST, f"config is invalid: {error}") from error
+            model = await asyncio.to_thread(import_model, parts["model"])
         except ConfigError as error:
             raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
         except InvalidModelError as error:
@@ -204,10 +202,7 @@ class OperatorRoutes:
 
 async def _read_message(request: web.Request, message_type: type[Message]) -> Message:
     content = await request.clone(client_max_size=MAX_CONFIG_SIZE).read()
-    try:
-        return msgspec.json.decode(content, type=message_type)
-    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-        raise RefusalError(ErrorCode.INVALID_REQUEST, f"the body is invalid: {error}") from error
+    return decode_message(content, message_type, "the body")
 
 
 async def _read_parts(request: web.Request) -> dict[str, bytes]:
@@ -215,6 +210,8 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
     expectation = "expected multipart/form-data with the parts config and model"
     if request.content_type != "multipart/form-data":
         raise RefusalError(ErrorCode.INVALID_REQUEST, expectation)
+    if (size := request.content_length or 0) > MAX_REQUEST_SIZE:
+        raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_SIZE, size)
     try:
         async for part in await request.multipart():
             if isinstance(part, aiohttp.BodyPartReader) and part.name in ("config", "model"):

@@ -1,19 +1,22 @@
 """Reading of TOML configuration files and secret files."""
 
-import re
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
-from msgspec import inspect
 
-from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY
+from rookfl.protocol.config_errors import explain_validation_error
+from rookfl.protocol.json_input import MAX_NESTING_DEPTH, check_nesting_depth, convert_whole_floats
 
 T = TypeVar("T")
 
 MIN_SECRET_LENGTH = 32
+MAX_FILE_LENGTH = 2**22
+
+# Devices and plugins receive these two tables, and may depend on a value's type.
+_OPAQUE_TABLES = ("training", "options")
 
 
 class ConfigError(Exception):
@@ -33,9 +36,15 @@ def read_config(path: Path, config_type: type[T]) -> T:
 
 def read_table(path: Path) -> dict[str, Any]:
     try:
-        return tomllib.loads(_read_text(path))
-    except tomllib.TOMLDecodeError as error:
+        table = tomllib.loads(_read_text(path))
+        check_nesting_depth(table)
+    except ValueError as error:
         raise ConfigError(f"{path}: {error}") from error
+    except RecursionError as error:
+        raise ConfigError(
+            f"{path}: values are nested over {MAX_NESTING_DEPTH} levels deep"
+        ) from error
+    return table
 
 
 def convert_config(
@@ -46,9 +55,14 @@ def convert_config(
 ) -> T:
     """Validate `table`. An error names `source`, the key and the allowed values."""
     try:
+        check_nesting_depth(table)
+        table = convert_whole_floats(table, _OPAQUE_TABLES)
         return msgspec.convert(table, config_type, dec_hook=decode_value)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"{source}: {error}{_format_choices(config_type, str(error))}") from error
+        message = explain_validation_error(table, config_type, str(error), dec_hook=decode_value)
+        raise ConfigError(f"{source}: {message}") from error
+    except ValueError as error:
+        raise ConfigError(f"{source}: {error}") from error
 
 
 def read_secret(path: Path) -> str:
@@ -60,38 +74,14 @@ def read_secret(path: Path) -> str:
     return secret
 
 
-def _format_choices(config_type: type, message: str) -> str:
-    """Return the keys or values that are allowed where msgspec's `message` reports a wrong one."""
-    types = [inspect.type_info(config_type)]
-    for key in re.findall(r"\.(\w+)", message.partition(" - at `$")[2]):
-        tables = [table for parent in types for table in _list_tables(parent)]
-        types = [field.type for table in tables for field in table.fields if field.name == key]
-        if tags := [str(table.tag) for table in tables if table.tag_field == key]:
-            types = [inspect.LiteralType(tuple(tags))]
-    choices: list[object] = []
-    for candidate in types:
-        if isinstance(candidate, inspect.LiteralType):
-            choices += candidate.values
-        elif isinstance(candidate, inspect.EnumType):
-            choices += [member.value for member in candidate.cls]
-        elif "unknown field" in message:
-            choices += [field.name for table in _list_tables(candidate) for field in table.fields]
-    choices = [choice for choice in choices if choice != UNKNOWN_FIELDS_KEY]
-    return f"; allowed: {', '.join(map(str, dict.fromkeys(choices)))}" if choices else ""
-
-
-def _list_tables(info: inspect.Type) -> list[inspect.StructType]:
-    if isinstance(info, inspect.UnionType):
-        return [table for member in info.types for table in _list_tables(member)]
-    if isinstance(info, inspect.CollectionType):
-        return _list_tables(info.item_type)
-    return [info] if isinstance(info, inspect.StructType) else []
-
-
 def _read_text(path: Path) -> str:
     try:
-        return path.read_text(encoding="utf-8-sig")
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_LENGTH + 1)
     except OSError as error:
         raise ConfigError(f"{path}: {error.strerror}") from error
     except UnicodeDecodeError as error:
         raise ConfigError(f"{path}: the file is not UTF-8: {error}") from error
+    if len(text) > MAX_FILE_LENGTH:
+        raise ConfigError(f"{path}: the file exceeds the limit of {MAX_FILE_LENGTH} characters")
+    return text

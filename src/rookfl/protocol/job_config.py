@@ -13,7 +13,7 @@ from rookfl.protocol.config_files import ConfigError, convert_config
 
 def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConfig:
     """Like `convert_config`. An `optimizer` table of the default kind changes the default."""
-    table = {k: value for k, value in _convert_whole_floats(table).items() if k not in MANAGED_KEYS}
+    table = {k: value for k, value in table.items() if k not in MANAGED_KEYS}
     if isinstance(optimizer := table.get("optimizer"), dict):
         del table["optimizer"]
         config = convert_config(table, JobConfig, source)
@@ -48,15 +48,3 @@ def _find_absent_removals(table: dict[str, Any], changes: Mapping[str, Any]) -> 
         # A change of `kind` replaces the table, and with it the keys that exist.
         elif isinstance(value, dict) and isinstance(table.get(key), dict) and "kind" not in value:
             yield from (f"{key}.{name}" for name in _find_absent_removals(table[key], value))
-
-
-def _convert_whole_floats(table: dict[str, Any]) -> dict[str, Any]:
-    """Return a copy of `table` in which `1e3` is an integer, which a float key accepts too."""
-    converted = dict(table)
-    for key, value in table.items():
-        if isinstance(value, float) and value.is_integer() and abs(value) < 2**53:
-            converted[key] = int(value)
-        # Devices and plugins receive these two tables, and may depend on a value's type.
-        elif isinstance(value, dict) and key not in ("training", "options"):
-            converted[key] = _convert_whole_floats(value)
-    return converted

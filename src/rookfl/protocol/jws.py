@@ -5,6 +5,7 @@ The signature is checked before anything is parsed, so no parser sees unauthenti
 
 import binascii
 import hmac
+import re
 from collections.abc import Iterable
 from functools import lru_cache
 from typing import Literal, TypeVar
@@ -16,6 +17,7 @@ T = TypeVar("T")
 
 _TO_URL_ALPHABET = bytes.maketrans(b"+/", b"-_")
 _FROM_URL_ALPHABET = bytes.maketrans(b"-_", b"+/")
+_SIGNATURE_LENGTH = 43
 
 
 class InvalidSignatureError(Exception):
@@ -45,13 +47,28 @@ def verify_claims(keys: Iterable[bytes], text: str, decoder: msgspec.json.Decode
         if hmac.compare_digest(_compute_signature(key, signing_input), signature.rstrip(b"=")):
             break
     else:
-        raise InvalidSignatureError("no accepted key has signed it")
+        raise InvalidSignatureError(_explain_wrong_signature(text))
     header, _, payload = signing_input.partition(b".")
     try:
         _check_header(header)
         return decoder.decode(_decode_segment(payload))
     except (ValueError, RecursionError) as error:
         raise InvalidSignatureError(f"its header or claims are malformed: {error}") from error
+
+
+def _explain_wrong_signature(text: str) -> str:
+    match = re.fullmatch(r"[\w=-]+\.[\w=-]+\.([\w-]*)=*", text, re.ASCII)
+    if match is None:
+        return "expected three base64url segments joined by dots, with no quotes, spaces, + or /"
+    if len(match[1]) != _SIGNATURE_LENGTH:
+        return (
+            f"its signature has {len(match[1])} characters; "
+            f"expected the {_SIGNATURE_LENGTH} of HS256 in base64url"
+        )
+    return (
+        "no accepted key has signed it; the key is the key file's text, "
+        "without the line break and not decoded from hexadecimal or base64"
+    )
 
 
 @lru_cache(maxsize=64)

@@ -102,7 +102,7 @@ def read_accepted_keys(path: Path) -> list[str]:
     accepted_path = get_accepted_path(path)
     try:
         return msgspec.json.decode(
-            accepted_path.read_bytes(),
+            accepted_path.read_text(encoding="utf-8-sig"),
             type=list[Annotated[str, Meta(min_length=MIN_SECRET_LENGTH)]],
         )
     except FileNotFoundError:

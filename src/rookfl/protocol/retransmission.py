@@ -4,6 +4,8 @@ import socket
 import sys
 from contextlib import suppress
 
+# A Python built against old system headers, such as conda-forge's, does not export this option.
+TCP_NOTSENT_LOWAT = 0x201 if sys.platform == "darwin" else 25
 # The `socket` module does not export this option of Linux 6.15.
 _TCP_RTO_MAX_MS = 44
 _MAX_RETRANSMISSION_SECONDS = 2

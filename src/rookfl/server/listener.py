@@ -8,6 +8,7 @@ from rookfl.cluster.addresses import resolve_bind_address
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.retransmission import TCP_NOTSENT_LOWAT
 
 READY_PATH = "/health/ready"
 BACKLOG = 16_384
@@ -34,7 +35,7 @@ def open_listener(
 
 
 def limit_unsent_bytes(connection: socket.socket, size: int = _MAX_UNSENT_BYTES) -> None:
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size)
+    connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)
 
 
 def parse_bearer_token(authorization: str) -> str:
@@ -45,7 +46,9 @@ def parse_bearer_token(authorization: str) -> str:
 
 
 def parse_integer(text: str, name: str, code: ErrorCode = ErrorCode.INVALID_REQUEST) -> int:
-    if not re.fullmatch(r"[0-9]{1,16}", text) or int(text) >= 2**53:
+    # Some JSON libraries read every number as a float, and format it with a fraction.
+    match = re.fullmatch(r"([0-9]{1,16})(\.0+)?", text)
+    if not match or int(match[1]) >= 2**53:
         message = f"{name} is {text[:40]!r}; expected a decimal integer below 2^53 with no sign"
         raise RefusalError(code, message)
-    return int(text)
+    return int(match[1])
