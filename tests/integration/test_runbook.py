@@ -152,7 +152,7 @@ async def test_nodes_are_added_removed_and_replaced_under_load(tmp_path):
             await deployment.run_command("node", "wait", "a00")
 
             output = await deployment.run_command("node", "remove", "c0", expected_code=1)
-            assert "only an aggregator can be removed" in output
+            assert "take it out of the inventory" in output
             output = await deployment.run_command("node", "remove", "a", expected_code=1)
             assert "no node named 'a' is registered" in output
             url = job.cluster.operator_urls[0] + "/v1/cluster/nodes/a0"

@@ -140,11 +140,13 @@ def test_adding_a_node_changes_no_other_node(tmp_path):
 @pytest.mark.parametrize(
     ("changes", "expected_message"),
     [
-        ({"coordinators": {"c4": {"host": "192.0.2.4"}}}, "coordinators .* are fixed"),
-        ({"coordinators": {"c1": {"host": "192.0.2.4"}}}, "coordinators of c1 cannot change"),
+        (
+            {"coordinators": {"c1": {"host": "192.0.2.5"}, "c4": {"host": "192.0.2.4"}}},
+            r"\['c1', 'c4'\]; change one at a time",
+        ),
         ({"data_directory": "/srv"}, "data_directory of c1 cannot change"),
         ({"settings": {"etcd_prefix": "other/"}}, "etcd_prefix of c1 cannot change"),
-        ({"settings": {"etcd_endpoints": ["https://e:1"]}}, "etcd_member.members of c1 cannot"),
+        ({"settings": {"etcd_endpoints": ["https://e:1"]}}, "etcd of c1 cannot change"),
         ({"aggregators": {"c1": {"host": "192.0.2.9"}}}, "names must be unique"),
         ({"aggregators": {"secrets": {"host": "192.0.2.9"}}}, "names must be unique"),
         ({"aggregators": {"../a": {"host": "192.0.2.9"}}}, "aggregators"),

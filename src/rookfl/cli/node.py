@@ -23,6 +23,7 @@ from rookfl.protocol.config_files import read_config
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
+    from rookfl.cluster.config import NodeConfig
 
 node_app = typer.Typer(
     help="List, await and remove the nodes of a running cluster.", no_args_is_help=True
@@ -61,7 +62,7 @@ def start_coordinator(
 
         from rookfl.coordinator.node import run_coordinator
 
-    _run_node(config.name, run_coordinator(config), log_file)
+    _run_node(config, config_file, run_coordinator(config), log_file)
 
 
 def start_aggregator(config_file: ConfigArgument, log_file: LogFileOption = None) -> None:
@@ -74,7 +75,7 @@ def start_aggregator(config_file: ConfigArgument, log_file: LogFileOption = None
 
         from rookfl.aggregator.node import run_aggregator
 
-    _run_node(config.name, run_aggregator(config), log_file)
+    _run_node(config, config_file, run_aggregator(config), log_file)
 
 
 @node_app.command("list")
@@ -115,20 +116,26 @@ def wait_for_nodes(
 @node_app.command("remove")
 @operator_command
 async def remove_node(
-    client: "OperatorClient", name: Annotated[str, typer.Argument(help="A stopped aggregator.")]
+    client: "OperatorClient", name: Annotated[str, typer.Argument(help="A stopped node.")]
 ) -> None:
-    """Delete the registration of a retired aggregator. It registers again if it starts."""
+    """Delete the registration of a retired node, and a coordinator's etcd member."""
     if name not in [node.name for node in (await client.get_cluster()).nodes]:
         raise CommandError(f"no node named {name!r} is registered")
     await client.remove_node(name)
     typer.echo(f"Removed {name}")
 
 
-def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path | None) -> None:
+def _run_node(
+    config: "NodeConfig",
+    config_file: Path,
+    node: Coroutine[object, object, None],
+    log_file: Path | None,
+) -> None:
     import asyncio
 
     import uvloop
 
+    from rookfl.cluster.reload import reload_addresses
     from rookfl.server.descriptors import prepare_descriptors
     from rookfl.server.log_file import redirect_stderr
     from rookfl.server.logs import configure_logging, log_loop_error
@@ -140,8 +147,11 @@ def _run_node(name: str, node: Coroutine[object, object, None], log_file: Path |
         task = asyncio.create_task(node)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(signal_number, task.cancel)
+        reload_task = asyncio.create_task(reload_addresses(config, config_file))
+        task.add_done_callback(lambda _: reload_task.cancel())
         await task
 
+    name = config.name
     if log_file:
         redirect_stderr(log_file)
     configure_logging(name)

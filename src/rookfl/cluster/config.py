@@ -69,6 +69,7 @@ class NodeConfig(Settings, frozen=True, kw_only=True):
     name: NodeName
     data_directory: Path
     secrets_directory: Path
+    # `reload_addresses` changes this, `coordinators` and `members` in place while the node runs.
     etcd_endpoints: Annotated[list[Url], Meta(min_length=1)]
     # Devices connect to an aggregator's listener, and operators to a coordinator's.
     listener: ListenerConfig

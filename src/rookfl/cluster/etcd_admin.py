@@ -17,6 +17,8 @@ class MembershipError(Exception):
 class Member(Struct, frozen=True):
     member_id: str = field(name="ID")
     peer_urls: list[str] = field(name="peerURLs")
+    # Empty until the member has started.
+    name: str = ""
     is_learner: bool = field(name="isLearner", default=False)
 
 
@@ -57,6 +59,10 @@ class EtcdAdmin:
 
     async def remove_member(self, member_id: str) -> None:
         await self._call_gateway("cluster/member/remove", {"ID": member_id}, object)
+
+    async def set_peer_url(self, member_id: str, peer_url: str) -> None:
+        request = {"ID": member_id, "peerURLs": [peer_url]}
+        await self._call_gateway("cluster/member/update", request, object)
 
     async def add_learner(self, peer_url: str) -> list[Member]:
         """Return the members after the addition. Fails while a member has `peer_url`."""

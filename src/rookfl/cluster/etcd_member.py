@@ -92,6 +92,7 @@ class EtcdMember:
             absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
             if absent_names and not witness.has_started_before:
                 raise MembershipError(f"bootstrap needs an answer from {sorted(absent_names)}")
+            witness.record_founders()
             is_bootstrap = True
         elif not has_data:
             reason = "there is no etcd data (a new cluster needs --bootstrap)"
@@ -116,7 +117,10 @@ class EtcdMember:
     async def _consult_majority(self, *, is_durable: bool = False) -> dict[str, str]:
         peers = await self._witness.exchange_counters(self._session, is_durable=is_durable)
         if 1 + len(peers) <= len(self._config.coordinators) // 2:
-            raise MembershipError(f"no majority of coordinators; answers from {sorted(peers)}")
+            raise MembershipError(
+                f"no majority of coordinators; answers from {sorted(peers)} "
+                "(only those count whose [coordinators] table has this node's address)"
+            )
         return peers
 
     async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
@@ -163,6 +167,7 @@ class EtcdMember:
                 # etcd before 3.4.24 would also promote a learner that has never started.
                 status = await local_admin.get_status()
                 if not status.is_learner:
+                    await self._update_peer_url(local_admin, status.header.member_id)
                     break
                 admin = self._create_admin(await self._find_peer_urls())
                 await admin.promote_learner(status.header.member_id)
@@ -170,6 +175,14 @@ class EtcdMember:
                 self._log_retry(f"etcd member is not a voter yet: {error}")
         self.is_voting = True
         _logger.info("etcd member is a voter")
+
+    async def _update_peer_url(self, admin: EtcdAdmin, member_id: str) -> None:
+        """etcd keeps the old peer URL of a member that has moved with its data."""
+        peer_url = self._member.peer_listener.url
+        for member in await admin.list_members():
+            if member.member_id == member_id and member.peer_urls != [peer_url]:
+                await admin.set_peer_url(member_id, peer_url)
+                _logger.info("etcd member has moved from %s to %s", member.peer_urls, peer_url)
 
     async def _find_peer_urls(self) -> list[str]:
         """Return the client URLs of the members whose coordinators answer."""
@@ -191,7 +204,7 @@ class EtcdMember:
 
     def _get_member_name(self, member: Member) -> str:
         names = (name for name, url in self._member.members.items() if url in member.peer_urls)
-        return next(names, member.member_id)
+        return next(names, member.name or member.member_id)
 
     def _log_retry(self, message: str) -> None:
         if time.monotonic() >= self._next_log_time:

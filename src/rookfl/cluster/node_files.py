@@ -166,13 +166,21 @@ def _check_coordinators(
     tables: Mapping[str, Mapping[str, Any]],
 ) -> None:
     """Refuse the changes after which the coordinators would not find their data or each other."""
-    if {node.name for node in coordinators} != set(cluster.coordinator_names):
+    old_tables = {
+        name: read_table(cluster.directory / name / NODE_FILE) for name in cluster.coordinator_names
+    }
+    old_urls = old_tables[cluster.coordinator_names[0]]["coordinators"]
+    new_urls = tables[coordinators[0].name]["coordinators"]
+    # The majorities of two sets always intersect only if the sets differ in one member.
+    if len(changed_names := {name for name, _ in old_urls.items() ^ new_urls.items()}) > 1:
         raise ClusterError(
-            f"the coordinators of {cluster.directory} are fixed: {cluster.coordinator_names}; "
-            "to change them, restore a backup into a new deployment"
+            f"the inventory adds, moves or removes the coordinators {sorted(changed_names)}; "
+            "change one at a time (docs/runbook.md)"
         )
-    for name in cluster.coordinator_names:
-        old_values = _get_fixed_values(read_table(cluster.directory / name / NODE_FILE))
+    if len(new_urls) == 1 < len(old_urls):
+        raise ClusterError("one of two coordinators cannot be removed: the other is no majority")
+    for name in sorted(old_urls.keys() & new_urls.keys()):
+        old_values = _get_fixed_values(old_tables[name])
         for key, value in _get_fixed_values(tables[name]).items():
             if value != old_values[key]:
                 raise ClusterError(
@@ -181,8 +189,8 @@ def _check_coordinators(
 
 
 def _get_fixed_values(table: Mapping[str, Any]) -> dict[str, object]:
-    values = {key: table.get(key) for key in ("data_directory", "etcd_prefix", "coordinators")}
-    return values | {"etcd_member.members": table.get("etcd_member", {}).get("members")}
+    values = {key: table.get(key) for key in ("data_directory", "etcd_prefix")}
+    return values | {"etcd": "embedded" if "etcd_member" in table else "external"}
 
 
 def _create_secrets(directory: Path, use_tls: bool) -> None:

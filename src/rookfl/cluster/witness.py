@@ -31,6 +31,8 @@ class WitnessMessage(Struct, frozen=True):
     etcd_url: str
     # In a request: store the counters before replying, instead of at the next interval.
     is_durable: bool = False
+    # The sender's `[coordinators]`. Release 0.3.0 sends none.
+    coordinators: dict[str, str] | None = None
 
 
 class Witness:
@@ -76,6 +78,10 @@ class Witness:
                 # Not awaited: an unreachable peer must not delay the reports to the others.
                 tasks.create_task(self.exchange_counters(session))
 
+    def record_founders(self) -> None:
+        """Record that every listed coordinator may bootstrap, unlike one that is added later."""
+        self._merge_counters(dict.fromkeys(self._config.coordinators, 0))
+
     async def advance_counter(self) -> None:
         await self._store_state(should_advance=True)
 
@@ -91,7 +97,7 @@ class Witness:
     async def exchange_counters(
         self, session: aiohttp.ClientSession, *, is_durable: bool = False
     ) -> dict[str, str]:
-        """Return the names of the other coordinators that answered, with their etcd URLs."""
+        """Return the etcd URLs of the coordinators that answered and list this one, by name."""
         etcd_urls = {}
 
         async def exchange_with_peer(name: str, url: str) -> None:
@@ -108,7 +114,10 @@ class Witness:
                 _logger.debug("no witness reply from %s: %s", name, error)
                 return
             self._merge_counters(reply.witnessed)
-            etcd_urls[name] = reply.etcd_url
+            # A coordinator that was removed, or has moved elsewhere, must not add itself again.
+            own_entry = self._config.name, self._config.coordinators[self._config.name]
+            if reply.coordinators is None or own_entry in reply.coordinators.items():
+                etcd_urls[name] = reply.etcd_url
 
         peers = [item for item in self._config.coordinators.items() if item[0] != self._config.name]
         await asyncio.gather(*(exchange_with_peer(name, url) for name, url in peers))
@@ -128,7 +137,13 @@ class Witness:
         return web.Response(body=self._encode_message(), content_type="application/json")
 
     def _encode_message(self, is_durable: bool = False) -> bytes:
-        return msgspec.json.encode(WitnessMessage(self._witnessed, self._etcd_url, is_durable))
+        coordinators = self._config.coordinators
+        if self.has_started_before:
+            # The empty disk of an added coordinator counts as old, so that it joins this cluster
+            # even with --bootstrap.
+            self._merge_counters(dict.fromkeys(coordinators.keys() - self._witnessed.keys(), 1))
+        message = WitnessMessage(self._witnessed, self._etcd_url, is_durable, coordinators)
+        return msgspec.json.encode(message)
 
     def _merge_counters(self, counters: dict[str, int]) -> None:
         for name in counters.keys() & self._config.coordinators.keys():

@@ -7,6 +7,8 @@ import msgspec
 from aiohttp import web
 from msgspec import structs
 
+from rookfl.cluster.config import CoordinatorConfig
+from rookfl.cluster.etcd_admin import EtcdAdmin, MembershipError
 from rookfl.coordinator import transitions
 from rookfl.coordinator.commands import check_job_capacity
 from rookfl.coordinator.replication import BlobReplicator
@@ -53,8 +55,13 @@ class AdministrationRoutes:
         snapshot = await self._read_snapshot()
         if (node := snapshot.nodes.get(name)) is None:
             return create_json_response({})
-        if node.role == "coordinator":
-            message = f"{name} is a coordinator; only an aggregator can be removed"
+        config = self._runtime.config
+        assert isinstance(config, CoordinatorConfig)
+        if name in config.coordinators:
+            message = (
+                f"{name} is in [coordinators] of {config.name}; take it out of the inventory, "
+                "and generate and copy the node files first"
+            )
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         if node.instance in snapshot.live_nodes:
             raise UnavailableError(f"{name} is running; stop it first")
@@ -62,11 +69,28 @@ class AdministrationRoutes:
         heads = [head for job_heads in snapshot.shard_heads.values() for head in job_heads]
         if any(records.get_node_name(head.owner) == name for head in heads):
             raise UnavailableError(f"{name} still owns a shard; wait until its round ends")
+        if node.role == "coordinator":
+            await self._remove_coordinator(config, name)
         keys = [records.NODE_PREFIX + name, records.HEARTBEAT_PREFIX + name]
         if name in (await self._view.commit(snapshot.get_expected(*keys), {}, (), keys)).nodes:
             raise UnavailableError(f"{name} is running; stop it first")
         logger.info("removed the registration of %s", name)
         return create_json_response({})
+
+    async def _remove_coordinator(self, config: CoordinatorConfig, name: str) -> None:
+        # A majority of the remaining coordinators must hold the blobs that this one confirmed.
+        ready_names = {node.name for node in self._view.snapshot.get_ready_nodes().values()}
+        if unready_names := sorted(config.coordinators.keys() - ready_names):
+            raise UnavailableError(f"{name} cannot be removed until {unready_names} are ready")
+        if config.etcd_member is None:
+            return
+        admin = EtcdAdmin(self._runtime.session, config.etcd_endpoints, config.node_timeout_seconds)
+        try:
+            for member in await admin.list_members():
+                if member.name == name:
+                    await admin.remove_member(member.member_id)
+        except MembershipError as error:
+            raise UnavailableError(f"cannot remove the etcd member of {name}: {error}") from error
 
     async def _get_credentials(self, request: web.Request) -> web.Response:
         nodes = (await self._read_snapshot()).nodes

@@ -17,12 +17,12 @@ class LeaderTerm:
         self,
         view: ClusterView,
         transport: PeerTransport,
-        coordinator_count: int,
+        count_coordinators: Callable[[], int],
         create_driver: Callable[[asyncio.TaskGroup, str], JobDriver],
     ) -> None:
         self._view = view
         self._transport = transport
-        self._coordinator_count = coordinator_count
+        self._count_coordinators = count_coordinators
         self._create_driver = create_driver
         self._task_group = asyncio.TaskGroup()
         self._supervisors: dict[str, tuple[JobSupervisor, asyncio.Task[None]]] = {}
@@ -61,7 +61,7 @@ class LeaderTerm:
         return (
             bool(self._unreachable)
             and is_leader_partitioned(
-                self._view.snapshot, self._unreachable, self._coordinator_count
+                self._view.snapshot, self._unreachable, self._count_coordinators()
             )
             and any(supervisor.has_failing_requests for supervisor, _ in self._supervisors.values())
         )

@@ -37,7 +37,16 @@ class BlobReplicator:
         self._view = view
         self._transport = transport
         self._store = store
-        self._coordinator_urls = coordinator_urls
+        self._configured_urls = coordinator_urls
+
+    @property
+    def _coordinator_urls(self) -> dict[str, str]:
+        """Includes the registered ones, so that an outdated node file cannot shrink a majority."""
+        registered = {node.name: node.peer_url for node in self._view.snapshot.get_coordinators()}
+        return {**self._configured_urls, **registered}
+
+    def count_coordinators(self) -> int:
+        return len(self._coordinator_urls)
 
     async def write_local_blob(self, blob_id: BlobId, content: Buffer) -> None:
         # Until all nodes are upgraded, this one may return to a release without compression.
@@ -137,5 +146,7 @@ class BlobReplicator:
         if name == self._view.node.name:
             await self.write_local_blob(blob_id, content)
             return self._view.node.instance
+        if (url := self._coordinator_urls.get(name)) is None:
+            raise UnavailableError(f"{name} was removed")
         request = PutBlob(blob_id, memoryview(content))
-        return (await self._transport.call(self._coordinator_urls[name], request)).decode()
+        return (await self._transport.call(url, request)).decode()

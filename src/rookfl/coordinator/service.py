@@ -42,7 +42,6 @@ class Coordinator:
         self.retention = RetentionCommands(view, self.replicator.versions, self.commands)
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport
-        self._coordinator_count = len(coordinator_urls)
         self._create_driver = partial(
             JobDriver, view, transport, self.replicator, plugin_timeout_seconds
         )
@@ -82,7 +81,9 @@ class Coordinator:
     async def _drive_jobs(self, leader: Leader) -> None:
         view = self.view
         logger.info("leading term %d", leader.term)
-        term = LeaderTerm(view, self._transport, self._coordinator_count, self._create_driver)
+        term = LeaderTerm(
+            view, self._transport, self.replicator.count_coordinators, self._create_driver
+        )
         await term.run(leader)
         logger.info("stopped leading term %d", leader.term)
         if view.snapshot.leader == leader:

@@ -118,7 +118,8 @@ class EtcdStore(MetadataStore):
         return msgspec.json.decode(content, type=_RangeResponse)
 
     async def _post_request(self, index: int, method: str, body: bytes) -> tuple[int, bytes]:
-        endpoint = self._endpoints[index]
+        # The list may have been reloaded since `index` was chosen.
+        endpoint = self._endpoints[index % len(self._endpoints)]
         try:
             async with self._session.post(f"{endpoint}/v3/kv/{method}", data=body) as response:
                 content = await response.read()

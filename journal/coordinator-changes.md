@@ -1,0 +1,43 @@
+# Adding, moving and removing coordinators
+
+## Problem
+
+The set of coordinators was fixed, so a new address meant restoring a backup into a new deployment.
+Three majorities depend on the set: etcd's voters, the disks that confirm a version's blobs, and the
+witnesses that detect an old disk ([etcd membership](etcd-membership.md)).
+
+## Options
+
+| Option | Result |
+|---|---|
+| Edit the node files and restart one node at a time | Fails for a move in a cluster of three: the moved node cannot start until another knows its address, and restarting that one leaves one of three. Every aggregator would drain too. Not built. |
+| A membership record in etcd | The witnesses need the set before etcd has a quorum, so each disk needs a copy, and an old disk has an old copy. A node must still be told where etcd is. Not built. |
+| Node files that running nodes reread, one change at a time | Chosen. Secrets already rotate this way. |
+
+## Why it is safe while the files differ
+
+- **Blobs.** A publication needs a majority of the union of the leader's file and the registrations
+  in etcd, and only registered nodes can confirm. An outdated file can therefore raise the required
+  count, but not lower it. A removal waits until every remaining coordinator is ready, which a new
+  one is only after it has fetched every blob.
+- **etcd.** A new member joins as a learner, by the path of an empty disk. A member that moved with
+  its data corrects its own peer URL. It can catch up before that, because it opens the connections.
+- **Witnesses.** `deployment generate` allows one change, so old and new majorities intersect. An
+  answer counts only if its sender lists the asking node at its address. Otherwise a removed
+  coordinator that restarts would add its member again.
+- **Bootstrap.** The systemd unit always passes `--bootstrap`, and nobody has witnessed a new name, so
+  an added coordinator would found a second cluster. A flag in its node file would break the restore
+  procedure, which empties all disks. Instead the founders record a counter of 0 for each other, and a
+  coordinator that has run reports 1 for any other name. The new disk is then old, and rejoins.
+
+## Result
+
+`tests/integration/test_coordinator_changes.py` adds one coordinator, removes one, moves one with its
+disk and one without, and then rolls a disk back, while 12 devices train. No original address remains.
+No round is abandoned, no aggregator restarts, and every version matches the devices' receipts.
+
+## Limits
+
+Readiness proves a coordinator's first catch-up, not that it has the newest version. Two removals in
+quick succession, while two other disks lag, could leave that version on one of three disks until
+they catch up. Changes have not been combined with random faults.

@@ -1,0 +1,107 @@
+"""Coordinators are added, moved and removed as in docs/runbook.md, while rounds continue."""
+
+import asyncio
+import shutil
+import signal
+
+from rookfl.client import OperatorClient
+from rookfl.cluster.etcd_admin import EtcdAdmin
+from rookfl.cluster.local import choose_loopback_address
+from rookfl.cluster.member_state import request_bootstrap
+from rookfl.cluster.sessions import create_session
+from tests.integration.harness import WAIT_TIMEOUT_SECONDS, send_request
+from tests.integration.operations import Deployment, Training
+from tests.waiting import wait_until
+
+
+async def set_coordinator_host(deployment, name, host, copied_names=None):
+    """A `host` of None takes the coordinator out of the inventory."""
+    deployment.inventory["coordinators"][name] = {"host": host}
+    if host is None:
+        del deployment.inventory["coordinators"][name]
+    await deployment.generate_files()
+    deployment.copy_files(copied_names)
+
+
+def start_coordinator(deployment, name):
+    # The systemd unit and the Helm chart always pass --bootstrap.
+    request_bootstrap(deployment.hosts.read_node_config(name))
+    deployment.hosts.start_node(name)
+
+
+async def kill_node(deployment, name):
+    await asyncio.to_thread(deployment.hosts.stop_node, name, signal.SIGKILL)
+
+
+def read_log(deployment, name):
+    return (deployment.hosts.directory / name / "node.log").read_text()
+
+
+def have_loaded_addresses(deployment):
+    names = deployment.files.coordinator_names
+    message = f"etcd_endpoints is now {deployment.files.read_node_config(names[0]).etcd_endpoints}"
+    return all(message in read_log(deployment, name) for name in names)
+
+
+async def wait_for_members(deployment):
+    """Return the members' IDs by name, once etcd's voters are those of the inventory."""
+    await asyncio.to_thread(deployment.hosts.wait_until_ready)
+    config = deployment.files.read_node_config(deployment.files.coordinator_names[0])
+    expected = sorted((name, [url], False) for name, url in config.etcd_member.members.items())
+    async with create_session(config.peer_tls) as session, asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        admin = EtcdAdmin(session, config.etcd_endpoints, WAIT_TIMEOUT_SECONDS)
+        while True:
+            members = await admin.list_members()
+            if sorted((m.name, m.peer_urls, m.is_learner) for m in members) == expected:
+                return {member.name: member.member_id for member in members}
+            await asyncio.sleep(0.1)
+
+
+async def test_every_coordinator_is_replaced_or_moved_under_load(tmp_path):
+    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+        job, hosts = await deployment.create_job(), deployment.hosts
+        process_ids = {name: hosts.get_process_ids()[name] for name in hosts.aggregator_names}
+        async with Training(job) as training:
+            # c3 starts before the others know of it, and must not found a cluster of its own.
+            await set_coordinator_host(deployment, "c3", choose_loopback_address(), ["c3"])
+            start_coordinator(deployment, "c3")
+            await wait_until(lambda: "no majority" in read_log(deployment, "c3"))
+            deployment.copy_files()
+            first_ids = await wait_for_members(deployment)
+
+            await kill_node(deployment, "c0")
+            url = deployment.files.operator_urls[1] + "/v1/cluster/nodes/c0"
+            reply = await send_request(job.transport, "DELETE", url, job.cluster.operator_token)
+            reply.assert_refusal(400, "invalid_request", "[coordinators]")
+            await set_coordinator_host(deployment, "c0", None)
+            await wait_until(lambda: have_loaded_addresses(deployment))
+            await deployment.run_command("node", "remove", "c0")
+            await wait_for_members(deployment)
+
+            # c1 moves with its disk, and c2 to a host with an empty one.
+            for name in ("c1", "c2"):
+                await kill_node(deployment, name)
+                shutil.copytree(tmp_path / "data" / name, tmp_path / "old" / name)
+                if name == "c2":
+                    shutil.rmtree(tmp_path / "data" / name)
+                await set_coordinator_host(deployment, name, choose_loopback_address())
+                await training.wait_for_rounds(2)
+                start_coordinator(deployment, name)
+                member_ids = await wait_for_members(deployment)
+                assert (member_ids[name] == first_ids[name]) == (name == "c1")
+
+            # Neither of the disks that now witness this rollback was in the first cluster.
+            await kill_node(deployment, "c1")
+            shutil.rmtree(tmp_path / "data/c1")
+            await training.wait_for_rounds(2)
+            job.cluster = files = deployment.files
+            operator = OperatorClient(files.operator_urls, files.operator_token, job.transport)
+            assert (await operator.verify_version(job.job_id, 1)).is_rederived
+            (tmp_path / "old/c1").rename(tmp_path / "data/c1")
+            start_coordinator(deployment, "c1")
+            assert (await wait_for_members(deployment))["c1"] != first_ids["c1"]
+            assert "the disk is empty or old" in read_log(deployment, "c1")
+        assert await training.check_history() == 0
+        assert process_ids.items() <= hosts.get_process_ids().items()
+        nodes = (await deployment.read_json("node", "list"))["nodes"]
+        assert [node["name"] for node in nodes] == ["a0", "a1", "c1", "c2", "c3"]
