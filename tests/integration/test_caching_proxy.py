@@ -1,11 +1,7 @@
 """Rounds through a real nginx with the documented configuration, one per aggregator."""
 
-import asyncio
 import contextlib
 import dataclasses
-import socket
-import subprocess
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -22,8 +18,8 @@ from tests.integration.harness import (
     iterate_chunks,
     send_request,
 )
+from tests.integration.proxies import find_free_port, run_nginx
 
-CONFIG_FILE = Path(__file__).parents[2] / "deploy/nginx/rookfl.conf"
 HOST = "127.77.0.2"
 
 
@@ -41,40 +37,6 @@ class ProxiedTransport:
         return self._transport.send_request(request)
 
 
-@contextlib.asynccontextmanager
-async def start_nginx(directory, aggregator_url, certificate_file):
-    with socket.create_server((HOST, 0)) as probe:
-        port = probe.getsockname()[1]
-    config = CONFIG_FILE.read_text()
-    for documented, local in [
-        ("/var/cache/nginx/rookfl", "cache"),
-        ("127.0.0.1:8000", urlsplit(aggregator_url).netloc),
-        ("listen 443", f"listen {HOST}:{port}"),
-        ("/etc/rookfl/public.pem", str(certificate_file)),
-        ("/etc/rookfl/public.key", str(certificate_file)),
-    ]:
-        assert documented in config
-        config = config.replace(documented, local)
-    temporary_paths = [f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi")]
-    directory.mkdir()
-    (directory / "nginx.conf").write_text(
-        "daemon off; master_process off; pid nginx.pid; events {}\n"
-        f"http {{ access_log off; {' '.join(temporary_paths)}\n"
-        f"uwsgi_temp_path uwsgi; scgi_temp_path scgi;\n{config}}}"
-    )
-    # nginx gives its directories to `nobody` when root starts it, which does not hinder root.
-    command = ["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]
-    with subprocess.Popen(command) as process:  # noqa: ASYNC220 (starting takes milliseconds)
-        try:
-            async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-                while not (directory / "nginx.pid").exists():
-                    assert process.poll() is None
-                    await asyncio.sleep(0.02)
-            yield f"https://{HOST}:{port}"
-        finally:
-            process.kill()
-
-
 @pytest.fixture
 async def job(cluster, tmp_path):
     authority = CertificateAuthority.create()
@@ -83,7 +45,12 @@ async def job(cluster, tmp_path):
     async with contextlib.AsyncExitStack() as stack:
         proxy_urls = {
             url: await stack.enter_async_context(
-                start_nginx(tmp_path / f"nginx-{index}", url, tmp_path / "proxy.pem")
+                run_nginx(
+                    tmp_path / f"nginx-{index}",
+                    f"https://{HOST}:{find_free_port(HOST)}",
+                    urlsplit(url).netloc,
+                    tmp_path / "proxy.pem",
+                )
             )
             for index, url in enumerate(cluster.device_urls)
         }

@@ -1,0 +1,5 @@
+apiVersion: v2
+name: rookfl
+description: Fault-tolerant coordinator for synchronous cross-device federated training
+version: 0.4.0
+appVersion: 0.4.0

@@ -1,0 +1,24 @@
+# The input of `rookfl deployment generate`. No pod reads it.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-inventory
+data:
+  inventory.toml: |
+    min_quorum = {{ int .Values.minQuorum }}
+    {{- range $role, $layout := include "rookfl.roles" . | fromYaml }}
+    {{- $name := printf "%s-%s" $.Release.Name $role }}
+    {{- range $index := until (int $layout.count) }}
+
+    [{{ $role }}s.{{ $name }}-{{ $index }}]
+    host = "{{ $name }}-{{ $index }}.{{ $name }}.{{ $.Release.Namespace }}.svc.{{ $.Values.clusterDomain }}"
+    port = {{ $layout.port }}
+    bind_address = {{ $.Values.bindAddress | quote }}
+    {{- if eq $role "aggregator" }}
+    settings.listener.url = {{ index $.Values.aggregator.urls $index | quote }}
+    {{- if $.Values.aggregator.tlsSecretName }}
+    settings.tls = { certificate_file = "../public/tls.crt", key_file = "../public/tls.key" }
+    {{- end }}
+    {{- end }}
+    {{- end }}
+    {{- end }}

@@ -1,0 +1,135 @@
+{{- $keyRings := dict
+  "coordinator" (list "peer.token" "monitoring.token" "operator.token")
+  "aggregator" (list "peer.token" "monitoring.token" "device.key" "ticket.key" "cluster.key") }}
+{{- range $role, $layout := include "rookfl.roles" . | fromYaml }}
+{{- $name := printf "%s-%s" $.Release.Name $role }}
+{{- $values := get $.Values $role }}
+{{- $labels := toJson (dict
+  "app.kubernetes.io/name" "rookfl"
+  "app.kubernetes.io/instance" $.Release.Name
+  "app.kubernetes.io/component" $role) }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  labels: {{ $labels }}
+spec:
+  clusterIP: None
+  # No node becomes ready until the nodes can resolve each other.
+  publishNotReadyAddresses: true
+  selector: {{ $labels }}
+  ports:
+    - {name: https, port: {{ $layout.port }}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $name }}
+  labels: {{ $labels }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{ $labels }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  labels: {{ $labels }}
+spec:
+  serviceName: {{ $name }}
+  replicas: {{ $layout.count }}
+  # The first start needs all coordinators. Updates still replace one pod at a time.
+  podManagementPolicy: Parallel
+  selector:
+    matchLabels: {{ $labels }}
+  template:
+    metadata:
+      labels: {{ $labels }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
+      terminationGracePeriodSeconds: {{ $values.terminationGracePeriodSeconds }}
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: {{ $.Values.topologyKey }}
+              labelSelector:
+                matchLabels: {{ $labels }}
+      containers:
+        - name: {{ $role }}
+          image: {{ required "image is required" $.Values.image | quote }}
+          args:
+            - {{ $role }}
+            {{- if eq $role "coordinator" }}
+            - --bootstrap
+            {{- end }}
+            - /etc/rookfl/$(POD_NAME)/node.toml
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+          ports:
+            - {name: https, containerPort: {{ $layout.port }}}
+          readinessProbe:
+            httpGet: {scheme: HTTPS, port: {{ $layout.port }}, path: /health/ready}
+            periodSeconds: 5
+            timeoutSeconds: 5
+          resources: {{ toJson $values.resources }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: node-files, mountPath: /etc/rookfl, readOnly: true}
+            - {name: data, mountPath: /var/lib/rookfl}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - {name: tmp, emptyDir: {}}
+        # A pod template cannot select a Secret by pod, so each pod has the files of its whole role.
+        - name: node-files
+          projected:
+            defaultMode: 0440
+            sources:
+              {{- range $index := until (int $layout.count) }}
+              {{- $pod := printf "%s-%d" $name $index }}
+              - secret:
+                  name: {{ $pod }}
+                  items:
+                    - {key: node.toml, path: {{ $pod }}/node.toml}
+                    {{- range concat (list "ca.pem" "node.pem" "node.key") (get $keyRings $role) }}
+                    - {key: {{ . }}, path: {{ $pod }}/secrets/{{ . }}}
+                    {{- end }}
+              - secret:
+                  name: {{ $pod }}
+                  optional: true
+                  items:
+                    {{- range get $keyRings $role }}
+                    - {key: {{ . }}.accepted, path: {{ $pod }}/secrets/{{ . }}.accepted}
+                    {{- end }}
+              {{- end }}
+              {{- with $values.tlsSecretName }}
+              - secret:
+                  name: {{ . }}
+                  items:
+                    - {key: tls.crt, path: public/tls.crt}
+                    - {key: tls.key, path: public/tls.key}
+              {{- end }}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with $values.storageClassName }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests: {storage: {{ $values.storage }}}
+{{- end }}

@@ -1,0 +1,35 @@
+# See docs/kubernetes.md.
+
+# Required. An image that was built from deploy/container/Dockerfile.
+image: ""
+imagePullSecrets: []
+clusterDomain: cluster.local
+# Use "::" where pods have IPv6 addresses.
+bindAddress: 0.0.0.0
+# No job may have a lower quorum.
+minQuorum: 1000
+# No two pods of one role share a value of this node label.
+topologyKey: kubernetes.io/hostname
+
+coordinator:
+  # Change it by one at a time.
+  replicas: 3
+  storage: 100Gi
+  storageClassName: null
+  terminationGracePeriodSeconds: 15
+  resources:
+    requests: {cpu: 1, memory: 2Gi}
+
+aggregator:
+  # Required. Each https URL gets one pod and one Service, since an upload must reach its shard's owner.
+  urls: []
+  serviceType: LoadBalancer
+  serviceAnnotations: {}
+  # A kubernetes.io/tls Secret that is valid for all of `urls`. Without it, devices need ca.pem.
+  tlsSecretName: ""
+  storage: 20Gi
+  storageClassName: null
+  # An aggregator finishes its uploads before it stops, which can take until the round's deadline.
+  terminationGracePeriodSeconds: 300
+  resources:
+    requests: {cpu: 2, memory: 2Gi}

@@ -1,0 +1,72 @@
+"""Runs servers with the files in deploy/, in which only paths, addresses and users are changed."""
+
+import contextlib
+import socket
+import subprocess
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from tests.programs import require_program
+from tests.waiting import wait_until
+
+DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
+
+
+def find_free_port(host):
+    with socket.create_server((host, 0)) as probe:
+        return probe.getsockname()[1]
+
+
+def copy_shipped_file(name, output_directory, replacements):
+    text = (DEPLOY_DIRECTORY / name).read_text()
+    for shipped, local in replacements.items():
+        assert shipped in text
+        text = text.replace(shipped, str(local))
+    output_directory.mkdir(exist_ok=True)
+    (output_directory / Path(name).name).write_text(text)
+
+
+@contextlib.asynccontextmanager
+async def run_server(command, directory, url):
+    def is_listening():
+        assert process.poll() is None
+        with socket.socket() as probe:
+            return probe.connect_ex((urlsplit(url).hostname, urlsplit(url).port)) == 0
+
+    with subprocess.Popen(command, cwd=directory) as process:  # noqa: ASYNC220 (takes milliseconds)
+        try:
+            await wait_until(is_listening)
+            yield url
+        finally:
+            process.kill()
+
+
+def run_nginx(directory, proxy_url, aggregator_address, certificate_file):
+    replacements = {
+        "/var/cache/nginx/rookfl": "cache",
+        "127.0.0.1:8000": aggregator_address,
+        "listen 443": f"listen {urlsplit(proxy_url).netloc}",
+        "/etc/rookfl/public.pem": certificate_file,
+        "/etc/rookfl/public.key": certificate_file,
+    }
+    copy_shipped_file("nginx/rookfl.conf", directory, replacements)
+    modules = ("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+    replacements = {
+        "user www-data;": "user root; daemon off; master_process off;",
+        "/run/nginx.pid": "nginx.pid",
+        "http {": "http {" + "".join(f"{name}_temp_path {name};" for name in modules),
+    }
+    copy_shipped_file("nginx/nginx.conf", directory, replacements)
+    command = ["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]
+    return run_server(command, directory, proxy_url)
+
+
+def run_haproxy(directory, proxy_url, aggregator_address, certificate_file):
+    replacements = {
+        "user haproxy": "",
+        "127.0.0.1:8000": aggregator_address,
+        "bind :443": f"bind {urlsplit(proxy_url).netloc}",
+        "/etc/rookfl/public-with-key.pem": certificate_file,
+    }
+    copy_shipped_file("haproxy/haproxy.cfg", directory, replacements)
+    return run_server([require_program("haproxy"), "-f", "haproxy.cfg"], directory, proxy_url)

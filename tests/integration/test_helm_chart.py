@@ -1,0 +1,21 @@
+"""The Helm chart: its linter, and its rendered pods as processes."""
+
+import subprocess
+import sys
+
+from tests.integration.chart_pods import CHART_ARGUMENTS
+
+
+def test_chart_passes_the_linter():
+    result = subprocess.run(["helm", "lint", "--strict", *CHART_ARGUMENTS], capture_output=True)
+    assert result.returncode == 0, result.stdout
+
+
+def test_one_aggregator_is_refused():
+    command = ["helm", "template", *CHART_ARGUMENTS, "--set=aggregator.urls={https://a.test}"]
+    assert b"at least 2 URLs" in subprocess.run(command, capture_output=True).stderr
+
+
+def test_rendered_pods_train_while_a_pod_changes_its_address(tmp_path, pytestconfig):
+    command = [sys.executable, "-m", "tests.integration.chart_pods", tmp_path]
+    assert subprocess.run(command, cwd=pytestconfig.rootpath).returncode == 0
