@@ -8,11 +8,13 @@ import pytest
 from hypothesis import settings
 
 from rookfl.cluster.local import LocalCluster
+from rookfl.protocol.file_limit import raise_file_limit
 from tests.programs import extend_search_path
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
 extend_search_path()
+raise_file_limit()
 
 
 def reject_skip_in_ci(report):

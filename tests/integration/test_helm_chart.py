@@ -4,6 +4,7 @@ import subprocess
 import sys
 
 from tests.integration.chart_pods import CHART_ARGUMENTS
+from tests.programs import require_program
 
 
 def test_chart_passes_the_linter():
@@ -17,5 +18,6 @@ def test_one_aggregator_is_refused():
 
 
 def test_rendered_pods_train_while_a_pod_changes_its_address(tmp_path, pytestconfig):
+    require_program("ip")
     command = [sys.executable, "-m", "tests.integration.chart_pods", tmp_path]
     assert subprocess.run(command, cwd=pytestconfig.rootpath).returncode == 0

@@ -121,7 +121,7 @@ def update_cluster_files(
             if not path.exists() or not hosts <= read_hosts(path):
                 write_certificate(node_directory, read_authority(directory), hosts)
         node_directory.mkdir(exist_ok=True)
-        (node_directory / NODE_FILE).write_text(tomli_w.dumps(tables[node.name]))
+        (node_directory / NODE_FILE).write_text(tomli_w.dumps(tables[node.name]), encoding="utf-8")
     cluster_table = {
         "format_version": 1,
         "coordinators": [node.name for node in coordinators],
