@@ -7,78 +7,146 @@ overshot so far that it gained nothing.
 """
 
 import math
+from typing import NamedTuple
 
 from rookfl.core.optimizer_config import AdaptiveConfig
+from rookfl.core.optimizer_interface import StepInput
 
-_MAX_RATE_INCREASE = 16.0
+# Keeps 0 / 0 at 0. Every other divisor is many orders of magnitude larger.
+TINY = 1e-100
+
+_SAFE_LOSS_FRACTION = 0.025
+# Most of a private job's slope is noise that later rounds cancel.
+_PRIVATE_SAFE_LOSS_FRACTION = 0.5
+_MAX_SAFE_RATE = 0.015
+# Below this reported accuracy a model has nothing to lose, and its rate may rise at once.
+_UNTRAINED_ACCURACY = 0.02
+_UNTRAINED_RATE = 0.1
+
 _OVERSHOOT = 0.7
-_RATE_DECREASE = 0.5
-_MAX_RATE_DECREASE = 3.0
+_MAX_INCREASE_FACTOR = 16.0
+_MAX_ABSOLUTE_INCREASE = 0.08
+_MAX_RELATIVE_INCREASE = 0.7
+_DECREASE = 0.5
+_MAX_DECREASE_FACTOR = 3.0
 _TOLERANCE_PER_RATE = 3.0
-_MAX_TOLERANCE = 0.8
-_HALF_TOLERANCE_UPDATE_COUNT = 10
-_SAFE_LOSS_FRACTION = 0.02
-_MAX_SAFE_RATE_FRACTION = 0.1
+# Each is divided by the update count: few updates need more evidence to raise the rate.
+_NOISE_MARGIN = 0.25
+_NOISE_DECREASE = 6.0
+_NOISE_INTOLERANCE = 10.0
+_NOISY_UPDATE_COUNT = 250.0
+
+# The first round has no history for its dropout correction, so its loss is not comparable.
+_REFERENCE_ROUND_COUNT = 2
+_REFERENCE_LOSS_WEIGHT = 0.1
 _MAX_STEP_NORM_RATIO = 1000.0
-_MIN_AGE_INCREMENT = 0.25
-_AGE_INCREMENT = 0.6
-_AGE_PER_OVERSHOOT = 1.2
-_GAIN_THRESHOLD = 0.1
-_GAIN_INCREASE = 0.3
-_GAIN_EQUALIZATION = 0.05
+
+_MIN_AGE_INCREMENT = 0.3
+_AGE_PER_OVERSHOOT = 3.0
+
+_GAIN_THRESHOLD = 0.2
+_GAIN_INCREASE = 0.25
+_GAIN_EQUALIZATION = 0.1
 _MIN_GAIN = 0.25
 _MAX_GAIN = 1000.0
 
 
-def adapt_rate(rate: float, agreement: float, update_count: float) -> float:
-    """Return the rate that follows a step of `rate`, before any limit."""
-    if agreement > 0:
+class RateState(NamedTuple):
+    rate: float = 0.0
+    # The position in the schedule, in rounds.
+    age: float = 0.0
+    # 1 if the schedule limited `rate`, and 0 if not.
+    is_limited: float = 0.0
+    # The highest values that devices reported in the first rounds.
+    reference_loss: float = -math.inf
+    reference_accuracy: float = 1.0
+
+
+class Measurements(NamedTuple):
+    agreement: float
+    update_count: float
+    update_norm: float
+    # The slope of this round's whitened delta, and the norm of the step, at rate 1.
+    slope: float
+    step_norm: float
+
+
+def advance_rate(
+    config: AdaptiveConfig, state: RateState, inputs: StepInput, measured: Measurements
+) -> RateState:
+    """Return the state whose `rate` is that of this round's step."""
+    loss, reference_loss = inputs.metrics.get("loss", -math.inf), state.reference_loss
+    accuracy = state.reference_accuracy
+    if inputs.step_number == 1:
+        accuracy = inputs.metrics.get("accuracy", accuracy)
+    is_untrained = accuracy < _UNTRAINED_ACCURACY
+    rate = _adapt_rate(state.rate, measured, is_untrained)
+    if inputs.step_number == 1 and is_untrained:
+        rate = _UNTRAINED_RATE
+    if inputs.step_number <= _REFERENCE_ROUND_COUNT or reference_loss == -math.inf:
+        reference_loss = max(reference_loss, loss)
+    elif loss > reference_loss and not is_untrained:
+        # Local steps bias the deltas, which can then agree on a direction that does harm.
+        rate = min(rate, state.rate / 2)
+        # If the text has become harder, training must resume.
+        reference_loss += _REFERENCE_LOSS_WEIGHT * (loss - reference_loss)
+
+    scheduled_rate = _compute_scheduled_rate(config, state.age, measured.update_count)
+    rate = min(
+        max(rate, _compute_safe_rate(measured, inputs.is_private)),
+        scheduled_rate,
+        # If every device's update is negligible, so is the step.
+        _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY),
+    )
+    # The schedule advances slowly while the rate is below it, and fast while steps overshoot.
+    speed = 1 + _AGE_PER_OVERSHOOT * _clamp(-measured.agreement, 0, 1)
+    increment = max(_MIN_AGE_INCREMENT, speed * rate / (scheduled_rate + TINY))
+    # A private job's schedule must end with its budget.
+    age = state.age + (1 if inputs.is_private else increment)
+    return RateState(rate, age, float(rate == scheduled_rate), reference_loss, accuracy)
+
+
+def adapt_gain(gain: float, agreement: float, model_agreement: float, state: RateState) -> float:
+    """Return the next factor of a tensor's step. It grows if the schedule holds the tensor back."""
+    agreement = _clamp(agreement, -1, 1)
+    change = _GAIN_EQUALIZATION * (agreement - _clamp(model_agreement, -1, 1))
+    if state.is_limited if agreement > _GAIN_THRESHOLD else gain > 1:
+        change += _GAIN_INCREASE * (agreement - _GAIN_THRESHOLD)
+    # This approximates exp(change), whose last bit would depend on the C library.
+    return _clamp(gain * (2 + change) / (2 - change), _MIN_GAIN, _MAX_GAIN)
+
+
+def _adapt_rate(rate: float, measured: Measurements, is_untrained: bool) -> float:
+    count = measured.update_count
+    if (agreement := min(1.0, measured.agreement - _NOISE_MARGIN / count)) > 0:
         # On a parabola the minimum is 1 / (1 - agreement) steps from the start.
-        distance = 1 + _OVERSHOOT * agreement
-        return rate * distance / max(1 - agreement, distance / _MAX_RATE_INCREASE)
+        factor = min(_MAX_INCREASE_FACTOR, (1 + _OVERSHOOT * agreement) / (1 - agreement + TINY))
+        # The loss of a trained model can fall linearly up to a step that destroys it.
+        max_increase = agreement * (_MAX_ABSOLUTE_INCREASE + _MAX_RELATIVE_INCREASE * rate)
+        return rate * factor if is_untrained else min(rate * factor, rate + max_increase)
     # Training is fastest when the sharpest directions oscillate. Only a model that had much to
     # learn reaches a high rate, so the tolerance for that grows with the rate.
-    tolerance = min(_TOLERANCE_PER_RATE * rate, _MAX_TOLERANCE)
-    tolerance /= 1 + _HALF_TOLERANCE_UPDATE_COUNT / update_count
-    return rate / _clamp(1 - _RATE_DECREASE * (agreement + tolerance), 1, _MAX_RATE_DECREASE)
+    tolerance = min(_TOLERANCE_PER_RATE * rate, 1.0) / (1 + _NOISE_INTOLERANCE / count)
+    decrease = (_DECREASE + _NOISE_DECREASE / count) * -(measured.agreement + tolerance)
+    return rate / _clamp(1 + decrease, 1, _MAX_DECREASE_FACTOR)
 
 
-def compute_safe_rate(config: AdaptiveConfig, update_norm: float, slope: float) -> float:
+def _compute_safe_rate(measured: Measurements, is_private: bool) -> float:
     """Return the rate that needs no evidence.
 
     A device's own training lowers its loss by `update_norm ** 2` in the units of `slope`, and a
     step at this rate changes the loss by a small fraction of that.
     """
-    rate = _SAFE_LOSS_FRACTION * update_norm * update_norm / slope
-    return min(rate, _MAX_SAFE_RATE_FRACTION * config.learning_rate)
+    fraction = _PRIVATE_SAFE_LOSS_FRACTION if is_private else _SAFE_LOSS_FRACTION
+    loss_change = fraction * measured.update_norm * measured.update_norm
+    return min(loss_change / (measured.slope + TINY), _MAX_SAFE_RATE)
 
 
-def compute_scheduled_rate(config: AdaptiveConfig, age: float) -> float:
+def _compute_scheduled_rate(config: AdaptiveConfig, age: float, update_count: float) -> float:
     """Decay linearly, then with the inverse square root, which needs no known last round."""
     progress = age / config.decay_rounds
-    tail = config.tail_rate_fraction / math.sqrt(max(1.0, progress))
-    return config.learning_rate * max(1 - progress, tail)
-
-
-def compute_rate_limit(update_norm: float, direction_norm: float) -> float:
-    """Keep the step negligible if every device's update is negligible."""
-    return _MAX_STEP_NORM_RATIO * update_norm / direction_norm
-
-
-def compute_age_increment(rate_fraction: float, agreement: float) -> float:
-    """The schedule advances slowly while the rate is below it, and fast while steps overshoot."""
-    increment = _AGE_INCREMENT + _AGE_PER_OVERSHOOT * _clamp(-agreement, 0, 1)
-    return max(_MIN_AGE_INCREMENT, rate_fraction * increment)
-
-
-def adapt_gain(gain: float, agreement: float, model_agreement: float, is_limited: bool) -> float:
-    """Return a tensor's next factor. `is_limited` says that the schedule limited the last rate."""
-    agreement = _clamp(agreement, -1, 1)
-    change = _GAIN_EQUALIZATION * (agreement - _clamp(model_agreement, -1, 1))
-    if is_limited if agreement > _GAIN_THRESHOLD else gain > 1:
-        change += _GAIN_INCREASE * (agreement - _GAIN_THRESHOLD)
-    # This approximates exp(change), whose last bit would depend on the C library.
-    return _clamp(gain * (2 + change) / (2 - change), _MIN_GAIN, _MAX_GAIN)
+    fraction = max(1 - progress, config.tail_rate_fraction / math.sqrt(max(1.0, progress)))
+    return config.learning_rate * fraction / math.sqrt(1 + _NOISY_UPDATE_COUNT / update_count)
 
 
 def _clamp(value: float, minimum: float, maximum: float) -> float:

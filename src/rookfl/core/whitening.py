@@ -58,6 +58,23 @@ def mix_average(
 
 
 @numba.njit(nogil=True, cache=True)
+def average_step(
+    step: Matrix, lag: NDArray[np.float32], weight: float, fraction: float
+) -> NDArray[np.float32]:
+    """Replace an iterate's `step` with that of a mix that is `fraction` its moving average.
+
+    `lag` is the iterate minus that average, in which the new iterate gets `weight`. Returns the next.
+    """
+    next_lag = np.empty(step.shape, np.float32)
+    for row in range(step.shape[0]):
+        for column in range(step.shape[1]):
+            distance = lag[row, column] + step[row, column]
+            next_lag[row, column] = (1 - weight) * distance
+            step[row, column] = (1 - fraction) * step[row, column] + fraction * weight * distance
+    return next_lag
+
+
+@numba.njit(nogil=True, cache=True)
 def combine_rows(values: Matrix, factor: float, addend: NDArray[Any], row_factors: Matrix) -> None:
     """Replace `values` with `factor * values + row_factors * addend`."""
     for row in range(values.shape[0]):
