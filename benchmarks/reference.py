@@ -125,7 +125,8 @@ class ReferenceModel:
         mean = total / (total_weight * unit_scale) / factors
         norms = [entry.norm * entry.scale / unit_scale for entry in entries]
         mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
-        statistics = (count, plan.clip_norm, -0.5) if noise else (count, mean_norm, 0.0)
+        metrics = {name: summary.mean for name, summary in manifest.evaluation.items()}
+        statistics = (count, plan.clip_norm, {}, True) if noise else (count, mean_norm, metrics)
         step, moments = self._compute_step(mean, statistics)
 
         served = decode_flat_model(model)

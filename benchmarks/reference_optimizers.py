@@ -8,19 +8,28 @@ from rookfl.core.config import AdamConfig, AdaptiveConfig, AverageConfig, YogiCo
 
 
 def compute_reference_step(
-    optimizer, shapes, parent, moments, mean, step_number, count=math.inf, norm=1.0, correlation=0.0
+    optimizer,
+    shapes,
+    parent,
+    moments,
+    mean,
+    step_number,
+    count=math.inf,
+    norm=1.0,
+    metrics=None,
+    is_private=False,
 ):
     """Return the change to the flat model `parent`, and the next moments.
 
-    `count` is the effective number of updates, `norm` their mean norm, and `correlation` that of
-    the noise of consecutive private rounds.
+    `count` is the effective number of updates, `norm` their mean norm, and `metrics` the means that
+    the devices reported.
     """
     if isinstance(optimizer, AverageConfig):
         velocity = optimizer.momentum * moments.get("velocity", 0) + mean
         return optimizer.learning_rate * velocity, {"velocity": velocity}
     if isinstance(optimizer, AdaptiveConfig):
-        reference = _AdaptiveReference(optimizer, moments, step_number)
-        step = reference.compute_step(shapes, parent, mean, count, norm, correlation)
+        reference = _AdaptiveReference(optimizer, moments, step_number, metrics or {}, is_private)
+        step = reference.compute_step(shapes, parent, mean, count, norm)
         return step, reference.state
     next_moments = {}
 
@@ -78,62 +87,99 @@ def compute_reference_step(
 
 
 class _AdaptiveReference:
-    def __init__(self, config, previous, step_number):
+    def __init__(self, config, previous, step_number, metrics, is_private):
+        self._metrics, self._is_private = metrics, is_private
         self._config, self._previous, self._step_number = config, previous, step_number
         self.state = {}
 
-    def compute_step(self, shapes, parent, mean, count, norm, correlation):
+    def compute_step(self, shapes, parent, mean, count, norm):
         config, step = self._config, np.zeros(mean.size)
         tensors, deltas, steps = (_split_tall(shapes, values) for values in (parent, mean, step))
-        norm = min(norm, (np.linalg.norm(mean) + 1e-100) * count**0.5)
-        rate, age, was_limited = self._previous.get("control", (0, 0, False))
-        agreement, gains = self._measure_agreement(deltas, correlation, was_limited)
+        if self._is_private:
+            count = math.inf
+        else:
+            mean_norm = np.linalg.norm(mean) + 1e-100
+            norm = min(norm, mean_norm * count**0.5)
+            coherence = mean_norm / max(norm, mean_norm)
+            count = max(count, (count - 1) / (1 - coherence**2 + 1e-6))
+        agreement, gains = self._measure_agreement(deltas)
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
         total_slope, decays = 1e-100, {}
         for name, delta in deltas.items():
-            scale = 0.15
+            scale = 0.2
             if delta.shape[1] > 1:
                 rms = max(_compute_rms(tensors[name]), 0.1)
-                scale = 0.8 * rms**0.75 * (len(delta) / row_count) ** 0.25
+                scale = 0.75 * rms**0.625 * (len(delta) / row_count) ** 0.25
             scale = gains[name] * max(scale, _compute_rms(delta))
             whitened, activities = self._whiten(name, delta, 0.003 * norm / mean.size**0.5)
             momentum = self._update_average((name, "first"), whitened, config.beta1)
-            momentum += 0.6 * (1 - config.beta1) * (whitened - momentum)
+            momentum += 0.5 * (1 - config.beta1) * (whitened - momentum)
             bounds = np.minimum(momentum, 0), np.maximum(momentum, 0)
             steps[name][:] = scale * np.clip(momentum + 3 * whitened, *bounds)
             decays[name] = activities * tensors[name]
-            total_slope += scale * np.sum(delta * whitened)
-            slope = max(np.sum(delta * self.state[name, "first"]), 0.3 * np.sum(delta * whitened))
-            self._store((name, "control"), [gains[name], scale, slope])
+            slope = max(0, np.sum(delta * whitened))
+            total_slope += scale * slope
+            slope = max(np.sum(delta * self.state[name, "first"]), 0.35 * slope)
+            self._store((name, "gain"), [gains[name], scale, slope])
 
-        if agreement > 0:
-            rate *= min(16, (1 + 0.7 * agreement) / max(1 - agreement, 1e-9))
-        else:
-            tolerance = min(3 * rate, 0.8) / (1 + 10 / count)
-            rate /= np.clip(1 + (-agreement - tolerance) / 2, 1, 3)
-        progress = age / config.decay_rounds
-        fraction = max(1 - progress, config.tail_rate_fraction / max(1, progress) ** 0.5)
-        scheduled = config.learning_rate * fraction
-        rate = max(rate, min(0.02 * norm**2 / total_slope, config.learning_rate / 10))
-        rate = min(rate, scheduled, 1000 * norm / (np.linalg.norm(step) + 1e-100))
-        age += max(0.25, rate / (scheduled + 1e-100) * (0.6 + 1.2 * np.clip(-agreement, 0, 1)))
-        self._store("control", [rate, age, rate == scheduled])
+        safe_rate = min((0.5 if self._is_private else 0.025) * norm**2 / total_slope, 0.015)
+        max_rate = math.inf if self._is_private else 1000 * norm / (np.linalg.norm(step) + 1e-100)
+        rate = self._advance_rate(agreement, count, safe_rate, max_rate)
+        weight = max(5 / (4 + self._step_number), 0.08)
         for name, matrix in steps.items():
-            matrix[:] = rate * matrix - min(1, rate * config.weight_decay) * decays[name]
+            change = rate * matrix - min(1, rate * config.weight_decay) * decays[name]
+            distance = self._previous.get((name, "lag"), 0) + change
+            self._store((name, "lag"), (1 - weight) * distance)
+            matrix[:] = 0.35 * change + 0.65 * weight * distance
         return step
 
-    def _measure_agreement(self, deltas, correlation, was_limited):
+    def _advance_rate(self, agreement, count, safe_rate, max_rate):
+        config, loss = self._config, self._metrics.get("loss", -math.inf)
+        initial = (0, 0, 0, loss, self._metrics.get("accuracy", 1))
+        previous, age, _, reference_loss, accuracy = self._previous.get("rate", initial)
+        is_untrained, evidence = accuracy < 0.02, min(1, agreement - 0.25 / count)
+        if self._step_number == 1:
+            rate = 0.1 * is_untrained
+        elif evidence > 0:
+            rate = previous * min(16, (1 + 0.7 * evidence) / max(1 - evidence, 1e-9))
+            if not is_untrained:
+                rate = min(rate, previous + evidence * (0.08 + 0.7 * previous))
+        else:
+            tolerance = min(3 * previous, 1) / (1 + 10 / count)
+            rate = previous / np.clip(1 + (-agreement - tolerance) * (0.5 + 6 / count), 1, 3)
+        if self._step_number <= 2 or math.isinf(reference_loss):
+            reference_loss = max(reference_loss, loss)
+        elif loss > reference_loss and not is_untrained:
+            rate, reference_loss = min(rate, previous / 2), 0.9 * reference_loss + 0.1 * loss
+        progress = age / config.decay_rounds
+        fraction = max(1 - progress, config.tail_rate_fraction / max(1, progress) ** 0.5)
+        scheduled = config.learning_rate * fraction / (1 + 250 / count) ** 0.5
+        rate = min(max(rate, safe_rate), scheduled, max_rate)
+        speed = rate / (scheduled + 1e-100) * (1 + 3 * np.clip(-agreement, 0, 1))
+        age += 1 if self._is_private else max(0.3, speed)
+        self._store("rate", [rate, age, rate == scheduled, reference_loss, accuracy])
+        return rate
+
+    def _measure_agreement(self, deltas):
+        if self._is_private:
+            deltas = {name: self._decorrelate_noise(name, delta) for name, delta in deltas.items()}
         if not self._previous:
             return 0, dict.fromkeys(deltas, 1)
-        gains, scales, before = np.array([self._previous[name, "control"] for name in deltas]).T
+        gains, scales, before = np.array([self._previous[name, "gain"] for name in deltas]).T
         after = np.array([np.sum(d * self._previous[name, "first"]) for name, d in deltas.items()])
-        before, after = (scales * (slope - correlation * before) for slope in (before, after))
-        agreement = after.sum() / (before.sum() + 1e-100)
+        if self._is_private:
+            after = 2 * (after - 0.03 * before)
+        agreement = scales @ after / (scales @ before + 1e-100)
         own = np.clip(after / (before + 1e-100), -1, 1)
-        changes = 0.05 * (own - np.clip(agreement, -1, 1))
-        changes += 0.3 * (own - 0.1) * np.where(own > 0.1, was_limited, gains > 1)
+        changes = 0.1 * (own - np.clip(agreement, -1, 1))
+        changes += 0.25 * (own - 0.2) * np.where(own > 0.2, self._previous["rate"][2], gains > 1)
         gains = np.clip(gains * (2 + changes) / (2 - changes), 0.25, 1000)
         return agreement, dict(zip(deltas, gains, strict=True))
+
+    def _decorrelate_noise(self, name, delta):
+        history = self._previous.get((name, "history"), 0)
+        self._store((name, "history"), 7 / 8 * history + delta)
+        return delta + history / 2
 
     def _whiten(self, name, delta, epsilon):
         config, powers = self._config, np.mean(delta**2, axis=1, keepdims=True)
@@ -145,7 +191,7 @@ class _AdaptiveReference:
             blocks[index] = block @ _invert_damped(gram, config.damping)
         whitened = np.hstack(blocks)
         before, after = powers / divisors, np.mean(whitened**2, axis=1, keepdims=True) + 1e-100
-        factors = np.minimum(before.sum() / after.sum(), 3**2 * before / after) ** 0.5
+        factors = np.minimum(before.sum() / after.sum(), 1.7**2 * before / after) ** 0.5
         return whitened * factors, second / divisors
 
     def _update_average(self, key, value, beta):

@@ -90,8 +90,8 @@ def replace_entries(history, entries):
 def replace_model(history, entries):
     """Publish the model of a server that summed `entries` for version 1."""
     [run] = history.select_events(Run)
-    plan = decode_manifest(history.manifests[1]).plan
-    schema = get_schema(decode_tensors(history.models[0]))
+    manifest = decode_manifest(history.manifests[1])
+    plan, schema = manifest.plan, get_schema(decode_tensors(history.models[0]))
     factors = expand_tensor_scales(plan.tensor_scales, schema).astype(float)
     total = sum(
         entry.weight
@@ -104,7 +104,7 @@ def replace_model(history, entries):
     base, roles = decode_model(run.config, history.models[0])
     norms = [entry.norm * entry.scale / unit_scale for entry in entries]
     norm = np.average(norms, weights=[entry.weight for entry in entries])
-    model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count, norm)
+    model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count, norm, manifest.evaluation)
     return change_model(history, 1, model)
 
 

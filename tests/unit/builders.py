@@ -29,7 +29,7 @@ def add_update(accumulator, config, index, delta, example_count, plan=None):
     )
 
 
-def publish_updates(parent, updates, config=None):
+def publish_updates(parent, updates, config=None, evaluation=None):
     """Return the publication after `parent` for a list of (flat delta, example count)."""
     manifest = decode_manifest(parent.blobs[parent.record.manifest_digest])
     config = config or manifest.config
@@ -49,4 +49,5 @@ def publish_updates(parent, updates, config=None):
         plan=plan,
         total=accumulator.total,
         entries=accumulator.entries.values(),
+        evaluation=evaluation,
     )

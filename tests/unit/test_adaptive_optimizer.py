@@ -1,12 +1,16 @@
+import hashlib
+
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from benchmarks.reference_optimizers import compute_reference_step
-from rookfl.core.config import AdaptiveConfig
+from rookfl.core.config import AdaptiveConfig, WhitenedConfig
 from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers import create_optimizer
+from rookfl.core.optimizers import compute_step, create_optimizer
 from rookfl.core.tensors import flatten_tensors, get_schema
+from rookfl.protocol.job_config import convert_job_config
 
 SHAPES = st.sampled_from([(), (0, 3), (7,), (1, 9), (5, 3), (3, 40), (4, 3, 2, 2), (90, 70)])
 
@@ -16,9 +20,10 @@ SHAPES = st.sampled_from([(), (0, 3), (7,), (1, 9), (5, 3), (3, 40), (4, 3, 2, 2
     st.lists(SHAPES, max_size=4),
     st.integers(0, 2**32),
     st.sampled_from([1e-7, 1e-2, 30]),
-    st.sampled_from([0.0, -0.5]),
+    st.booleans(),
+    st.sampled_from([None, 0.001, 0.5]),
 )
-def test_steps_match_the_independent_reference(shapes, seed, delta_scale, correlation):
+def test_steps_match_the_independent_reference(shapes, seed, delta_scale, is_private, accuracy):
     generator, config = np.random.default_rng(seed), AdaptiveConfig(decay_rounds=3)
     model = {
         f"t{index}": generator.normal(0, 3.0**-index, shape).astype(np.float32)
@@ -29,10 +34,34 @@ def test_steps_match_the_independent_reference(shapes, seed, delta_scale, correl
     for step_number, sign in enumerate([3, 3, 3, 3, 1, -3, 0, 1], start=1):
         mean = delta_scale * (sign * signal + generator.normal(size=parent.size))
         mean *= generator.random(parent.size) < 0.9
-        arguments = (step_number, 10.0, 2 * float(np.linalg.norm(mean)), correlation)
+        metrics = {"accuracy": accuracy, "loss": generator.random()} if accuracy else {}
+        arguments = (step_number, 10.0, 2 * float(np.linalg.norm(mean)), metrics, is_private)
         inputs = StepInput(model, mean, state, *arguments)
         step, state = create_optimizer(config).compute_step(inputs)
         expected, moments = compute_reference_step(
             config, get_schema(model), parent, moments, mean, *arguments
         )
         np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
+
+
+def test_step_has_the_same_bits_on_every_machine():
+    values = (np.arange(100 * 70 + 9) ** 2 % 1009 - 500) / 997
+    model = {"bias": np.zeros(9, np.float32), "w": values[9:].reshape(70, 100).astype(np.float32)}
+    state = {}
+    for number in range(1, 7):
+        delta = (values + np.roll(values, number)) / 1000
+        step, state = compute_step(AdaptiveConfig(), state, model, delta, number, 100.0, 0.2)
+    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == "DIGEST"
+
+
+@pytest.mark.parametrize(
+    ("table", "expected"),
+    [
+        ({"learning_rate": 0.3}, AdaptiveConfig(learning_rate=0.3)),
+        ({"kind": "whitened"}, WhitenedConfig()),
+        ({"fine_tune": True, "damping": 1}, WhitenedConfig(fine_tune=True, damping=1)),
+        ({"adaptive_rate": False}, WhitenedConfig(adaptive_rate=False)),
+    ],
+)
+def test_optimizer_table_of_the_previous_release_is_accepted(table, expected):
+    assert convert_job_config({"optimizer": table}).optimizer == expected

@@ -223,9 +223,10 @@ def test_one_device_moves_the_model_by_at_most_the_unit_of_the_noise():
     assert get_model(without)["weight"].std() == pytest.approx(expected_deviation, rel=0.02)
 
 
-def test_default_optimizer_sees_no_example_count_or_update_count():
+@pytest.mark.parametrize("optimizer", [{}, {"kind": "whitened", "fine_tune": True}])
+def test_default_optimizer_sees_no_example_count_or_update_count(optimizer):
     table = {"cohort_size": 4, "quorum": 2, "privacy": BUDGET}
-    config = convert_job_config(table | {"optimizer": {"kind": "whitened", "fine_tune": True}})
+    config = convert_job_config(table | {"optimizer": optimizer})
     initial = create_initial_version("job", config, {"weight": np.ones((8, 8), np.float32)})
     first = publish_round(initial, {"a": (1, 8), "b": (0, 1)})
     second = publish_round(initial, {"a": (1, 8), "b": (0, 8), "c": (0, 5)})

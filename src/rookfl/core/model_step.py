@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 from rookfl.core import optimizers, tensors
 from rookfl.core.config import JobConfig
 from rookfl.core.control_variates import is_control
+from rookfl.core.evaluation import Evaluation
 from rookfl.core.optimizer_config import AdamConfig, AdaptiveConfig, AverageConfig, WhitenedConfig
 from rookfl.core.optimizer_interface import OptimizerError, StepInput, Vector
-from rookfl.core.privacy.correlation import CONSECUTIVE_CORRELATION
 from rookfl.core.role_inference import Roles, get_lower_bound
 from rookfl.core.tensors import Schema, Tensors
 
@@ -56,6 +56,7 @@ def apply_mean_delta(
     step_number: int,
     effective_update_count: float,
     update_norm: float,
+    evaluation: Evaluation | None = None,
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
@@ -63,9 +64,18 @@ def apply_mean_delta(
         delta, optimized = mean_delta, {name: model[name] for name in schema}
         if len(schema) < len(steps):
             delta = np.concatenate([steps[name].ravel() for name in schema])
-        correlation = CONSECUTIVE_CORRELATION if config.privacy else 0.0
+        is_private = config.privacy is not None
+        # The reported metrics have no noise.
+        metrics = {} if is_private else {n: item.mean for n, item in (evaluation or {}).items()}
         inputs = StepInput(
-            optimized, delta, state, step_number, effective_update_count, update_norm, correlation
+            optimized,
+            delta,
+            state,
+            step_number,
+            effective_update_count,
+            update_norm,
+            metrics,
+            is_private,
         )
         step, state = optimizers.create_optimizer(config.optimizer).compute_step(inputs)
         for name, tensor in tensors.split_vector(step, schema).items():

@@ -1,6 +1,7 @@
 """The interface of a server optimizer, built in or from a plugin (docs/optimizers.md)."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from decimal import Context, Decimal
 from typing import Protocol
 
@@ -31,8 +32,9 @@ class StepInput:
     effective_update_count: float
     # The weighted mean norm of the clipped updates. In a private job, the clip norm.
     update_norm: float = 1.0
-    # The correlation of the noise that a private job adds to consecutive mean deltas.
-    noise_correlation: float = 0.0
+    # The means of the metrics that devices reported for `model`. A private job has none here.
+    metrics: Mapping[str, float] = field(default_factory=dict)
+    is_private: bool = False
 
     def get_moment(self, name: str) -> Vector:
         """Return a tensor of `state` in float64, or 0 if there is none."""

@@ -22,7 +22,7 @@ from rookfl.core.optimizer_config import (
 from rookfl.core.optimizer_interface import ServerOptimizer, StepInput
 from rookfl.core.optimizer_interface import Vector as Vector
 from rookfl.core.optimizer_plugins import PluginOptimizer
-from rookfl.core.tensors import Tensors, decode_tensors, encode_tensors
+from rookfl.core.tensors import Tensors
 from rookfl.core.whitened_optimizer import WhitenedOptimizer
 
 
@@ -120,9 +120,7 @@ def get_adam_learning_rate(config: AdamConfig, step_number: int) -> float:
 
 def compile_optimizers() -> None:
     """Compile every loop now, so that no publication waits for the compiler."""
-    # Numba compiles a loop again for a transposed or read-only array.
-    matrix = np.ones((3, 2), np.float32)
-    model = decode_tensors(encode_tensors({"tall": matrix, "wide": matrix.reshape(2, 3)}))
+    model = {"": np.ones((4, 3), np.float32)}
     for config in (AdaptiveConfig(), WhitenedConfig()):
         _, state = compute_step(config, {}, model, np.ones(12), 1)
-        compute_step(config, decode_tensors(encode_tensors(state)), model, np.ones(12), 2)
+        compute_step(config, state, model, np.ones(12), 2)

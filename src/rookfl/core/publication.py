@@ -145,7 +145,16 @@ def derive_version(
         sum_blob = executor.submit(_encode_blob, sum_tensors)
         try:
             model, state = apply_mean_delta(
-                config, model, roles, state or {}, mean_delta, schema, step_number, count, norm
+                config,
+                model,
+                roles,
+                state or {},
+                mean_delta,
+                schema,
+                step_number,
+                count,
+                norm,
+                evaluation,
             )
         except OptimizerError as error:
             raise InvalidRoundError(str(error)) from error

@@ -92,12 +92,10 @@ def advance_rate(
         reference_loss += _REFERENCE_LOSS_WEIGHT * (loss - reference_loss)
 
     scheduled_rate = _compute_scheduled_rate(config, state.age, measured.update_count)
-    rate = min(
-        max(rate, _compute_safe_rate(measured, inputs.is_private)),
-        scheduled_rate,
-        # If every device's update is negligible, so is the step.
-        _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY),
-    )
+    rate = min(max(rate, _compute_safe_rate(measured, inputs.is_private)), scheduled_rate)
+    # If every update is negligible, so is the step. A private job knows only the clip norm.
+    if not inputs.is_private:
+        rate = min(rate, _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY))
     # The schedule advances slowly while the rate is below it, and fast while steps overshoot.
     speed = 1 + _AGE_PER_OVERSHOOT * _clamp(-measured.agreement, 0, 1)
     increment = max(_MIN_AGE_INCREMENT, speed * rate / (scheduled_rate + TINY))

@@ -127,6 +127,7 @@ def _verify_version(
             plan=plan,
             total=stored[SUM_TENSOR_NAME],
             entries=manifest.updates,
+            evaluation=manifest.evaluation,
             noise_key=stored[NOISE_KEY_TENSOR_NAME].tobytes() if parent.privacy else b"",
         ).record
         _require(

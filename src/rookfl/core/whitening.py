@@ -63,7 +63,8 @@ def average_step(
 ) -> NDArray[np.float32]:
     """Replace an iterate's `step` with that of a mix that is `fraction` its moving average.
 
-    `lag` is the iterate minus that average, in which the new iterate gets `weight`. Returns the next.
+    `lag` is the iterate minus that average, in which the new iterate gets `weight`.
+    Returns the next `lag`.
     """
     next_lag = np.empty(step.shape, np.float32)
     for row in range(step.shape[0]):
