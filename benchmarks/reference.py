@@ -126,7 +126,7 @@ class ReferenceModel:
         norms = [entry.norm * entry.scale / unit_scale for entry in entries]
         mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
         metrics = {name: summary.mean for name, summary in manifest.evaluation.items()}
-        statistics = (count, plan.clip_norm, {}, True) if noise else (count, mean_norm, metrics)
+        statistics = (count, mean_norm, metrics)
         step, moments = self._compute_step(mean, statistics)
 
         served = decode_flat_model(model)

@@ -8,16 +8,7 @@ from rookfl.core.config import AdamConfig, AdaptiveConfig, AverageConfig, YogiCo
 
 
 def compute_reference_step(
-    optimizer,
-    shapes,
-    parent,
-    moments,
-    mean,
-    step_number,
-    count=math.inf,
-    norm=1.0,
-    metrics=None,
-    is_private=False,
+    optimizer, shapes, parent, moments, mean, step_number, count=math.inf, norm=1.0, metrics=None
 ):
     """Return the change to the flat model `parent`, and the next moments.
 
@@ -28,7 +19,7 @@ def compute_reference_step(
         velocity = optimizer.momentum * moments.get("velocity", 0) + mean
         return optimizer.learning_rate * velocity, {"velocity": velocity}
     if isinstance(optimizer, AdaptiveConfig):
-        reference = _AdaptiveReference(optimizer, moments, step_number, metrics or {}, is_private)
+        reference = _AdaptiveReference(optimizer, moments, step_number, metrics or {})
         step = reference.compute_step(shapes, parent, mean, count, norm)
         return step, reference.state
     next_moments = {}
@@ -87,21 +78,18 @@ def compute_reference_step(
 
 
 class _AdaptiveReference:
-    def __init__(self, config, previous, step_number, metrics, is_private):
-        self._metrics, self._is_private = metrics, is_private
+    def __init__(self, config, previous, step_number, metrics):
+        self._metrics = metrics
         self._config, self._previous, self._step_number = config, previous, step_number
         self.state = {}
 
     def compute_step(self, shapes, parent, mean, count, norm):
         config, step = self._config, np.zeros(mean.size)
         tensors, deltas, steps = (_split_tall(shapes, values) for values in (parent, mean, step))
-        if self._is_private:
-            count = math.inf
-        else:
-            mean_norm = np.linalg.norm(mean) + 1e-100
-            norm = min(norm, mean_norm * count**0.5)
-            coherence = mean_norm / max(norm, mean_norm)
-            count = max(count, (count - 1) / (1 - coherence**2 + 1e-6))
+        mean_norm = np.linalg.norm(mean) + 1e-100
+        norm = min(norm, mean_norm * count**0.5)
+        coherence = mean_norm / max(norm, mean_norm)
+        count = max(count, (count - 1) / (1 - coherence**2 + 1e-6))
         agreement, gains = self._measure_agreement(deltas)
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
         total_slope, decays = 1e-100, {}
@@ -122,8 +110,8 @@ class _AdaptiveReference:
             slope = max(np.sum(delta * self.state[name, "first"]), 0.35 * slope)
             self._store((name, "gain"), [gains[name], scale, slope])
 
-        safe_rate = min((0.5 if self._is_private else 0.025) * norm**2 / total_slope, 0.015)
-        max_rate = math.inf if self._is_private else 1000 * norm / (np.linalg.norm(step) + 1e-100)
+        safe_rate = min(0.025 * norm**2 / total_slope, 0.015)
+        max_rate = 1000 * norm / (np.linalg.norm(step) + 1e-100)
         rate = self._advance_rate(agreement, count, safe_rate, max_rate)
         weight = max(5 / (4 + self._step_number), 0.08)
         for name, matrix in steps.items():
@@ -137,16 +125,18 @@ class _AdaptiveReference:
         config, loss = self._config, self._metrics.get("loss", -math.inf)
         initial = (0, 0, 0, loss, self._metrics.get("accuracy", 1))
         previous, age, _, reference_loss, accuracy = self._previous.get("rate", initial)
-        is_untrained, evidence = accuracy < 0.02, min(1, agreement - 0.25 / count)
+        has_gained = 0 < loss < reference_loss * (0.97 - count**-0.5)
+        credited = max(agreement, min(agreement + 0.4, 0.15)) if has_gained else agreement
+        is_untrained, evidence = accuracy < 0.02, min(1, credited - 0.25 / count)
         if self._step_number == 1:
             rate = 0.1 * is_untrained
         elif evidence > 0:
             rate = previous * min(16, (1 + 0.7 * evidence) / max(1 - evidence, 1e-9))
             if not is_untrained:
-                rate = min(rate, previous + evidence * (0.08 + 0.7 * previous))
+                rate = min(rate, previous + evidence * (0.04 + 0.7 * previous))
         else:
             tolerance = min(3 * previous, 1) / (1 + 10 / count)
-            rate = previous / np.clip(1 + (-agreement - tolerance) * (0.5 + 6 / count), 1, 3)
+            rate = previous / np.clip(1 + (-credited - tolerance) * (0.5 + 6 / count), 1, 3)
         if self._step_number <= 2 or math.isinf(reference_loss):
             reference_loss = max(reference_loss, loss)
         elif loss > reference_loss and not is_untrained:
@@ -156,30 +146,21 @@ class _AdaptiveReference:
         scheduled = config.learning_rate * fraction / (1 + 250 / count) ** 0.5
         rate = min(max(rate, safe_rate), scheduled, max_rate)
         speed = rate / (scheduled + 1e-100) * (1 + 3 * np.clip(-agreement, 0, 1))
-        age += 1 if self._is_private else max(0.3, speed)
+        age += max(0.3, speed)
         self._store("rate", [rate, age, rate == scheduled, reference_loss, accuracy])
         return rate
 
     def _measure_agreement(self, deltas):
-        if self._is_private:
-            deltas = {name: self._decorrelate_noise(name, delta) for name, delta in deltas.items()}
         if not self._previous:
             return 0, dict.fromkeys(deltas, 1)
         gains, scales, before = np.array([self._previous[name, "gain"] for name in deltas]).T
         after = np.array([np.sum(d * self._previous[name, "first"]) for name, d in deltas.items()])
-        if self._is_private:
-            after = 2 * (after - 0.03 * before)
         agreement = scales @ after / (scales @ before + 1e-100)
         own = np.clip(after / (before + 1e-100), -1, 1)
         changes = 0.1 * (own - np.clip(agreement, -1, 1))
         changes += 0.25 * (own - 0.2) * np.where(own > 0.2, self._previous["rate"][2], gains > 1)
         gains = np.clip(gains * (2 + changes) / (2 - changes), 0.25, 1000)
         return agreement, dict(zip(deltas, gains, strict=True))
-
-    def _decorrelate_noise(self, name, delta):
-        history = self._previous.get((name, "history"), 0)
-        self._store((name, "history"), 7 / 8 * history + delta)
-        return delta + history / 2
 
     def _whiten(self, name, delta, epsilon):
         config, powers = self._config, np.mean(delta**2, axis=1, keepdims=True)

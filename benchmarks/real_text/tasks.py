@@ -66,7 +66,7 @@ class TextTask(TextWorkload):
         batches = draw_batches(windows, settings, behavior.training_seed)
         delta = self.architecture.compute_delta(base, batches, settings)
         has_metrics = index % _METRICS_INTERVAL == 0
-        metrics = {"loss": self.architecture.compute_loss(base, windows[:1])} if has_metrics else {}
+        metrics = self.architecture.compute_metrics(base, windows) if has_metrics else {}
         return LocalUpdate(index, delta, count_targets(windows), metrics)
 
 

@@ -81,7 +81,8 @@ class CommandSender:
     def _draw_changes(self) -> dict[str, Any]:
         generator = self._generator
         optimizers = [{"kind": "adam"}, {"kind": "yogi"}, {"kind": "average", "momentum": 0.5}]
-        optimizers += [{"kind": "whitened", "damping": 1.0}, *[{"kind": "adaptive"}] * 4]
+        default_kind = "whitened" if self._config.privacy else "adaptive"
+        optimizers += [{"kind": "whitened", "damping": 1.0}, *[{"kind": default_kind}] * 4]
         choices = {
             "download_encoding": get_args(Encoding),
             "upload_encoding": get_args(Encoding),

@@ -104,7 +104,9 @@ def replace_model(history, entries):
     base, roles = decode_model(run.config, history.models[0])
     norms = [entry.norm * entry.scale / unit_scale for entry in entries]
     norm = np.average(norms, weights=[entry.weight for entry in entries])
-    model, _ = apply_mean_delta(run.config, base, roles, {}, mean, schema, 1, count, norm, manifest.evaluation)
+    model, _ = apply_mean_delta(
+        run.config, base, roles, {}, mean, schema, 1, count, norm, manifest.evaluation
+    )
     return change_model(history, 1, model)
 
 

@@ -20,10 +20,9 @@ SHAPES = st.sampled_from([(), (0, 3), (7,), (1, 9), (5, 3), (3, 40), (4, 3, 2, 2
     st.lists(SHAPES, max_size=4),
     st.integers(0, 2**32),
     st.sampled_from([1e-7, 1e-2, 30]),
-    st.booleans(),
     st.sampled_from([None, 0.001, 0.5]),
 )
-def test_steps_match_the_independent_reference(shapes, seed, delta_scale, is_private, accuracy):
+def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accuracy):
     generator, config = np.random.default_rng(seed), AdaptiveConfig(decay_rounds=3)
     model = {
         f"t{index}": generator.normal(0, 3.0**-index, shape).astype(np.float32)
@@ -35,7 +34,7 @@ def test_steps_match_the_independent_reference(shapes, seed, delta_scale, is_pri
         mean = delta_scale * (sign * signal + generator.normal(size=parent.size))
         mean *= generator.random(parent.size) < 0.9
         metrics = {"accuracy": accuracy, "loss": generator.random()} if accuracy else {}
-        arguments = (step_number, 10.0, 2 * float(np.linalg.norm(mean)), metrics, is_private)
+        arguments = (step_number, 10.0, 2 * float(np.linalg.norm(mean)), metrics)
         inputs = StepInput(model, mean, state, *arguments)
         step, state = create_optimizer(config).compute_step(inputs)
         expected, moments = compute_reference_step(
@@ -51,7 +50,7 @@ def test_step_has_the_same_bits_on_every_machine():
     for number in range(1, 7):
         delta = (values + np.roll(values, number)) / 1000
         step, state = compute_step(AdaptiveConfig(), state, model, delta, number, 100.0, 0.2)
-    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == "DIGEST"
+    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == "61feb3e95446065f"
 
 
 @pytest.mark.parametrize(

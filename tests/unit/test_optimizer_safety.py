@@ -7,10 +7,7 @@ from rookfl.core.config import AdaptiveConfig, JobConfig
 from rookfl.core.evaluation import MetricSummary
 from rookfl.core.manifest import decode_manifest
 from rookfl.core.migrations import downgrade_config, upgrade_config
-from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers import compute_step, create_optimizer
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.privacy.correlation import correlate_noise
+from rookfl.core.optimizers import compute_step
 from rookfl.core.publication import create_initial_version, derive_rollback
 from rookfl.core.tensors import decode_tensors, flatten_tensors
 from rookfl.core.verification import verify_version
@@ -152,21 +149,3 @@ def test_rising_loss_holds_the_rate_down_and_the_versions_verify():
 
     losses = [2.0, 2.1, 2.2, 2.3, 2.4, 2.5]
     assert 0 < compute_distance(losses) < compute_distance(losses[::-1]) / 10
-
-
-def test_rate_of_a_private_job_rises_with_signal_and_not_with_noise():
-    optimizer = create_optimizer(JobConfig(privacy=PrivacyConfig(5, 1e-8)).optimizer)
-    generator, model = np.random.default_rng(0), {"w": np.ones((400, 16), np.float32)}
-
-    def compute_largest_step(signal):
-        state, buffer, sizes = {}, np.zeros(6400, np.int64), []
-        for number in range(1, 201):
-            noise, buffer = correlate_noise(generator.normal(0, 1e6, 6400).astype(int), buffer)
-            delta = (signal + noise) * 1e-15
-            inputs = StepInput(model, delta, state, number, 1000.0, 1e-6, is_private=True)
-            step, state = optimizer.compute_step(inputs)
-            sizes.append(step.std())
-        return max(sizes)
-
-    assert compute_largest_step(0) < 0.02
-    assert compute_largest_step(generator.normal(0, 3e5, 6400)) > 0.1

@@ -223,10 +223,9 @@ def test_one_device_moves_the_model_by_at_most_the_unit_of_the_noise():
     assert get_model(without)["weight"].std() == pytest.approx(expected_deviation, rel=0.02)
 
 
-@pytest.mark.parametrize("optimizer", [{}, {"kind": "whitened", "fine_tune": True}])
-def test_default_optimizer_sees_no_example_count_or_update_count(optimizer):
+def test_default_optimizer_sees_no_example_count_or_update_count():
     table = {"cohort_size": 4, "quorum": 2, "privacy": BUDGET}
-    config = convert_job_config(table | {"optimizer": optimizer})
+    config = convert_job_config(table | {"optimizer": {"kind": "whitened", "fine_tune": True}})
     initial = create_initial_version("job", config, {"weight": np.ones((8, 8), np.float32)})
     first = publish_round(initial, {"a": (1, 8), "b": (0, 1)})
     second = publish_round(initial, {"a": (1, 8), "b": (0, 8), "c": (0, 5)})
@@ -342,6 +341,7 @@ def test_budget_alone_selects_the_private_defaults():
         ({"adaptive_clipping": True}, "would reveal the norms"),
         ({"control_variates": True}, "control_variates must be false"),
         ({"max_example_count": 65}, "the limit with privacy is 64"),
+        ({"optimizer": {"kind": "adaptive"}}, "correlated noise"),
         ({"optimizer": {"kind": "adam"}}, "clip_norm is required"),
         ({"privacy": BUDGET | {"delta": 0.5}}, r"privacy.delta"),
         ({"privacy": BUDGET | {"epsilon": math.nan}}, r"privacy.epsilon"),

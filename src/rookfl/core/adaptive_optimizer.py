@@ -10,7 +10,6 @@ from numpy.typing import NDArray
 from rookfl.core import rate_control, whitening
 from rookfl.core.optimizer_config import AdaptiveConfig
 from rookfl.core.optimizer_interface import StepInput, Vector
-from rookfl.core.privacy.correlation import decorrelate_noise
 from rookfl.core.rate_control import TINY, Measurements, RateState
 from rookfl.core.tensors import Tensors, get_schema, split_vector
 from rookfl.core.whitening import Matrix, compute_inner_product, compute_row_powers
@@ -33,9 +32,6 @@ _MIN_SLOPE_FRACTION = 0.35
 _AVERAGE_FRACTION = 0.65
 _AVERAGE_ORDER = 5
 _MIN_AVERAGE_WEIGHT = 0.08
-
-_PRIVATE_AGREEMENT_FACTOR = 2.0
-_PRIVATE_AGREEMENT_MARGIN = 0.03
 
 
 @dataclass(frozen=True)
@@ -98,16 +94,7 @@ class _StepComputation:
             gains[name], scale, slope = map(
                 float, self._inputs.state.get(f"gain/{name}", (1, 0, 0))
             )
-            momentum = self._get_state("first", name, delta)
-            if self._inputs.is_private:
-                # This round's noise opposes that in the momentum, as an overshoot would.
-                values, history = decorrelate_noise(delta, self._get_state("history", name, delta))
-                self.next_state[f"history/{name}"] = history
-                margin = _PRIVATE_AGREEMENT_MARGIN * slope
-                next_slope = compute_inner_product(values, momentum) - margin
-                next_slope *= _PRIVATE_AGREEMENT_FACTOR
-            else:
-                next_slope = compute_inner_product(delta, momentum)
+            next_slope = compute_inner_product(delta, self._get_state("first", name, delta))
             before[name], after[name] = scale * slope + TINY, scale * next_slope
         agreement = math.fsum(after.values()) / (math.fsum(before.values()) + TINY)
         return agreement, {
@@ -189,9 +176,6 @@ class _StepComputation:
 def _describe_updates(inputs: StepInput) -> tuple[float, float]:
     """Return the number of uncorrelated updates that would be as noisy, and their typical norm."""
     count, mean_norm = inputs.effective_update_count, _compute_norm(inputs.mean_delta) + TINY
-    if inputs.is_private:
-        # The added noise is spread evenly over all parameters, so it barely moves an agreement.
-        return math.inf, inputs.update_norm
     # `update_norm` includes statistics and controls. The trained tensors' part is at most the norm
     # that would leave the whole mean delta as sampling noise.
     norm = min(inputs.update_norm, mean_norm * math.sqrt(count))

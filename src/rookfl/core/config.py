@@ -15,7 +15,7 @@ from rookfl.core.optimizer_config import OptimizerConfig as OptimizerConfig
 from rookfl.core.optimizer_config import PluginConfig as PluginConfig
 from rookfl.core.optimizer_config import WhitenedConfig as WhitenedConfig
 from rookfl.core.optimizer_config import YogiConfig as YogiConfig
-from rookfl.core.privacy.config import PrivacyConfig, create_private_optimizer_config
+from rookfl.core.privacy.config import PrivacyConfig, create_private_whitened_config
 from rookfl.core.retention import RetentionConfig as RetentionConfig
 from rookfl.core.settings import Fraction as Fraction
 from rookfl.core.settings import LearningRate as LearningRate
@@ -165,15 +165,19 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             "quorum": (self.cohort_size + 1) // 2 if is_small else _DEFAULT_QUORUM,
             "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
             "adaptive_clipping": privacy is None,
-            "optimizer": create_private_optimizer_config(privacy) if privacy else AdaptiveConfig(),
+            "optimizer": create_private_whitened_config(privacy) if privacy else AdaptiveConfig(),
         }
         for key, value in defaults.items():
             if getattr(self, key) is _DERIVED:
                 structs.force_setattr(self, key, value)
 
     def _check_privacy(self, privacy: PrivacyConfig) -> None:
-        is_scale_free = isinstance(self.optimizer, AdaptiveConfig | WhitenedConfig)
-        if self.clip_norm == _PRIVATE_CLIP_NORM and not is_scale_free:
+        if isinstance(self.optimizer, AdaptiveConfig):
+            raise ValueError(
+                'optimizer.kind must not be "adaptive" with privacy, because correlated noise '
+                "hides whether consecutive rounds agree; omit it"
+            )
+        if self.clip_norm == _PRIVATE_CLIP_NORM and not isinstance(self.optimizer, WhitenedConfig):
             raise ValueError(
                 "clip_norm is required with privacy and this optimizer, because the noise is "
                 "proportional to it; use a norm that most updates exceed"

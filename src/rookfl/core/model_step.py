@@ -64,18 +64,11 @@ def apply_mean_delta(
         delta, optimized = mean_delta, {name: model[name] for name in schema}
         if len(schema) < len(steps):
             delta = np.concatenate([steps[name].ravel() for name in schema])
-        is_private = config.privacy is not None
         # The reported metrics have no noise.
-        metrics = {} if is_private else {n: item.mean for n, item in (evaluation or {}).items()}
+        reported = {} if config.privacy else evaluation or {}
+        metrics = {name: summary.mean for name, summary in reported.items()}
         inputs = StepInput(
-            optimized,
-            delta,
-            state,
-            step_number,
-            effective_update_count,
-            update_norm,
-            metrics,
-            is_private,
+            optimized, delta, state, step_number, effective_update_count, update_norm, metrics
         )
         step, state = optimizers.create_optimizer(config.optimizer).compute_step(inputs)
         for name, tensor in tensors.split_vector(step, schema).items():

@@ -34,7 +34,6 @@ class StepInput:
     update_norm: float = 1.0
     # The means of the metrics that devices reported for `model`. A private job has none here.
     metrics: Mapping[str, float] = field(default_factory=dict)
-    is_private: bool = False
 
     def get_moment(self, name: str) -> Vector:
         """Return a tensor of `state` in float64, or 0 if there is none."""

@@ -16,8 +16,6 @@ from rookfl.core.optimizer_interface import StepInput
 TINY = 1e-100
 
 _SAFE_LOSS_FRACTION = 0.025
-# Most of a private job's slope is noise that later rounds cancel.
-_PRIVATE_SAFE_LOSS_FRACTION = 0.5
 _MAX_SAFE_RATE = 0.015
 # Below this reported accuracy a model has nothing to lose, and its rate may rise at once.
 _UNTRAINED_ACCURACY = 0.02
@@ -25,7 +23,7 @@ _UNTRAINED_RATE = 0.1
 
 _OVERSHOOT = 0.7
 _MAX_INCREASE_FACTOR = 16.0
-_MAX_ABSOLUTE_INCREASE = 0.08
+_MAX_ABSOLUTE_INCREASE = 0.04
 _MAX_RELATIVE_INCREASE = 0.7
 _DECREASE = 0.5
 _MAX_DECREASE_FACTOR = 3.0
@@ -39,6 +37,10 @@ _NOISY_UPDATE_COUNT = 250.0
 # The first round has no history for its dropout correction, so its loss is not comparable.
 _REFERENCE_ROUND_COUNT = 2
 _REFERENCE_LOSS_WEIGHT = 0.1
+_MIN_LOSS_GAIN = 0.03
+_AGREEMENT_CREDIT = 0.4
+_MAX_CREDITED_AGREEMENT = 0.15
+
 _MAX_STEP_NORM_RATIO = 1000.0
 
 _MIN_AGE_INCREMENT = 0.3
@@ -57,7 +59,7 @@ class RateState(NamedTuple):
     age: float = 0.0
     # 1 if the schedule limited `rate`, and 0 if not.
     is_limited: float = 0.0
-    # The highest values that devices reported in the first rounds.
+    # What devices reported in the first rounds.
     reference_loss: float = -math.inf
     reference_accuracy: float = 1.0
 
@@ -80,7 +82,11 @@ def advance_rate(
     if inputs.step_number == 1:
         accuracy = inputs.metrics.get("accuracy", accuracy)
     is_untrained = accuracy < _UNTRAINED_ACCURACY
-    rate = _adapt_rate(state.rate, measured, is_untrained)
+    agreement, count = measured.agreement, measured.update_count
+    if 0 < loss < reference_loss * (1 - _MIN_LOSS_GAIN - 1 / math.sqrt(count)):
+        # Part of what the model has gained may be risked, since only large steps leave a plateau.
+        agreement = max(agreement, min(agreement + _AGREEMENT_CREDIT, _MAX_CREDITED_AGREEMENT))
+    rate = _adapt_rate(state.rate, agreement, count, is_untrained)
     if inputs.step_number == 1 and is_untrained:
         rate = _UNTRAINED_RATE
     if inputs.step_number <= _REFERENCE_ROUND_COUNT or reference_loss == -math.inf:
@@ -91,16 +97,13 @@ def advance_rate(
         # If the text has become harder, training must resume.
         reference_loss += _REFERENCE_LOSS_WEIGHT * (loss - reference_loss)
 
-    scheduled_rate = _compute_scheduled_rate(config, state.age, measured.update_count)
-    rate = min(max(rate, _compute_safe_rate(measured, inputs.is_private)), scheduled_rate)
-    # If every update is negligible, so is the step. A private job knows only the clip norm.
-    if not inputs.is_private:
-        rate = min(rate, _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY))
+    scheduled_rate = _compute_scheduled_rate(config, state.age, count)
+    rate = min(max(rate, _compute_safe_rate(measured)), scheduled_rate)
+    # If every device's update is negligible, so is the step.
+    rate = min(rate, _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY))
     # The schedule advances slowly while the rate is below it, and fast while steps overshoot.
     speed = 1 + _AGE_PER_OVERSHOOT * _clamp(-measured.agreement, 0, 1)
-    increment = max(_MIN_AGE_INCREMENT, speed * rate / (scheduled_rate + TINY))
-    # A private job's schedule must end with its budget.
-    age = state.age + (1 if inputs.is_private else increment)
+    age = state.age + max(_MIN_AGE_INCREMENT, speed * rate / (scheduled_rate + TINY))
     return RateState(rate, age, float(rate == scheduled_rate), reference_loss, accuracy)
 
 
@@ -114,29 +117,27 @@ def adapt_gain(gain: float, agreement: float, model_agreement: float, state: Rat
     return _clamp(gain * (2 + change) / (2 - change), _MIN_GAIN, _MAX_GAIN)
 
 
-def _adapt_rate(rate: float, measured: Measurements, is_untrained: bool) -> float:
-    count = measured.update_count
-    if (agreement := min(1.0, measured.agreement - _NOISE_MARGIN / count)) > 0:
+def _adapt_rate(rate: float, agreement: float, count: float, is_untrained: bool) -> float:
+    if (evidence := min(1.0, agreement - _NOISE_MARGIN / count)) > 0:
         # On a parabola the minimum is 1 / (1 - agreement) steps from the start.
-        factor = min(_MAX_INCREASE_FACTOR, (1 + _OVERSHOOT * agreement) / (1 - agreement + TINY))
+        factor = min(_MAX_INCREASE_FACTOR, (1 + _OVERSHOOT * evidence) / (1 - evidence + TINY))
         # The loss of a trained model can fall linearly up to a step that destroys it.
-        max_increase = agreement * (_MAX_ABSOLUTE_INCREASE + _MAX_RELATIVE_INCREASE * rate)
+        max_increase = evidence * (_MAX_ABSOLUTE_INCREASE + _MAX_RELATIVE_INCREASE * rate)
         return rate * factor if is_untrained else min(rate * factor, rate + max_increase)
     # Training is fastest when the sharpest directions oscillate. Only a model that had much to
     # learn reaches a high rate, so the tolerance for that grows with the rate.
     tolerance = min(_TOLERANCE_PER_RATE * rate, 1.0) / (1 + _NOISE_INTOLERANCE / count)
-    decrease = (_DECREASE + _NOISE_DECREASE / count) * -(measured.agreement + tolerance)
+    decrease = (_DECREASE + _NOISE_DECREASE / count) * -(agreement + tolerance)
     return rate / _clamp(1 + decrease, 1, _MAX_DECREASE_FACTOR)
 
 
-def _compute_safe_rate(measured: Measurements, is_private: bool) -> float:
+def _compute_safe_rate(measured: Measurements) -> float:
     """Return the rate that needs no evidence.
 
     A device's own training lowers its loss by `update_norm ** 2` in the units of `slope`, and a
     step at this rate changes the loss by a small fraction of that.
     """
-    fraction = _PRIVATE_SAFE_LOSS_FRACTION if is_private else _SAFE_LOSS_FRACTION
-    loss_change = fraction * measured.update_norm * measured.update_norm
+    loss_change = _SAFE_LOSS_FRACTION * measured.update_norm * measured.update_norm
     return min(loss_change / (measured.slope + TINY), _MAX_SAFE_RATE)
 
 

@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from rookfl.core.optimizer_config import AdaptiveConfig, WhitenedConfig
+from rookfl.core.optimizer_config import WhitenedConfig
 from rookfl.core.settings import Settings
 
 RoundCount = Annotated[int, Meta(ge=1, le=10_000)]
@@ -38,21 +38,8 @@ class PrivacyAccount(Struct, frozen=True):
     state_digest: str | None = None
 
 
-def create_private_optimizer_config(privacy: PrivacyConfig) -> AdaptiveConfig:
-    """Return the defaults that suit noise (journal/step-size-control.md)."""
-    return AdaptiveConfig(
-        # Noise makes the tensors grow with each step, so a longer job needs smaller ones.
-        learning_rate=round(min(1.6, 1.3 * (200 / privacy.round_count) ** (1 / 3)), 2),
-        beta2=0.8,
-        damping=1.0,
-        decay_rounds=privacy.round_count,
-        tail_rate_fraction=0.05,
-        weight_decay=0.01,
-    )
-
-
 def create_private_whitened_config(privacy: PrivacyConfig) -> WhitenedConfig:
-    """Return the defaults of `whitened` that suit noise (journal/differential-privacy.md)."""
+    """Return the defaults that suit noise (journal/differential-privacy.md)."""
     return WhitenedConfig(
         # Noise makes the tensors grow with each relative step, so a longer job needs smaller ones.
         learning_rate=round(min(0.9, 0.6 * (200 / privacy.round_count) ** (1 / 3)), 2),

@@ -5,9 +5,6 @@ Publishing x + n for the sums x reveals as much as publishing C x + z, where the
 Toeplitz matrix C has the coefficients 1, 1/2, 1/2 * 7/8, 1/2 * (7/8)**2, ...
 """
 
-import numpy as np
-from numpy.typing import NDArray
-
 from rookfl.core.tensors import IntVector
 
 _OUTPUT_SHIFT = 1
@@ -16,20 +13,14 @@ _DECAY_SHIFT = 3
 MAX_ROUNDING_ERROR = (1 << _DECAY_SHIFT - _OUTPUT_SHIFT) + 1
 # The part of a round's independent noise that later rounds never cancel.
 PERSISTENT_FRACTION = 1 / (1 + (1 << _DECAY_SHIFT - _OUTPUT_SHIFT))
+# The multiple of a round's independent noise that is in the next round's noise.
+CONSECUTIVE_CORRELATION = -1 / (1 << _OUTPUT_SHIFT)
 
 
 def correlate_noise(independent: IntVector, buffer: IntVector) -> tuple[IntVector, IntVector]:
     """Return this round's noise and the next buffer. The first buffer is 0."""
     noise = independent - (buffer >> _OUTPUT_SHIFT)
     return noise, buffer - (buffer >> _DECAY_SHIFT) + noise
-
-
-def decorrelate_noise(
-    release: NDArray[np.float64], history: NDArray[np.float32]
-) -> tuple[NDArray[np.float64], NDArray[np.float32]]:
-    """Return this round's row of C x + z, and the next history. The first history is 0."""
-    next_history = release + history * np.float64(1 - 1 / (1 << _DECAY_SHIFT))
-    return release + history / (1 << _OUTPUT_SHIFT), next_history.astype(np.float32)
 
 
 def compute_squared_sensitivity(round_count: int, separation: int) -> float:
