@@ -27,13 +27,14 @@ CONDA_PACKAGES = {
     "nginx": ["nginx"],
     "nodejs": ["node"],
     "openssl": ["openssl"],
-    "prometheus": ["prometheus", "promtool"],
+    "prometheus": ["prometheus"],
 }
 # Program name to its packages and its path. conda-forge has none of these.
 DEBIAN_PROGRAMS = {
     "chromium": (["chromium", "fonts-dejavu-core"], "usr/lib/chromium/chromium"),
     "haproxy": (["haproxy"], "usr/sbin/haproxy"),
     "ip": (["iproute2"], "**/bin/ip"),
+    "promtool": (["prometheus"], "usr/bin/promtool"),
     "xxd": (["xxd"], "usr/bin/xxd"),
 }
 # Under the name `etcd`, it would replace the build that `make demo` uses in every test.
@@ -133,8 +134,6 @@ def install_programs():
     with lock_file(CACHE_DIRECTORY / "lock"), tempfile.TemporaryDirectory() as directory:
         install_conda_programs()
         if (names := find_missing_programs()) and shutil.which("apt-get"):
-            # Under root, apt downloads as the user `_apt`.
-            Path(directory).chmod(0o755)
             install_debian_programs(names, Path(directory))
     if names := find_missing_programs():
         print(f"The tests that need {', '.join(sorted(names))} on PATH will be skipped")

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import re
-import shutil
 import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -14,6 +13,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from rookfl.client import issue_device_token
 from rookfl.cluster.local import LOG_FILE
 from tests.integration.harness import WAIT_TIMEOUT_SECONDS, send_request
+from tests.programs import require_program
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 RULES_DIRECTORY = ROOT_DIRECTORY / "deploy" / "prometheus"
@@ -40,7 +40,7 @@ def sum_samples(samples, name, **labels):
 
 
 def run_promtool(*arguments, text=""):
-    assert shutil.which("promtool"), "this test needs promtool on PATH"
+    require_program("promtool")
     result = subprocess.run(
         ["promtool", *arguments], input=text, capture_output=True, text=True, cwd=RULES_DIRECTORY
     )
