@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import functools
 import os
 import shutil
@@ -325,18 +326,24 @@ async def test_rejoin_resumes_after_crash(create_group, monkeypatch, owner, step
     await group.kill_members(0)
     group.restore_disk(0)
     run_step = getattr(owner, step)
+    # All members run in this process, and the others call `get_status` too.
+    is_crashing_member = contextvars.ContextVar("is_crashing_member", default=False)
+
+    def inject_crash(result):
+        if is_crashing_member.get():
+            raise RuntimeError("injected crash")
+        return result
 
     def crash_after_blocking_step(*arguments):
-        run_step(*arguments)
-        raise RuntimeError("injected crash")
+        return inject_crash(run_step(*arguments))
 
     async def crash_after_step(*arguments):
-        await run_step(*arguments)
-        raise RuntimeError("injected crash")
+        return inject_crash(await run_step(*arguments))
 
     with monkeypatch.context() as patch:
         is_blocking = owner is MemberDirectory
         patch.setattr(owner, step, crash_after_blocking_step if is_blocking else crash_after_step)
+        is_crashing_member.set(True)
         group.spawn_members(0)
         with pytest.RaisesGroup(RuntimeError, flatten_subgroups=True):
             await asyncio.wait_for(group.tasks[0], TIMEOUT_SECONDS)
