@@ -1,13 +1,20 @@
 """JSON and TOML as users and their libraries write them."""
 
 import json
+from pathlib import Path
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.cluster.inventory import Inventory
-from rookfl.protocol.config_files import MAX_FILE_LENGTH, ConfigError, convert_config, read_table
+from rookfl.protocol.config_files import (
+    MAX_FILE_LENGTH,
+    ConfigError,
+    convert_config,
+    read_config,
+    read_table,
+)
 from rookfl.protocol.device import CheckIn
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.job_config import convert_job_config
@@ -75,3 +82,13 @@ def test_file_beyond_a_limit_is_refused(tmp_path, text, expected_message):
     (tmp_path / "job.toml").write_text(text)
     with pytest.raises(ConfigError, match=rf"job\.toml: .*{expected_message}"):
         read_table(tmp_path / "job.toml")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [('\r\ndirectory =\xa0"a"', r"line 2.*found '\\xa0'"), ('directory = ""', "a path.*directory")],
+)
+def test_error_names_an_invisible_cause(tmp_path, text, expected_message):
+    (tmp_path / "node.toml").write_bytes(text.encode())
+    with pytest.raises(ConfigError, match=expected_message):
+        read_config(tmp_path / "node.toml", dict[str, Path])

@@ -87,6 +87,7 @@ def test_spreadsheet_export_is_read(tmp_path):
         ("a.csv", b"user,text\nann,hi, you\n", "line 2: the row has 3 fields"),
         ("a.csv", b'user,text\nann,"hi\nbob,yes\n', "line 3: unexpected end of data"),
         ("a.csv", b"user,text\nann\n", "line 2: text is missing"),
+        ("a.csv", b"user,text\n1.23457E+15,hi\n", "line 2: user is .* a rounded number"),
         ("a.csv", b"user,text\n,hi\n", "line 2: user is empty"),
         ("a.csv", b"user,text\nann,caf\xe9\n", "not UTF-8"),
         ("a.jsonl", b'\n{"user": null, "text": "hi"}', "line 2: user is null"),
@@ -175,3 +176,8 @@ def test_built_in_corpus_has_three_sources():
     assert "exeunt" not in corpus.vocabulary
     assert len(corpus.tokens) > 2_500_000
     assert len(corpus.find_common_prefixes()) == 6
+
+
+def test_whole_float_user_and_color_codes_are_normalized(tmp_path):
+    (tmp_path / "a.jsonl").write_text(r'{"user": 12.0, "text": "\u001b[32mhi\u001b[0m"}')
+    assert list(read_records(tmp_path / "a.jsonl")) == [("12", "hi", "text")]

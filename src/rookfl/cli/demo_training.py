@@ -10,10 +10,10 @@ from rookfl.cli.demo_display import DemoDisplay
 from rookfl.cli.demo_plan import DemoPlan
 from rookfl.cli.options import CommandError
 from rookfl.client.operator import OperatorClient
-from rookfl.client.proxies import bypass_proxy_for_loopback
 from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.tensors import decode_tensors, encode_tensors
+from rookfl.protocol.proxies import bypass_proxy_for_loopback
 from rookfl.simulator.participation import Target
 from rookfl.simulator.simulation import Simulation
 from rookfl.simulator.workloads import TextWorkload

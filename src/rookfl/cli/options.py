@@ -122,8 +122,8 @@ def _create_connection(
 
 
 def open_cluster(directory: Path) -> "LocalCluster":
-    from rookfl.client.proxies import bypass_proxy_for_loopback
     from rookfl.cluster.local import LocalCluster
+    from rookfl.protocol.proxies import bypass_proxy_for_loopback
 
     cluster = LocalCluster(directory)
     bypass_proxy_for_loopback(cluster.operator_urls + cluster.device_urls)

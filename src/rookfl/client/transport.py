@@ -14,9 +14,9 @@ from urllib.parse import urlsplit
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
 
-from rookfl.client.proxies import find_proxy
 from rookfl.protocol.device import MAX_HOLD_SECONDS
 from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.proxies import find_proxy
 from rookfl.protocol.retransmission import TCP_NOTSENT_LOWAT, limit_retransmission_timeout
 
 DEFAULT_READ_TIMEOUT_SECONDS = MAX_HOLD_SECONDS + 4

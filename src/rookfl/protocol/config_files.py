@@ -1,5 +1,6 @@
 """Reading of TOML configuration files and secret files."""
 
+import re
 import tomllib
 from collections.abc import Callable
 from pathlib import Path
@@ -29,17 +30,20 @@ def read_config(path: Path, config_type: type[T]) -> T:
     def decode_path(field_type: type, value: object) -> Path:
         if field_type is not Path or not isinstance(value, str):
             raise TypeError(f"Expected a path, got `{type(value).__name__}`")
+        if not value or "\0" in value:
+            raise ValueError(f"Expected a path, got {value!r}")
         return path.parent.absolute() / Path(value).expanduser()
 
     return convert_config(read_table(path), config_type, str(path), decode_path)
 
 
 def read_table(path: Path) -> dict[str, Any]:
+    text = _read_text(path)
     try:
-        table = tomllib.loads(_read_text(path))
+        table = tomllib.loads(text)
         check_nesting_depth(table)
     except ValueError as error:
-        raise ConfigError(f"{path}: {error}") from error
+        raise ConfigError(f"{path}: {error}{_quote_character(text, str(error))}") from error
     except RecursionError as error:
         raise ConfigError(
             f"{path}: values are nested over {MAX_NESTING_DEPTH} levels deep"
@@ -72,6 +76,14 @@ def read_secret(path: Path) -> str:
             f"{path}: the secret has {len(secret)} characters; the minimum is {MIN_SECRET_LENGTH}"
         )
     return secret
+
+
+def _quote_character(text: str, message: str) -> str:
+    """Name the character that tomllib's `message` locates, which may be invisible in an editor."""
+    if not (position := re.search(r"at line (\d+), column (\d+)\)$", message)):
+        return ""
+    line = text.split("\n")[int(position[1]) - 1] + "\n"
+    return f"; found {line[int(position[2]) - 1]!a}"
 
 
 def _read_text(path: Path) -> str:

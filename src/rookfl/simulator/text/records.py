@@ -3,15 +3,20 @@
 import csv
 import itertools
 import json
+import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, TextIO
+
+from rookfl.protocol.json_input import convert_whole_floats
 
 MAX_FILE_BYTES = 256 * 2**20
 DEFAULT_SOURCE = "text"
 
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_LINE_NUMBER = 20
+_COLOR_CODE = re.compile(r"\x1b\[[0-9;]*m")
+_EXPONENT_NOTATION = re.compile(r"[0-9]([.,][0-9]+)?[eE]\+[0-9]+")
 
 
 class CorpusError(Exception):
@@ -110,10 +115,16 @@ def _create_record(fields: dict[str, object]) -> Record:
     for name in Record._fields:
         if name not in fields:
             raise ValueError(f"{name} is missing")
+        if isinstance(fields[name], float):
+            fields[name] = convert_whole_floats(fields[name])
         if type(fields[name]) not in (str, int):
             raise ValueError(f"{name} is {json.dumps(fields[name]):.40}; expected a string")
         values.append(str(fields[name]).strip())
     user, text, source = values
     if not user:
         raise ValueError("user is empty")
-    return Record(user, text, source or DEFAULT_SOURCE)
+    if _EXPONENT_NOTATION.fullmatch(user):
+        raise ValueError(
+            f"user is {user!r}, a rounded number that may merge users; export the column as text"
+        )
+    return Record(user, _COLOR_CODE.sub("", text), source or DEFAULT_SOURCE)
