@@ -44,6 +44,9 @@ ETCD_3_5_SUITE = "trixie"
 
 def extend_search_path():
     os.environ["PATH"] += f":/usr/sbin:/sbin:{BIN_DIRECTORY}"
+    if (BIN_DIRECTORY / "node").exists():
+        # Playwright's own Node.js needs libatomic, which a minimal system lacks.
+        os.environ["PLAYWRIGHT_NODEJS_PATH"] = str(BIN_DIRECTORY / "node")
 
 
 def require_program(name):

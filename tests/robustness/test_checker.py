@@ -21,6 +21,7 @@ from rookfl.core.tensor_roles import decode_model
 from rookfl.core.tensor_scales import expand_tensor_scales
 from rookfl.core.tensors import decode_tensors, encode_tensors, get_schema
 from rookfl.protocol import device as wire
+from tests.programs import require_program
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, decode_delta
 from tests.robustness.history import (
@@ -38,6 +39,7 @@ from tests.robustness.index import HistoryIndex
 
 @pytest.fixture(scope="module")
 def output_directory(tmp_path_factory, pytestconfig):
+    require_program("ip")
     base_directory = tmp_path_factory.getbasetemp()
     if "PYTEST_XDIST_WORKER" in os.environ:
         base_directory = base_directory.parent  # All workers share one run.
