@@ -14,6 +14,7 @@ STEP_COUNT = 4000
 LEARNING_RATES = (0.01, 0.04)
 
 _BRIEF_STEP_COUNT = 60
+_FINAL_STEP_COUNT = 16_000
 _CONTEXTS_PER_STEP = 512
 
 
@@ -91,8 +92,8 @@ def create_initial_model(case):
 
 
 @cache_on_disk
-def compute_baseline(case, step_count=STEP_COUNT, mixes=("pooled", "balanced")):
-    """Return the accuracy per split of the mix and rate that do best on the validation users.
+def score_central_training(case, mix, learning_rate, step_count):
+    """Return the accuracy per split.
 
     Unless the case freezes tensors, training starts from a well-scaled random model.
     """
@@ -100,13 +101,17 @@ def compute_baseline(case, step_count=STEP_COUNT, mixes=("pooled", "balanced")):
     names = architectures.select_trained_names(model)
     if len(names) == len(model):
         model = _create_random_model(case)
-    models = [
-        train_centrally(case, model, names, mix, learning_rate, step_count)
+    model = train_centrally(case, model, names, mix, learning_rate, step_count)
+    return {s: float(np.mean(compute_accuracies(case, model, s))) for s in ("validation", "test")}
+
+
+def compute_baseline(case, mixes=("pooled", "balanced")):
+    """Train longer with the best mix and rate, and return the best result on validation users."""
+    results = {
+        (mix, learning_rate): score_central_training(case, mix, learning_rate, STEP_COUNT)
         for mix in mixes
         for learning_rate in LEARNING_RATES
-    ]
-    results = [
-        {s: float(np.mean(compute_accuracies(case, model, s))) for s in ("validation", "test")}
-        for model in models
-    ]
-    return max(results, key=lambda result: result["validation"])
+    }
+    best = max(results, key=lambda key: results[key]["validation"])
+    final_result = score_central_training(case, *best, _FINAL_STEP_COUNT)
+    return max(results[best], final_result, key=lambda result: result["validation"])

@@ -7,7 +7,7 @@ import torch
 from msgspec import Struct
 
 from benchmarks.generality import variants
-from benchmarks.generality.centralized import STEP_COUNT, compute_baseline, create_initial_model
+from benchmarks.generality.centralized import compute_baseline, create_initial_model
 from benchmarks.generality.dataset import get_dataset
 from benchmarks.generality.task import CaseTask
 from rookfl.core.migrations import downgrade_config
@@ -65,7 +65,7 @@ def run_arm(case, arm="default", settings=None, round_count=ROUND_COUNT, split="
     """`settings` is the table of a `job.toml`, and `arm` one of `ARMS`."""
     if arm == "central-oracle":
         # Converged training on what a server can obtain shows whether any method can pass the case.
-        return Run([compute_baseline(case, STEP_COUNT, ("finishers",))["test"]], 0.0, 0.0)
+        return Run([compute_baseline(case, ("finishers",))["test"]], 0.0, 0.0)
     settings, task = settings or {}, CaseTask(case, split)
     if arm in variants.FAULTS:
         task = variants.FaultyTask(case, split, arm)
