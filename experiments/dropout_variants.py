@@ -84,6 +84,7 @@ def patch_step_normalization(class_exponent, stratum_exponent):
 SETTINGS = {
     "no-short-rounds": {"short_round_count": 0},
     **{f"cap-{count}": {"max_example_count": count} for count in (1, 8, 64)},
+    **{f"boost-{boost}": {"max_locale_boost": boost} for boost in (1, 3)},
     "example-weights": {
         "correct_dropout": False,
         "max_example_count": 512,

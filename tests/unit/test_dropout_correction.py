@@ -68,6 +68,22 @@ def test_entry_has_the_step_count_of_one_epoch(training, example_count, expected
     assert entry.step_count == expected
 
 
+@pytest.mark.parametrize(
+    ("job_settings", "expected"),
+    [
+        ({}, 2 / 3),
+        ({"privacy": PrivacyConfig(epsilon=5, delta=1e-8)}, 0.5),
+        ({"format_version": 2}, 0.5),
+    ],
+)
+def test_stratum_with_four_times_the_steps_has_half_the_weight_unless_private(
+    job_settings, expected
+):
+    job, invited_counts = RoundSequence(**job_settings), {"en/3": 500, "en/0": 500}
+    job.publish_rounds(invited_counts, round_count=10, step_counts=[1] * 500 + [4] * 500)
+    assert job.compute_shares(invited_counts)["en/3"] == pytest.approx(expected, abs=0.003)
+
+
 def test_informative_strata_are_not_corrected_twice():
     job, invited_counts = RoundSequence(), {"en/3": 1000, "en/0": 500}
     arrivals = spread_arrivals("en/3", 900, 1, 5) + spread_arrivals("en/0", 100, 20, 40)

@@ -28,7 +28,7 @@ def get_model(publication):
 def test_mean_is_weighted_by_the_capped_example_count():
     initial = create_version_zero(AverageConfig(), w=[10.0])
     version = publish_updates(initial, [([2.0], 96), ([6.0], 2)])
-    assert get_model(version)["w"] == pytest.approx([10 + (2 * 8 + 6 * 2) / 10])
+    assert get_model(version)["w"] == pytest.approx([10 + (2 * 4 + 6 * 2) / 6])
 
 
 def test_momentum_carries_over_between_versions():

@@ -14,7 +14,7 @@ from tests.unit.round_sequence import RoundSequence
     ],
 )
 def test_regional_variants_do_not_change_the_share_of_a_language(english_counts):
-    shares = RoundSequence().compute_shares(english_counts | {"sw-ke/0": 100})
+    shares = RoundSequence(max_locale_boost=3).compute_shares(english_counts | {"sw-ke/0": 100})
     assert shares["sw-ke/0"] == pytest.approx(3 * 100 / (900 + 3 * 100), abs=0.002)
 
 

@@ -84,8 +84,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     correct_dropout: bool = True
     stratum_attributes: StratumAttributes = ()
     population_shares: PopulationShares = msgspec.field(default_factory=dict)
-    max_locale_boost: Annotated[float, Meta(ge=1, le=4)] = 3.0
-    max_example_count: PositiveInt = 8
+    max_locale_boost: Annotated[float, Meta(ge=1, le=4)] = 2.0
+    max_example_count: PositiveInt = 4
     clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = _DERIVED
     adaptive_clipping: bool = _DERIVED
     reject_outliers: bool = True

@@ -8,7 +8,7 @@ Only exactly rounded operations are used, so every machine derives the same plan
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec import structs
@@ -91,7 +91,7 @@ def advance_step_ratio(
     late_total = math.fsum(lateness * step_count for lateness, step_count in pairs)
     late_mean = late_total / math.fsum(lateness for lateness, _ in pairs)
     round_ratio = late_mean * len(entries) / sum(entry.step_count for entry in entries)
-    round_ratio = min(max(round_ratio, 1 / _MAX_STEP_RATIO), _MAX_STEP_RATIO)
+    round_ratio = _bound_step_ratio(round_ratio)
     return round_ratio + _COMPLETION_DECAY * (ratio - round_ratio)
 
 
@@ -104,9 +104,11 @@ def advance_histories(
 ) -> dict[str, StratumHistory]:
     """Return `histories` after a published round, whose arrival classes have `class_bounds`."""
     excesses = defaultdict(list)
+    excess_steps: Counter[str] = Counter()
     for entry in entries:
         lateness = _get_lateness(class_bounds, entry)
         excesses[entry.stratum].append(lateness - 1 if class_bounds else 0.0)
+        excess_steps[entry.stratum] += entry.step_count - 1 if class_bounds else 0
     share_decay = 0.0 if restarts_long_run else _SHARE_DECAY
     strata = {}
     for name in histories.keys() | plan.strata.keys():
@@ -117,6 +119,7 @@ def advance_histories(
             completed=_COMPLETION_DECAY * history.completed + len(excesses[name]),
             long_run_invited=share_decay * history.long_run_invited + invited_count,
             excess_lateness=_COMPLETION_DECAY * history.excess_lateness + math.fsum(excesses[name]),
+            excess_step_count=_COMPLETION_DECAY * history.excess_step_count + excess_steps[name],
         )
     # Devices declare their locale, so the number of names is otherwise unbounded.
     names = sorted(strata, key=lambda name: (-strata[name].long_run_invited, name))
@@ -146,6 +149,9 @@ def _compute_stratum_weights(
     update_total, invited_total = math.fsum(update_counts.values()), sum(invited_counts.values())
     locale_counts = target_shares.sum_by_key(invited_counts, get_locale)
     targets = target_shares.compute_target_counts(config, histories, invited_counts)
+    # Example counts are private data, so the weights of a private job must not reveal them.
+    if not config.privacy:
+        targets = _discount_steps(histories, targets)
     mean_weight = math.fsum(targets.values()) / update_total
     for name, update_count in update_counts.items():
         # A few devices control both the boost and the completion rate of a rare locale.
@@ -158,6 +164,25 @@ def _compute_stratum_weights(
         name: max(1, round(MAX_CORRECTION_WEIGHT * min(1, targets[name] / count / max_weight)))
         for name, count in update_counts.items()
     }
+
+
+def _discount_steps(histories: Histories, targets: Mapping[str, float]) -> dict[str, float]:
+    """Lower the targets of strata whose devices take more steps, and so send longer deltas.
+
+    The square root halves the error if an application's step count is not the estimated one.
+    """
+    total = _sum_histories(histories.values())
+    prior = _shrink_mean(total.excess_step_count, total.completed, 0.0)
+    discounted = {}
+    for name, target in targets.items():
+        history = histories.get(name, StratumHistory())
+        excess = _shrink_mean(history.excess_step_count, history.completed, prior)
+        discounted[name] = target / math.sqrt(_bound_step_ratio((1 + excess) / (1 + prior)))
+    return discounted
+
+
+def _bound_step_ratio(ratio: float) -> float:
+    return min(max(ratio, 1 / _MAX_STEP_RATIO), _MAX_STEP_RATIO)
 
 
 def _estimate_late_share(link_histories: Collection[StratumHistory]) -> float:
@@ -186,8 +211,11 @@ def _get_lateness(class_bounds: Sequence[float], entry: UpdateEntry) -> float:
 
 
 def _estimate_excess_lateness(history: StratumHistory, prior: float) -> float:
-    total = history.excess_lateness + _PRIOR_UPDATE_COUNT * prior
-    return total / (history.completed + _PRIOR_UPDATE_COUNT)
+    return _shrink_mean(history.excess_lateness, history.completed, prior)
+
+
+def _shrink_mean(total: float, update_count: float, prior: float) -> float:
+    return (total + _PRIOR_UPDATE_COUNT * prior) / (update_count + _PRIOR_UPDATE_COUNT)
 
 
 def _shrink_rate(history: StratumHistory, prior_rate: float) -> float:

@@ -76,6 +76,8 @@ class StratumHistory(Struct, frozen=True):
     long_run_invited: float = 0.0
     # The sum, over the `completed` updates, of their arrival class's lateness minus 1.
     excess_lateness: float = 0.0
+    # The same sum of their `step_count` minus 1.
+    excess_step_count: float = 0.0
 
 
 class ArrivalState(Struct, frozen=True):
