@@ -118,12 +118,18 @@ async def restore_backup(
             "--last-round", min=0, max=2**48, help="The highest round ID that it may have opened."
         ),
     ],
+    added_pins: Annotated[
+        list[int] | None,
+        typer.Option("--pin", min=0, help="Pin this saved version, so that no policy omits it."),
+    ] = None,
 ) -> None:
     """Restore one job, paused. No version number or round ID up to the given ones is reused."""
     from rookfl.cluster.backup import read_backup, restore_job
 
     saved_version = read_backup(directory, job_id).backup.versions[-1].version
-    job = await restore_job(client, job_id, directory, last_version, last_round_id)
+    job = await restore_job(
+        client, job_id, directory, last_version, last_round_id, added_pins or ()
+    )
     if last_version > saved_version:
         typer.echo(f"Versions {saved_version + 1} to {last_version} are recorded as lost")
     typer.echo(

@@ -168,6 +168,14 @@ class OperatorClient:
             "PUT", path, object, self._retry_timeout_seconds, body=content
         )
 
+    async def restore_page(self, job_id: str, content: bytes) -> str:
+        """Store a JSON list of 100 version records. Return its entry of `Restore.page_digests`."""
+        path = format_job_path(administration.RESTORE_PAGES_PATH, job_id)
+        page = await self._client.fetch_message(
+            "POST", path, administration.RestoredPage, self._retry_timeout_seconds, body=content
+        )
+        return page.digest
+
     async def restore_job(self, job_id: str, request: administration.Restore) -> JobStatus:
         """Create a paused job from the blobs that `restore_blob` has stored."""
         path = format_job_path(administration.RESTORE_PATH, job_id)

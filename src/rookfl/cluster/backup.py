@@ -5,9 +5,9 @@ A backup directory holds `<job>.json`, and the blobs in the layout of a coordina
 
 import asyncio
 import secrets
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec import Struct, structs
@@ -18,12 +18,16 @@ from rookfl.cluster.file_lock import lock_file
 from rookfl.cluster.private_files import write_private_file
 from rookfl.core.manifest import VersionRecord, decode_manifest
 from rookfl.core.publication import derive_rollback
-from rookfl.core.retention import prune_models
+from rookfl.core.retention import MAX_PINNED_VERSION_COUNT, apply_policy, prune_models
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import JobStatus
 from rookfl.storage.blobs import BlobId, BlobStore
 from rookfl.storage.records import Job, decode_job, encode_record
+from rookfl.storage.versions import PAGE_SIZE, encode_page
+
+T = TypeVar("T")
+R = TypeVar("R")
 
 # Each lost version is one manifest on every coordinator and one record in etcd.
 MAX_LOST_VERSION_COUNT = 100_000
@@ -152,7 +156,7 @@ def expire_blobs(
 ) -> int:
     """Delete what the cluster had deleted at the last backup. Return the number of bytes freed.
 
-    Manifests stay, because `directory` may be their archive.
+    Manifests stay, because `directory` may be their archive, also for another job with this ID.
     """
     with lock_file(directory / _LOCK_FILE):
         backup_file, store = read_backup(directory, job_id), BlobStore(directory / "blobs")
@@ -161,8 +165,9 @@ def expire_blobs(
             digests = record.permanent_digests if keep_models else [record.manifest_digest]
             digests += job.get_retained_digests(record)
             sizes = store.list_blobs(job_id, record.version)
-            store.retain_blobs(job_id, record.version, digests)
-            freed_bytes += sum(sizes[digest] for digest in sizes.keys() - {"", *digests})
+            if expired_digests := (sizes.keys() & record.digests) - set(digests):
+                store.retain_blobs(job_id, record.version, sizes.keys() - expired_digests)
+                freed_bytes += sum(sizes[digest] for digest in expired_digests)
     return freed_bytes
 
 
@@ -173,9 +178,12 @@ def delete_backup(directory: Path, job_id: str) -> None:
         (directory / f"{job_id}.json").unlink()
 
 
-def _adopt_saved_blobs(backup_file: BackupFile, store: BlobStore) -> Job:
+def _adopt_saved_blobs(
+    backup_file: BackupFile, store: BlobStore, added_pins: Collection[int]
+) -> Job:
     """Return the job with the models and sums that the backup has, even if they were pruned."""
     job, versions = backup_file.job, backup_file.backup.versions
+    job = structs.replace(job, pinned_versions=tuple(sorted({*job.pinned_versions, *added_pins})))
     model_versions, first_model_version, first_sum_version = [], 0, job.first_sum_version
     unpruned_job = structs.replace(job, first_model_version=0)
     for record in versions:
@@ -209,8 +217,54 @@ def _adopt_saved_blobs(backup_file: BackupFile, store: BlobStore) -> Job:
     )
 
 
+def _select_restored_models(
+    job: Job, versions: Sequence[VersionRecord], added_pins: Collection[int]
+) -> Job:
+    """Apply the policy before the upload: a backup may hold far more than the cluster's disks."""
+    for version in added_pins:
+        is_saved = 0 <= version < len(versions) and not versions[version].is_lost
+        if not (is_saved and job.retained.has_model(version)):
+            raise ClusterError(f"the backup has no model of version {version} to pin")
+    if len(job.pinned_versions) > MAX_PINNED_VERSION_COUNT:
+        raise ClusterError(f"a job can have {MAX_PINNED_VERSION_COUNT} pinned versions")
+    if policy := (job.next_config or job.config).retention:
+        retained = apply_policy(job.retained, policy, job.pinned_versions, versions[-1].version)
+        return job.replace_retained(retained)
+    return job
+
+
+async def _upload_items(upload_item: Callable[[T], Awaitable[R]], items: Sequence[T]) -> list[R]:
+    results = []
+    for start in range(0, len(items), _CONCURRENT_UPLOAD_COUNT):
+        batch = items[start : start + _CONCURRENT_UPLOAD_COUNT]
+        results += await asyncio.gather(*map(upload_item, batch))
+    return results
+
+
+async def _upload_pages(
+    client: OperatorClient, job_id: str, versions: Sequence[VersionRecord]
+) -> list[str]:
+    """Return the digests of the pages. A year's records fit neither one request nor etcd."""
+
+    async def upload_page(end: int) -> str:
+        return await client.restore_page(job_id, encode_page(versions[end - PAGE_SIZE : end]))
+
+    try:
+        return await _upload_items(upload_page, range(PAGE_SIZE, len(versions), PAGE_SIZE))
+    except RefusalError as error:
+        # A cluster with a node of format 2 has no pages, and keeps every record in etcd.
+        if error.code not in (ErrorCode.INVALID_REQUEST, ErrorCode.NOT_FOUND):
+            raise
+        return []
+
+
 async def restore_job(
-    client: OperatorClient, job_id: str, directory: Path, last_version: int, last_round_id: int
+    client: OperatorClient,
+    job_id: str,
+    directory: Path,
+    last_version: int,
+    last_round_id: int,
+    added_pins: Collection[int] = (),
 ) -> JobStatus:
     """Create the job, paused. No number up to `last_version` or `last_round_id` is used again."""
     backup_file = read_backup(directory, job_id)
@@ -227,7 +281,8 @@ async def restore_job(
             f"above the backup's version {saved.version}"
         )
     store = BlobStore(directory / "blobs")
-    job = await asyncio.to_thread(_adopt_saved_blobs, backup_file, store)
+    job = await asyncio.to_thread(_adopt_saved_blobs, backup_file, store, added_pins)
+    job = _select_restored_models(job, versions, added_pins)
 
     def read_blob(blob_id: BlobId) -> bytes:
         if (content := store.read_blob(blob_id)) is None:
@@ -244,8 +299,7 @@ async def restore_job(
         for digest in job.get_retained_digests(record)
         if (blob_id := BlobId(job_id, record.version, digest)) not in backup_file.missing_blobs
     ]
-    for start in range(0, len(blob_ids), _CONCURRENT_UPLOAD_COUNT):
-        await asyncio.gather(*map(upload_blob, blob_ids[start : start + _CONCURRENT_UPLOAD_COUNT]))
+    await _upload_items(upload_blob, blob_ids)
 
     if last_version > saved.version:
         model = read_blob(BlobId(job_id, saved.version, saved.model_digest))
@@ -260,5 +314,8 @@ async def restore_job(
                 await client.restore_blob(job_id, version, digest, publication.blobs[digest])
             versions.append(publication.record)
             manifest_content = publication.blobs[publication.record.manifest_digest]
+    page_digests = await _upload_pages(client, job_id, versions)
+    del versions[: PAGE_SIZE * len(page_digests)]
     backup = structs.replace(backup_file.backup, job_record=encode_record(job), versions=versions)
-    return await client.restore_job(job_id, Restore(backup, last_round_id, secrets.token_hex(16)))
+    request = Restore(backup, last_round_id, secrets.token_hex(16), page_digests)
+    return await client.restore_job(job_id, request)

@@ -22,15 +22,16 @@ from rookfl.server.http import create_json_response
 from rookfl.server.listener import parse_integer
 from rookfl.server.runtime import NodeRuntime
 from rookfl.storage import records
-from rookfl.storage.blobs import BlobId
+from rookfl.storage.blobs import PAGES_VERSION, BlobId
 from rookfl.storage.records import Job
 from rookfl.storage.snapshot import Snapshot
-from rookfl.storage.tombstones import Tombstone, read_tombstone
+from rookfl.storage.tombstones import Tombstone, compute_lineage_digest, read_tombstone
+from rookfl.storage.versions import PAGE_SIZE, format_page_key
 
 logger = logging.getLogger(__name__)
 
 # etcd allows 128 operations in a transaction by default.
-_VERSIONS_PER_TRANSACTION = 100
+_KEYS_PER_TRANSACTION = 100
 _VERSIONS_PER_REPLY = 300
 
 
@@ -46,6 +47,7 @@ class AdministrationRoutes:
             web.get(administration.CREDENTIALS_PATH, self._get_credentials),
             web.get(administration.BACKUP_PATH, self._get_backup),
             web.put(administration.RESTORE_BLOB_PATH, self._put_restored_blob),
+            web.post(administration.RESTORE_PAGES_PATH, self._post_restored_page),
             web.post(administration.RESTORE_PATH, self._post_restore),
         ]
 
@@ -119,13 +121,28 @@ class AdministrationRoutes:
         content = await request.read()
         if await asyncio.to_thread(compute_digest, content) != digest:
             raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
+        await self._store_restored_blob(job_id, version, digest, content)
+        return create_json_response({})
+
+    async def _post_restored_page(self, request: web.Request) -> web.Response:
+        job_id, content = parse_job_id(request.match_info["job_id"]), await request.read()
+        if (await self._read_snapshot()).format_version < 3:
+            message = "restoring a page needs every node to be upgraded"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        await asyncio.to_thread(_check_page, content)
+        digest = compute_digest(content)
+        await self._store_restored_blob(job_id, PAGES_VERSION, digest, content)
+        return create_json_response(administration.RestoredPage(digest))
+
+    async def _store_restored_blob(
+        self, job_id: str, version: int, digest: str, content: bytes
+    ) -> None:
         if job_id in (await self._read_snapshot()).jobs:
             raise _create_exists_error(job_id)
         # On all coordinators, because a majority could lose a disk before the job is created.
         tombstone, _ = await read_tombstone(self._view.store, job_id)
         blob_id = BlobId(job_id, version, digest, tombstone.next_generation)
         await self._replicator.store_on_all(blob_id, content)
-        return create_json_response({})
 
     async def _post_restore(self, request: web.Request) -> web.Response:
         job_id = parse_job_id(request.match_info["job_id"])
@@ -146,9 +163,13 @@ class AdministrationRoutes:
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         if job_id not in (await self._read_snapshot()).jobs:
             check_job_capacity(self._view.snapshot)
+            stored_digests = await self._replicator.list_local_blobs(job, PAGES_VERSION)
+            if absent_digests := set(restore.page_digests) - stored_digests:
+                message = f"page {min(absent_digests)[:64]!r} of page_digests is not stored"
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
             for digest in job.get_retained_digests(job.latest):
                 await self._replicator.read_blob(job.create_blob_id(job.latest.version, digest))
-            await self._commit_job(job, restore.backup.versions, expected)
+            await self._commit_job(job, restore, expected)
         stored_job = self._view.snapshot.jobs.get(job_id)
         if stored_job is None:
             raise UnavailableError(f"another restore of job {job_id!r} is running")
@@ -158,23 +179,36 @@ class AdministrationRoutes:
         return create_json_response({})
 
     async def _commit_job(
-        self, job: Job, versions: list[VersionRecord], expected: dict[str, bytes | None]
+        self, job: Job, restore: Restore, expected: dict[str, bytes | None]
     ) -> None:
         job_key, fence_key = records.JOB_PREFIX + job.job_id, f"restores/{job.job_id}/"
         # Without the fence, two restores at once could mix their version records.
         await self._view.commit(expected | {job_key: None}, {fence_key: job.salt})
         expected = expected | {job_key: None, fence_key: records.encode_record(job.salt)}
-        for start in range(0, len(versions), _VERSIONS_PER_TRANSACTION):
-            puts = {
-                records.format_version_key(job.job_id, record.version): record
-                for record in versions[start : start + _VERSIONS_PER_TRANSACTION]
-            }
-            await self._view.commit(expected, puts)
+        puts: list[tuple[str, object]] = [
+            (format_page_key(job.job_id, index), digest)
+            for index, digest in enumerate(restore.page_digests)
+        ]
+        for record in restore.backup.versions:
+            puts.append((records.format_version_key(job.job_id, record.version), record))
+        for start in range(0, len(puts), _KEYS_PER_TRANSACTION):
+            await self._view.commit(expected, dict(puts[start : start + _KEYS_PER_TRANSACTION]))
         await self._view.commit(expected, {job_key: job}, [fence_key])
 
     async def _read_snapshot(self) -> Snapshot:
         self._runtime.check_readiness()
         return await self._view.read()
+
+
+def _check_page(content: bytes) -> None:
+    try:
+        numbers = [item.version for item in msgspec.json.decode(content, type=list[VersionRecord])]
+    except (ValueError, RecursionError) as error:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, f"the page is invalid: {error}") from error
+    start = min(numbers, default=0) // PAGE_SIZE * PAGE_SIZE
+    if numbers != list(range(start, start + PAGE_SIZE)):
+        message = f"the page is invalid: expected versions {start} to {start + PAGE_SIZE - 1}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
 
 def _create_restored_job(
@@ -183,15 +217,17 @@ def _create_restored_job(
     job, versions = records.decode_job(restore.backup.job_record), restore.backup.versions
     if job.job_id != job_id:
         raise ValueError(f"it holds job {job.job_id!r}")
-    if [record.version for record in versions] != list(range(len(versions))):
-        raise ValueError("its versions are not consecutive from 0")
+    start = PAGE_SIZE * len(restore.page_digests)
+    if [record.version for record in versions] != list(range(start, start + len(versions))):
+        raise ValueError(f"its versions are not consecutive from {start}")
     if versions[-1].is_lost or versions[-1].version < job.latest.version:
         raise ValueError(f"it does not end with a model of version {job.latest.version} or later")
     if restore.last_round_id < max(job.last_round_id, versions[-1].round_id):
         raise ValueError(f"last_round_id is {restore.last_round_id}; the job had later rounds")
     # After lost versions, the last one is new.
     last_old_version = versions[-1].version - (versions[-1] != job.latest)
-    if tombstone.salt_digest == job.salt_digest and tombstone.last_version > last_old_version:
+    is_same_job = tombstone.salt_digest == compute_lineage_digest(job)
+    if is_same_job and tombstone.last_version > last_old_version:
         raise ValueError(
             f"the job was deleted at version {tombstone.last_version}; raise last_version"
         )
@@ -210,7 +246,7 @@ def _create_restored_job(
         pseudonym_salt=(job.pseudonym_salt or job.salt) if job.is_private else None,
         generation=tombstone.next_generation,
         recent_versions=versions[-1:],
-        version_page_count=0,
+        version_page_count=len(restore.page_digests),
         requested_state="paused" if is_paused else "stopped",
         idempotency_keys=(),
         blocked_reason=None,

@@ -59,6 +59,10 @@ class BlobReplicator:
     async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
         return await asyncio.to_thread(self._store.read_blob, blob_id)
 
+    async def list_local_blobs(self, job: Job, version: int) -> set[str]:
+        sizes = await asyncio.to_thread(self._store.list_blobs, job.job_id, version, job.generation)
+        return sizes.keys() - {""}
+
     async def read_blob(self, blob_id: BlobId) -> bytes:
         """Return a published blob, and repair the local copy if it is missing or corrupt."""
         content = await self.read_local_blob(blob_id)

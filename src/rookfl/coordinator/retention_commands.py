@@ -10,7 +10,12 @@ from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage import records
 from rookfl.storage.records import Job
-from rookfl.storage.tombstones import Tombstone, format_tombstone_key, read_tombstone
+from rookfl.storage.tombstones import (
+    Tombstone,
+    compute_lineage_digest,
+    format_tombstone_key,
+    read_tombstone,
+)
 from rookfl.storage.versions import VersionIndex
 from rookfl.storage.view import ClusterView
 
@@ -92,7 +97,7 @@ class RetentionCommands:
                 next_generation=job.generation + 1,
                 last_round_id=job.last_round_id,
                 idempotency_keys=(*previous.idempotency_keys, key)[-_IDEMPOTENCY_KEY_COUNT:],
-                salt_digest=job.salt_digest,
+                salt_digest=compute_lineage_digest(job),
                 last_version=job.latest.version,
             )
             await self._view.commit(

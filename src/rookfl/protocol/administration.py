@@ -14,6 +14,7 @@ BACKUP_PATH = "/v1/jobs/{job_id}/backup"
 FIRST_VERSION_PARAMETER = "first_version"
 RESTORE_PATH = "/v1/jobs/{job_id}/restore"
 RESTORE_BLOB_PATH = "/v1/jobs/{job_id}/restore/{version}/{digest}"
+RESTORE_PAGES_PATH = "/v1/jobs/{job_id}/restore/pages"
 
 
 class CertificateStatus(Struct, frozen=True):
@@ -41,9 +42,15 @@ class JobBackup(Struct, frozen=True):
     is_partial: bool = False
 
 
+class RestoredPage(Struct, frozen=True):
+    digest: str
+
+
 class Restore(Struct, frozen=True):
     backup: JobBackup
     # No round up to this ID is opened again.
     last_round_id: Annotated[int, Meta(ge=0, le=2**48)]
     # Replaces the job's salt, and identifies the retries of this request.
     salt: Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+    # The stored pages of the versions that precede `backup.versions`, from version 0 on.
+    page_digests: list[str] = []

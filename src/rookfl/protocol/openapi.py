@@ -112,6 +112,9 @@ _OPERATOR_OPERATIONS = [
     ),
     _Operation("getBackup", "get", admin.BACKUP_PATH, admin.JobBackup, None, _FIRST),
     _Operation("restoreBlob", "put", admin.RESTORE_BLOB_PATH, Json, bytes),
+    _Operation(
+        "restorePage", "post", admin.RESTORE_PAGES_PATH, admin.RestoredPage, list[VersionRecord]
+    ),
     _Operation("restoreJob", "post", admin.RESTORE_PATH, Json, admin.Restore),
 ]
 

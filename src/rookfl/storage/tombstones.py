@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from rookfl.core.tensors import compute_digest
 from rookfl.storage import records
 from rookfl.storage.transactions import MetadataStore
 
@@ -18,6 +19,11 @@ class Tombstone(Struct, frozen=True):
     # These let a restore of the deleted job detect the versions that its backup lacks.
     salt_digest: str = ""
     last_version: int = 0
+
+
+def compute_lineage_digest(job: records.Job) -> str:
+    """Return `Tombstone.salt_digest`. A private job keeps it, like its budget, across restores."""
+    return compute_digest((job.pseudonym_salt or job.salt).encode())
 
 
 def format_tombstone_key(job_id: str) -> str:

@@ -1,0 +1,97 @@
+"""Backups that hold more than the cluster does: long histories, pruned models and archives."""
+
+import msgspec
+import pytest
+from msgspec import structs
+
+from rookfl.cluster.archive import DirectoryArchive
+from rookfl.cluster.backup import back_up_job, expire_blobs, restore_job, write_backup
+from rookfl.core.config import RetentionConfig
+from rookfl.protocol.administration import Restore
+from rookfl.protocol.errors import RefusalError
+from rookfl.storage.records import decode_job, encode_record
+from tests.integration import test_privacy
+from tests.integration.harness import Job, create_config, decode_values
+from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_retention import list_etcd_keys, run_command
+from tests.unit.test_restore import create_history
+
+
+async def test_long_history_is_restored_without_entering_etcd(create_cluster, transport, tmp_path):
+    job = Job(create_cluster(aggregator_count=2), transport)
+    backup, blobs = create_history(create_config(1, 1), version_count=12_001)
+    record = decode_job(backup.job_record)
+    record = structs.replace(record, first_model_version=11_990, first_manifest_version=11_990)
+    backup = structs.replace(backup, job_record=encode_record(record))
+
+    async def fetch_blob(blob_id):
+        return blobs[blob_id.version][blob_id.digest]
+
+    await write_backup(backup, fetch_blob, tmp_path)
+    for page in ([], {}, backup.versions[:99], backup.versions[1:101]):
+        with pytest.raises(RefusalError, match="the page is invalid"):
+            await job.operator.restore_page("job", msgspec.json.encode(page))
+    last_page = structs.replace(backup, versions=backup.versions[-1:])
+    with pytest.raises(RefusalError, match="is not stored"):
+        await job.operator.restore_job("job", Restore(last_page, 9, "1" * 32, ["0" * 64] * 120))
+
+    await restore_job(job.operator, "job", tmp_path, 12_000, 9)
+    assert len(await list_etcd_keys(job.cluster, "versions/")) == 120 + 1
+    assert (await job.operator.get_backup("job")).versions == backup.versions
+    assert (await job.operator.verify_version("job", 12_000)).is_rederived
+
+
+async def test_restore_uploads_only_retained_and_pinned_models(create_job, tmp_path, monkeypatch):
+    job = await create_job(1, 1)
+    records = await publish_versions(job, 7)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    policy = msgspec.to_builtins(RetentionConfig(4, 0))
+    await job.operator.update_config(job.job_id, {"retention": policy})
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+
+    restore = "backup", "restore", tmp_path, job.job_id, "--last-version=7", "--last-round=99"
+    assert "no model of version 8" in await run_command(job, *restore, "--pin=8", expected_code=1)
+    await run_command(job, *restore, "--pin=2")
+    assert (await job.operator.resume_job(job.job_id)).kept_versions == (2,)
+    assert decode_values(await job.operator.get_model(job.job_id, 2))["b"] == [12]
+    await delete_job(job)
+
+    restore_blob, digests = job.operator.restore_blob, set()
+
+    async def record_upload(job_id, version, digest, content):
+        digests.add(digest)
+        await restore_blob(job_id, version, digest, content)
+
+    monkeypatch.setattr(job.operator, "restore_blob", record_upload)
+    await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
+    assert [record.version for record in records if record.model_digest in digests] == [4, 5, 6, 7]
+
+
+async def test_expiry_keeps_the_archive_of_another_job_with_the_same_id(create_job, tmp_path):
+    job, archive = await create_job(1, 1), DirectoryArchive(tmp_path)
+    await publish_versions(job, 1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await job.create(create_config(1, 1))
+    await publish_versions(job, 5)
+    await job.operator.archive_manifests(job.job_id, 2, archive)
+
+    assert expire_blobs(tmp_path, job.job_id, keep_models=True) == 0
+    assert (await job.operator.verify_version(job.job_id, 1, archive=archive)).is_rederived
+
+
+async def test_second_restore_of_a_backup_cannot_spend_a_budget_again(cluster, transport, tmp_path):
+    job = Job(cluster, transport)
+    await job.create(test_privacy.create_private_config(4, min_separation=3), test_privacy.MODEL)
+    await test_privacy.publish_round(job, "abc", 1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, 1, 1)
+    await job.operator.resume_job(job.job_id)
+    await test_privacy.publish_round(job, "def", 2)
+    await delete_job(job)
+
+    with pytest.raises(RefusalError, match="deleted at version 2"):
+        await restore_job(job.operator, job.job_id, tmp_path, 1, 1)
