@@ -49,16 +49,17 @@ def get_model(publication):
     return tensors.decode_tensors(publication.blobs[publication.record.model_digest])
 
 
-def publish_round(parent, updates):
+def publish_round(parent, updates, config=None):
     """`updates` maps a device ID to its delta and example count."""
     manifest, round_id = get_manifest(parent), parent.record.round_id + 1
-    plan = create_plan(manifest.config, manifest.learning_state, {"en/0": 4})
+    config = config or manifest.config
+    plan = create_plan(config, manifest.learning_state, {"en/0": 4})
     size = tensors.count_parameters(tensors.get_schema(get_model(parent)))
     accumulator = Accumulator(size)
     for device_id, (delta, example_count) in updates.items():
         accumulator.add_update(
             np.broadcast_to(np.float32(delta), size),
-            manifest.config,
+            config,
             plan,
             pseudonym=compute_pseudonym(KEY, round_id, device_id, has_tag=True).hex(),
             update_id=device_id,
@@ -69,7 +70,7 @@ def publish_round(parent, updates):
         parent.record,
         parent.blobs,
         round_id=round_id,
-        config=manifest.config,
+        config=config,
         plan=plan,
         total=accumulator.total,
         entries=accumulator.entries.values(),
@@ -358,3 +359,19 @@ def test_configuration_is_refused_with_the_reason(changes, message):
 def test_model_with_batch_statistics_is_refused():
     with pytest.raises(tensors.InvalidModelError, match="layer or group normalization"):
         create_initial_version("job", create_config(), {"bn.running_var": np.ones(2, np.float32)})
+
+
+def test_lower_clip_norm_does_not_suppress_later_steps():
+    """The upgrade lowers the clip norm of a job that release 0.3.0's SDK has created."""
+    config = convert_job_config({"cohort_size": 4, "quorum": 2, "privacy": BUDGET})
+    model = {"weight": np.random.default_rng(0).normal(size=(30, 20)).astype(np.float32)}
+
+    def measure_last_step(initial_clip_norm):
+        initial_config = structs.replace(config, clip_norm=initial_clip_norm)
+        latest = publish_zeros(create_initial_version("job", initial_config, model), "ab")
+        for index in range(20):
+            updates = dict.fromkeys([f"a{index}", f"b{index}"], (1, 1))
+            parent, latest = latest, publish_round(latest, updates, config)
+        return np.linalg.norm(get_model(latest)["weight"] - get_model(parent)["weight"])
+
+    assert measure_last_step(100.0) == pytest.approx(measure_last_step(config.clip_norm), rel=0.01)

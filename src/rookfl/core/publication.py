@@ -22,6 +22,7 @@ from rookfl.core.manifest import (
     encode_manifest,
 )
 from rookfl.core.model_step import apply_mean_delta, convert_state, get_optimized_schema
+from rookfl.core.optimizer_config import WhitenedConfig
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.outlier_records import OutlierEntry
 from rookfl.core.privacy import accounting, mechanism, rules
@@ -30,6 +31,7 @@ from rookfl.core.tensor_roles import check_roles, resolve_roles, select_tensors
 from rookfl.core.tensor_scales import expand_tensor_scales, get_sum_schema
 from rookfl.core.tensors import IntVector, Metadata, Schema, Tensors, compute_digest, get_metadata
 from rookfl.core.weighting import advance_learning_state, create_learning_state
+from rookfl.core.whitened_optimizer import scale_state
 
 SUM_TENSOR_NAME = "sum"
 # The key is stored with the sum, so that whoever may read one can verify it, and both expire.
@@ -239,6 +241,10 @@ def _load_optimizer_state(
     state = tensors.decode_tensors(blobs[digest]) if digest else {}
     if config.format_version < 3 or config == previous:
         return state if config.averaged_tensors == previous.averaged_tensors else None
+    clip_ratio = config.clip_norm / previous.clip_norm
+    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
+        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
+        state = scale_state(state, clip_ratio)
     previous_roles = resolve_roles(previous, model, get_metadata(blobs[parent.model_digest]))
     previous_schema = get_optimized_schema(previous, model, previous_roles)
     return convert_state(config, state, previous_schema, get_optimized_schema(config, model, roles))

@@ -108,6 +108,14 @@ class WhitenedOptimizer:
         return update_average(f"first/{name}", whitened, config.beta1)
 
 
+def scale_state(state: Tensors, factor: float) -> Tensors:
+    """Return the state that would result if every earlier delta were multiplied by `factor`."""
+    return {
+        key: value * np.float32(factor * factor) if key.startswith("second/") else value
+        for key, value in state.items()
+    }
+
+
 def get_learning_rate(
     config: WhitenedConfig, step_number: int, fine_tune: bool, tail_factor: float
 ) -> float:
