@@ -12,6 +12,7 @@ from benchmarks.accuracy.in_process import run_recipe
 from benchmarks.accuracy.metrics import TARGET_GAP, summarize_run
 from benchmarks.accuracy.recipes import create_default_recipe
 from rookfl.simulator.language import Language
+from testkit.cache import ensure_cache_directory
 
 COHORT_SIZE = 2000
 ROUND_COUNT = 44
@@ -24,7 +25,7 @@ def test_defaults_reach_the_target_and_the_naive_control_does_not():
     )
     # The control has the same optimizer, so only the dropout bias can make it fail.
     control = create_recipe(goal_count=COHORT_SIZE // 2, correct_dropout=False)
-    with threadpool_limits(1):
+    with threadpool_limits(1), ensure_cache_directory():
         baseline = train_centrally(case.scenario, "balanced", 0.01, 5000)["test"]
         attempts = run_recipe(case, create_recipe(), ROUND_COUNT, "test")
         control_attempts = run_recipe(case, control, ROUND_COUNT, "test")

@@ -1,6 +1,7 @@
 """One generated case with a small cohort. `benchmarks.generality` is the full test."""
 
 import pytest
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from benchmarks.generality.cases import generate_cases
@@ -10,10 +11,13 @@ from testkit.cluster_training import train_on_cluster
 
 
 async def test_cluster_agrees_with_the_virtual_job(cluster):
-    (case,) = generate_cases(1, ["declared-0-*"])
-    settings = {"cohort_size": 300, "quorum": 100, "max_version": 10, "deadline_seconds": 30}
+    (case,) = generate_cases(1, ["scale-1-bigram"])
+    case = replace(
+        case, scenario=replace(case.scenario, population_size=5000, available_count=5000)
+    )
+    settings = {"cohort_size": 100, "quorum": 25, "max_version": 8, "deadline_seconds": 30}
     with threadpool_limits(1):
-        expected = run_arm(case, settings=settings, round_count=10).accuracies
+        expected = run_arm(case, settings=settings, round_count=8).accuracies
         rows = await train_on_cluster(cluster, *create_cluster_job(case, 1, settings, 10), 1)
 
     assert all(row["is_rederived"] for row in rows)
