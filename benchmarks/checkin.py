@@ -13,11 +13,15 @@ from typing import Annotated, Any
 import numpy as np
 import typer
 
-from benchmarks import checkin_load, harness, instant_phones, paced
-from benchmarks.checkin_load import RequestStream
-from benchmarks.instant_phones import JOB_ID
-from benchmarks.paced_phones import sleep_until
+from benchmarks import paced
+from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
 from rookfl.cluster.local import LocalCluster
+from testkit.clusters import CORES, split_cores, start_cluster
+from testkit.job_configs import create_job_config
+from testkit.load import checkin_load
+from testkit.load.checkin_load import RequestStream
+from testkit.load.driver import start_job
+from testkit.load.phones import JOB_ID, create_phones, get_behavior_counts, sleep_until
 
 _ENROLLED_COUNT = 40_000_000
 # Fractions of the round's deadline. The stream ends before the next selection starts.
@@ -38,16 +42,16 @@ async def measure_check_ins(
     load_cores: list[int],
 ) -> dict[str, Any]:
     deadline_seconds = stream.duration_seconds / _STREAM_FRACTION
-    config = harness.create_job_config(
+    config = create_job_config(
         cohort_size,
         deadline_seconds=deadline_seconds,
         check_in_period_seconds=_PERIOD_SECONDS,
         selection_window_seconds=_SELECTION_FRACTION * deadline_seconds,
     )
-    phones = instant_phones.create_phones(0, 1, harness.get_behavior_counts(cohort_size))
+    phones = create_phones(0, 1, get_behavior_counts(cohort_size))
     indices = random.Random(0).sample(range(_ENROLLED_COUNT), phone_count)
     phone_process_count = max(1, process_count // 2)
-    async with harness.start_job(
+    async with start_job(
         cluster, config, parameter_count, process_count + phone_process_count, load_cores=load_cores
     ) as job:
         batches = await asyncio.gather(
@@ -100,18 +104,18 @@ def run_benchmark(
     ] = None,
     server_core_count: Annotated[int, typer.Option(min=1)] = 8,
     cohort_size: Annotated[int, typer.Option(min=10)] = 2000,
-    parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
-    load_process_count: Annotated[int, typer.Option(min=1)] = max(1, len(harness.CORES) * 3 // 8),
+    parameter_count: Annotated[int, typer.Option(min=1024)] = FULL_PARAMETER_COUNT,
+    load_process_count: Annotated[int, typer.Option(min=1)] = max(1, len(CORES) * 3 // 8),
 ) -> None:
     """Measure the rate and the latency of check-ins."""
     stream = RequestStream(
         phone_count / rate, has_new_connections, reads_latest_version, key_exchange_group
     )
-    server_cores, load_cores = harness.split_cores(server_core_count)
-    with harness.start_cluster(max(3, len(server_cores)), use_tls, server_cores) as cluster:
+    server_cores, load_cores = split_cores(server_core_count)
+    with start_cluster(max(3, len(server_cores)), use_tls, server_cores) as cluster:
         sizes = phone_count, cohort_size, parameter_count, load_process_count
         summary = asyncio.run(measure_check_ins(cluster, stream, *sizes, load_cores))
-    harness.report_summary(summary)
+    report_summary(summary)
 
 
 if __name__ == "__main__":

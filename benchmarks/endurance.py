@@ -13,11 +13,14 @@ from typing import Annotated, Any
 import aiohttp
 import typer
 
-from benchmarks import harness, instant_phones
-from benchmarks.harness import BenchmarkJob
-from benchmarks.instant_phones import JOB_ID, Behavior, Phone
+from benchmarks.command_line import report_summary
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import RetentionConfig
+from testkit.clusters import start_cluster
+from testkit.job_configs import create_job_config
+from testkit.load import instant_phones
+from testkit.load.driver import LoadJob, start_job
+from testkit.load.phones import JOB_ID, Behavior, Phone, create_phones
 
 _COHORT_SIZE = 8
 _ABANDON_INTERVAL = 10
@@ -36,7 +39,7 @@ def get_disk_bytes(directory: Path) -> dict[str, int]:
     return sizes
 
 
-async def sample_resources(job: BenchmarkJob) -> dict[str, int]:
+async def sample_resources(job: LoadJob) -> dict[str, int]:
     endpoint = job.cluster.read_node_config(job.cluster.coordinator_names[0]).etcd_endpoints[0]
     async with aiohttp.request("POST", f"{endpoint}/v3/maintenance/status", json={}) as response:
         etcd_status = await response.json()
@@ -50,7 +53,7 @@ async def sample_resources(job: BenchmarkJob) -> dict[str, int]:
     }
 
 
-async def forecast_growth_bytes(job: BenchmarkJob, version_count: int) -> int:
+async def forecast_growth_bytes(job: LoadJob, version_count: int) -> int:
     """Return the cluster's own forecast for the rest of the run, over all coordinators."""
     await job.operator.update_config(JOB_ID, {"max_version": version_count})
     status = await job.operator.get_job(JOB_ID)
@@ -58,7 +61,7 @@ async def forecast_growth_bytes(job: BenchmarkJob, version_count: int) -> int:
 
 
 async def verify_batch(
-    job: BenchmarkJob,
+    job: LoadJob,
     phones_by_version: dict[int, list[Phone]],
     previous: asyncio.Task[bool] | None,
 ) -> bool:
@@ -78,7 +81,7 @@ async def measure_restart_seconds(cluster: LocalCluster) -> float:
 async def measure_endurance(
     cluster: LocalCluster, round_count: int, parameter_count: int, has_retention: bool
 ) -> dict[str, Any]:
-    config = harness.create_job_config(
+    config = create_job_config(
         _COHORT_SIZE,
         selection_window_seconds=0.001,
         retention=RetentionConfig() if has_retention else None,
@@ -87,11 +90,11 @@ async def measure_endurance(
     abandoned_numbers = numbers[_ABANDON_INTERVAL // 2 - 1 :: _ABANDON_INTERVAL]
     version_count = round_count - len(abandoned_numbers)
     phones_by_version, samples, durations, version, verification = {}, [], [], 0, None
-    async with harness.start_job(cluster, config, parameter_count, 1) as job:
+    async with start_job(cluster, config, parameter_count, 1) as job:
         for number in numbers:
             upload_count = 1 if number in abandoned_numbers else _COHORT_SIZE - 1
             counts = {Behavior.UPLOAD: upload_count, Behavior.ABORT: _COHORT_SIZE - upload_count}
-            phones = instant_phones.create_phones(0, number, counts)
+            phones = create_phones(0, number, counts)
             started_at = time.monotonic()
             # The phones get their assignments only once the previous round has ended.
             await job.run_load(instant_phones.run_phones, phones)
@@ -131,11 +134,11 @@ def run_benchmark(
     has_retention: Annotated[bool, typer.Option("--retention/--no-retention")] = True,
 ) -> None:
     """Measure the growth of memory, descriptors, etcd, disk and round time."""
-    with harness.start_cluster(aggregator_count) as cluster:
+    with start_cluster(aggregator_count) as cluster:
         summary = asyncio.run(
             measure_endurance(cluster, round_count, parameter_count, has_retention)
         )
-    harness.report_summary(summary)
+    report_summary(summary)
 
 
 if __name__ == "__main__":

@@ -17,12 +17,23 @@ from typing import Annotated, Any
 import typer
 import uvloop
 
-from benchmarks import harness, instant_phones
-from benchmarks.instant_phones import Behavior, LoadSettings, Phone
+from benchmarks.command_line import DEFAULT_AGGREGATOR_COUNT, report_summary
 from rookfl.client.transport import Request, Response, Transport
 from rookfl.cluster.local import LocalCluster
 from rookfl.protocol.device import Assignment, Pending
 from rookfl.protocol.errors import RefusalError
+from testkit.clusters import CORES, start_cluster
+from testkit.job_configs import create_job_config
+from testkit.load.driver import start_job
+from testkit.load.phones import (
+    Behavior,
+    LoadSettings,
+    Phone,
+    create_client,
+    create_phones,
+    create_transport,
+    split_phones,
+)
 
 # Time runs five times faster than with the default selection window of 5 s.
 _WINDOW_SECONDS = 1.0
@@ -64,7 +75,7 @@ async def _run_phone(
 ) -> None:
     if group is Group.SLOW:
         transport = _DelayedTransport(transport)
-    client = instant_phones.create_client(settings, phone, transport)
+    client = create_client(settings, phone, transport)
     await asyncio.sleep(random.uniform(0, _WINDOW_SECONDS))
     while True:
         reply = await client.check_in()
@@ -90,7 +101,7 @@ def count_selections(
     async def run_phones() -> None:
         with contextlib.suppress(TimeoutError):
             async with (
-                instant_phones.create_transport(settings) as transport,
+                create_transport(settings) as transport,
                 asyncio.timeout(duration_seconds),
                 asyncio.TaskGroup() as tasks,
             ):
@@ -111,18 +122,18 @@ async def measure_fairness(
     cluster: LocalCluster, group_size: int, process_count: int, duration_seconds: float
 ) -> dict[str, Any]:
     phone_count = len(Group) * group_size * process_count
-    config = harness.create_job_config(
+    config = create_job_config(
         phone_count // _PHONES_PER_INVITATION,
         deadline_seconds=10 * _WINDOW_SECONDS,
         check_in_period_seconds=_PERIOD_SECONDS,
         selection_window_seconds=_WINDOW_SECONDS,
     )
-    phones = instant_phones.create_phones(0, 1, {Behavior.ABORT: phone_count})
-    async with harness.start_job(cluster, config, 1024, process_count) as job:
+    phones = create_phones(0, 1, {Behavior.ABORT: phone_count})
+    async with start_job(cluster, config, 1024, process_count) as job:
         results = await asyncio.gather(
             *(
                 job.run_load(count_selections, batch, duration_seconds)
-                for batch in harness.split_phones(phones, process_count)
+                for batch in split_phones(phones, process_count)
             )
         )
     # A process may stop before its slow phones have received the assignments of its last round.
@@ -135,15 +146,15 @@ async def measure_fairness(
 
 def run_benchmark(
     group_size: Annotated[int, typer.Option(min=10, help="Phones per group and process.")] = 250,
-    load_process_count: Annotated[int, typer.Option(min=1)] = max(2, len(harness.CORES) // 4),
+    load_process_count: Annotated[int, typer.Option(min=1)] = max(2, len(CORES) // 4),
     duration_seconds: Annotated[float, typer.Option(min=20)] = 200,
 ) -> None:
     """Count the selections of each group of phones."""
-    with harness.start_cluster(harness.DEFAULT_AGGREGATOR_COUNT) as cluster:
+    with start_cluster(DEFAULT_AGGREGATOR_COUNT) as cluster:
         summary = asyncio.run(
             measure_fairness(cluster, group_size, load_process_count, duration_seconds)
         )
-    harness.report_summary(summary)
+    report_summary(summary)
 
 
 if __name__ == "__main__":

@@ -8,16 +8,14 @@ import json
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
-from pathlib import Path
 
 import numpy as np
 
-from rookfl.client import HttpTransport, OperatorClient
-from rookfl.cluster.local import LocalCluster
+from rookfl.client import HttpTransport
 from rookfl.core.config import JobConfig
 from rookfl.core.tensors import encode_tensors
+from testkit.clusters import create_operator, start_cluster
 
 MODEL_SIZES = {"50 KB": 50_000, "8 MB": 2**23, "128 MB": 2**27}
 REPEAT_COUNT = 3
@@ -76,7 +74,7 @@ async def run_benchmark(cluster):
         model_file.write_bytes(encode_tensors({"w": values}))
 
     async with HttpTransport() as transport:
-        client = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+        client = create_operator(cluster, transport)
         for label, size in MODEL_SIZES.items():
             write_model(size)
             results[label] = await time_commands(client, cluster, model_file, f"size{size}")
@@ -89,5 +87,5 @@ async def run_benchmark(cluster):
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as directory, LocalCluster.create(Path(directory)) as local:
+    with start_cluster(aggregator_count=3) as local:
         print(json.dumps(asyncio.run(run_benchmark(local))))

@@ -14,11 +14,14 @@ import numpy as np
 import typer
 import uvloop
 
-from benchmarks.harness import create_job_config, report_summary, start_cluster
-from benchmarks.server_meter import ServerMeter
-from rookfl.client import AsyncDeviceClient, HttpTransport, OperatorClient, issue_device_token
+from benchmarks.command_line import report_summary
+from rookfl.client import HttpTransport
 from rookfl.core.config import AverageConfig
 from rookfl.core.tensors import decode_tensors, encode_tensors
+from testkit.clusters import create_operator, start_cluster
+from testkit.job_configs import create_job_config
+from testkit.load.server_meter import ServerMeter
+from tests.integration.harness import Device, Job
 
 COHORT_SIZE = 8
 ONES = encode_tensors({"w": np.ones(16, np.float32)})
@@ -49,21 +52,20 @@ async def create_jobs(operator, active_ids, inactive_ids, settings_size):
 
 async def run_rounds(cluster, transport, job_id, round_count, training_seconds, delay_seconds):
     """Return the time between each two consecutive assignments of the whole cohort."""
-    tokens = (issue_device_token(cluster.device_key, str(index)) for index in range(COHORT_SIZE))
-    clients = [AsyncDeviceClient(cluster.device_urls, job_id, token, transport) for token in tokens]
+    job = Job(cluster, transport, job_id)
+    devices = [Device(job, str(index)) for index in range(COHORT_SIZE)]
 
-    async def run_device(client):
+    async def run_device(device):
         assigned_times = []
         for _ in range(round_count):
-            assignment = await client.wait_for_assignment()
+            await device.join_round()
             assigned_times.append(time.perf_counter())
             await asyncio.sleep(training_seconds)
-            await client.upload_update(assignment, ONES, 1)
-            client.completed_round_id = assignment.round_id
+            await device.client.upload_update(device.assignment, ONES, 1)
         return assigned_times
 
     await asyncio.sleep(delay_seconds)
-    return np.diff(np.max(await asyncio.gather(*map(run_device, clients)), axis=0)).tolist()
+    return np.diff(np.max(await asyncio.gather(*map(run_device, devices)), axis=0)).tolist()
 
 
 async def measure_rounds(
@@ -78,7 +80,7 @@ async def measure_rounds(
     job_ids = [f"job-{index}" for index in range(stored_count)]
     active_ids, meter = job_ids[:active_count], ServerMeter(cluster)
     async with HttpTransport() as transport:
-        operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+        operator = create_operator(cluster, transport)
         await create_jobs(operator, active_ids, job_ids[active_count:], settings_size)
         await asyncio.sleep(settling_seconds)
         idle_start = meter.get_cpu_seconds()

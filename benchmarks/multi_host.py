@@ -25,9 +25,8 @@ from typing import Annotated
 
 import typer
 
-from benchmarks import harness, instant_phones
+from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
 from benchmarks.floor import BatchedTlsChannel, SocketChannel
-from benchmarks.instant_phones import JOB_ID, Behavior, LoadSettings, Phone
 from benchmarks.reference import ReferenceModel
 from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
@@ -35,10 +34,27 @@ from rookfl.core.config import MAX_SHARD_COUNT
 from rookfl.protocol.config_files import read_secret
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.file_limit import raise_file_limit
+from testkit.clusters import CORES
+from testkit.job_configs import ROUND_TIMEOUT_SECONDS, create_job_config
+from testkit.load import instant_phones
+from testkit.load.driver import LoadJob
+from testkit.load.phones import (
+    JOB_ID,
+    Behavior,
+    LoadSettings,
+    Phone,
+    create_client,
+    create_initial_model,
+    create_phones,
+    create_transport,
+    get_behavior_counts,
+    get_deltas,
+    split_phones,
+)
 
-_MODEL_SIZE = 4 * harness.FULL_PARAMETER_COUNT
+_MODEL_SIZE = 4 * FULL_PARAMETER_COUNT
 _COHORT_SIZE = 6000
-_BEHAVIOR_COUNTS = harness.get_behavior_counts(_COHORT_SIZE)
+_BEHAVIOR_COUNTS = get_behavior_counts(_COHORT_SIZE)
 # A cut upload sends half of its body on average.
 _TRANSFER_COUNT = (
     _COHORT_SIZE + _BEHAVIOR_COUNTS[Behavior.UPLOAD] + _BEHAVIOR_COUNTS[Behavior.CUT_UPLOAD] / 2
@@ -110,14 +126,14 @@ def _create_phones(version: int) -> list[Phone]:
     """Every host derives the same phones, update IDs included."""
     return [
         dataclasses.replace(phone, update_id=hashlib.md5(phone.device_id.encode()).hexdigest())
-        for phone in instant_phones.create_phones(0, version, _BEHAVIOR_COUNTS)
+        for phone in create_phones(0, version, _BEHAVIOR_COUNTS)
     ]
 
 
 def _run_load_process(settings: LoadSettings, batches: list[list[Phone]]) -> None:
     async def wait_for_job() -> None:
-        async with instant_phones.create_transport(settings) as transport:
-            client = instant_phones.create_client(settings, batches[0][0], transport)
+        async with create_transport(settings) as transport:
+            client = create_client(settings, batches[0][0], transport)
             while True:
                 try:
                     await client.get_latest_version()
@@ -127,7 +143,7 @@ def _run_load_process(settings: LoadSettings, batches: list[list[Phone]]) -> Non
                         raise
                 await asyncio.sleep(0.3)
 
-    instant_phones.get_deltas(settings.parameter_count, settings.seed)
+    get_deltas(settings.parameter_count, settings.seed)
     asyncio.run(wait_for_job())
     for batch in batches:
         instant_phones.run_phones(settings, batch)
@@ -136,25 +152,25 @@ def _run_load_process(settings: LoadSettings, batches: list[list[Phone]]) -> Non
 async def _time_rounds(
     settings: LoadSettings, urls: list[str], token: str, phones: dict[int, list[Phone]]
 ) -> dict[str, object]:
-    config = harness.create_job_config(
+    config = create_job_config(
         _COHORT_SIZE,
         goal_count=_BEHAVIOR_COUNTS[Behavior.UPLOAD],
         max_version=len(phones),
         max_shard_count=min(MAX_SHARD_COUNT, len(settings.device_urls)),
         selection_window_seconds=0.05,
     )
-    model = instant_phones.create_initial_model(settings.parameter_count, settings.seed)
+    model = create_initial_model(settings.parameter_count, settings.seed)
     async with HttpTransport(settings.ca_file) as transport:
         operator = OperatorClient(urls, token, transport)
         await operator.create_job(JOB_ID, config, model)
         round_seconds = []
         for version in phones:
-            await operator.wait_for_version(JOB_ID, version, harness.ROUND_TIMEOUT_SECONDS)
+            await operator.wait_for_version(JOB_ID, version, ROUND_TIMEOUT_SECONDS)
             round_ = (await operator.get_job(JOB_ID)).ended_rounds[-1]
             round_seconds.append(round(round_.phase_started_at - round_.opened_at, 1))
             print(f"version {version}: {round_seconds[-1]} s from opening", flush=True)
-        reference = ReferenceModel(config, model, len(harness.CORES))
-        job = harness.BenchmarkJob(None, operator, None, settings, reference, None)
+        reference = ReferenceModel(config, model, len(CORES))
+        job = LoadJob(None, operator, None, settings, reference, None)
         rate = _TRANSFER_COUNT * _MODEL_SIZE / statistics.median_high(round_seconds) / 1e9
         return {
             "round_seconds": round_seconds,
@@ -179,10 +195,10 @@ def measure_rounds(
     raise_file_limit()
     device_key = read_secret(device_key_file)
     settings = LoadSettings(
-        device_urls, device_key, ca_file, harness.FULL_PARAMETER_COUNT, 0, has_fixed_order=True
+        device_urls, device_key, ca_file, FULL_PARAMETER_COUNT, 0, has_fixed_order=True
     )
     phones = {version: _create_phones(version) for version in range(1, round_count + 1)}
-    splits = [harness.split_phones(item, host_count * process_count) for item in phones.values()]
+    splits = [split_phones(item, host_count * process_count) for item in phones.values()]
     for index in range(host_index * process_count, (host_index + 1) * process_count):
         arguments = settings, [batches[index] for batches in splits]
         multiprocessing.get_context("fork").Process(
@@ -192,7 +208,7 @@ def measure_rounds(
         token = read_secret(operator_token_file)
         summary = asyncio.run(_time_rounds(settings, operator_urls, token, phones))
         summary["congestion_control"] = _CONGESTION_CONTROL_FILE.read_text().strip()
-        harness.report_summary(summary)
+        report_summary(summary)
 
 
 if __name__ == "__main__":

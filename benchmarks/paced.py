@@ -18,15 +18,31 @@ import aiohttp
 import numpy as np
 import typer
 
-from benchmarks import harness, instant_phones, paced_phones
-from benchmarks.harness import BenchmarkJob, EncodingOption
-from benchmarks.instant_phones import JOB_ID, Phone
-from benchmarks.paced_phones import Timeline, sleep_until
+from benchmarks.command_line import (
+    DEFAULT_AGGREGATOR_COUNT,
+    DEFAULT_LOAD_PROCESS_COUNT,
+    FULL_PARAMETER_COUNT,
+    EncodingOption,
+    report_summary,
+)
 from rookfl.cluster.local import LocalCluster
 from rookfl.storage.etcd import EtcdStore
 from rookfl.storage.records import STATE_PREFIX
 from rookfl.storage.snapshot import decode_snapshot
 from rookfl.storage.transactions import Transaction
+from testkit.clusters import start_cluster
+from testkit.job_configs import create_job_config
+from testkit.load import paced_phones
+from testkit.load.driver import LoadJob, start_job
+from testkit.load.paced_phones import Timeline
+from testkit.load.phones import (
+    JOB_ID,
+    Phone,
+    create_phones,
+    get_behavior_counts,
+    sleep_until,
+    split_phones,
+)
 
 _PEAK_UPLOAD_FRACTION = 0.55
 
@@ -37,7 +53,7 @@ class KillTarget(enum.StrEnum):
 
 
 async def run_cohort(
-    job: BenchmarkJob,
+    job: LoadJob,
     phones: list[Phone],
     process_count: int,
     deadline_seconds: float,
@@ -46,13 +62,13 @@ async def run_cohort(
     batches = await asyncio.gather(
         *(
             job.run_load(paced_phones.run_phones, batch, deadline_seconds, is_transferring)
-            for batch in harness.split_phones(phones, process_count)
+            for batch in split_phones(phones, process_count)
         )
     )
     return list(itertools.chain(*batches))
 
 
-async def wait_for_opening(job: BenchmarkJob, cohort: asyncio.Task[list[Timeline]]) -> float:
+async def wait_for_opening(job: LoadJob, cohort: asyncio.Task[list[Timeline]]) -> float:
     """Return the local time at which the first round is seen to be open."""
     while (await job.operator.get_job(JOB_ID)).active_round is None and not cohort.done():
         await asyncio.wait([cohort], timeout=0.05)
@@ -97,16 +113,16 @@ async def measure_paced_round(
     encoding: EncodingOption,
 ) -> dict[str, Any]:
     window_seconds = deadline_seconds / 10
-    config = harness.create_job_config(
+    config = create_job_config(
         cohort_size,
         deadline_seconds=deadline_seconds,
         selection_window_seconds=window_seconds,
         **encoding.get_settings(),
     )
-    counts = harness.get_behavior_counts(cohort_size)
-    phones, next_phones = (instant_phones.create_phones(0, version, counts) for version in (1, 2))
+    counts = get_behavior_counts(cohort_size)
+    phones, next_phones = (create_phones(0, version, counts) for version in (1, 2))
     # The next cohort has its own processes, because the silent uploads occupy the first ones.
-    async with harness.start_job(cluster, config, parameter_count, 2 * process_count) as job:
+    async with start_job(cluster, config, parameter_count, 2 * process_count) as job:
         start_cpu_seconds = job.meter.get_cpu_seconds()
         start_disk_bytes = shutil.disk_usage(cluster.directory).used
         sampler = asyncio.create_task(job.meter.sample_memory())
@@ -156,10 +172,10 @@ async def measure_paced_round(
 
 def run_benchmark(
     cohort_size: Annotated[int, typer.Option(min=10)] = 6000,
-    parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
+    parameter_count: Annotated[int, typer.Option(min=1024)] = FULL_PARAMETER_COUNT,
     deadline_seconds: Annotated[float, typer.Option(min=1)] = 50,
-    aggregator_count: Annotated[int, typer.Option(min=3)] = harness.DEFAULT_AGGREGATOR_COUNT,
-    load_process_count: Annotated[int, typer.Option(min=1)] = harness.DEFAULT_LOAD_PROCESS_COUNT,
+    aggregator_count: Annotated[int, typer.Option(min=3)] = DEFAULT_AGGREGATOR_COUNT,
+    load_process_count: Annotated[int, typer.Option(min=1)] = DEFAULT_LOAD_PROCESS_COUNT,
     kill_target: Annotated[
         KillTarget | None, typer.Option("--kill", help="At peak upload.")
     ] = None,
@@ -167,7 +183,7 @@ def run_benchmark(
     encoding: EncodingOption = EncodingOption.FLOAT32,
 ) -> None:
     """Measure server memory under slow transfers, and the gap between two rounds."""
-    with harness.start_cluster(aggregator_count, use_tls) as cluster:
+    with start_cluster(aggregator_count, use_tls) as cluster:
         summary = asyncio.run(
             measure_paced_round(
                 cluster,
@@ -179,7 +195,7 @@ def run_benchmark(
                 encoding,
             )
         )
-    harness.report_summary(summary)
+    report_summary(summary)
 
 
 if __name__ == "__main__":

@@ -18,9 +18,10 @@ from typing import Annotated, Any
 
 import typer
 
-from benchmarks import harness
 from benchmarks.capacity import measure_capacity
-from benchmarks.instant_phones import Behavior
+from benchmarks.command_line import DEFAULT_LOAD_PROCESS_COUNT, FULL_PARAMETER_COUNT, report_summary
+from testkit.clusters import restrict_cores, split_cores, start_cluster
+from testkit.load.phones import Behavior
 
 _FLOWER_REQUIREMENT = "flwr==1.42.0"
 _FLOWER_ENVIRONMENT = {
@@ -61,7 +62,7 @@ def measure_flower(
         def start_peer(cores: list[int], role: str, *numbers: int) -> subprocess.Popen[bytes]:
             script = Path(__file__).with_name("flower_peer.py")
             command = [python, "-P", script, role, *map(str, (address[1], *numbers))]
-            with harness.restrict_cores(cores):
+            with restrict_cores(cores):
                 process = subprocess.Popen(
                     command, stdout=subprocess.PIPE, env=os.environ | _FLOWER_ENVIRONMENT
                 )
@@ -95,15 +96,15 @@ def run_benchmark(
     round_count: Annotated[int, typer.Option("--rounds", min=1)] = 1,
     cohort_size: Annotated[int, typer.Option(min=2)] = 3600,
     flower_cohort_size: Annotated[int, typer.Option(min=2)] = 64,
-    parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
+    parameter_count: Annotated[int, typer.Option(min=1024)] = FULL_PARAMETER_COUNT,
     server_core_count: Annotated[int, typer.Option(min=1)] = 4,
-    load_process_count: Annotated[int, typer.Option(min=1)] = harness.DEFAULT_LOAD_PROCESS_COUNT,
+    load_process_count: Annotated[int, typer.Option(min=1)] = DEFAULT_LOAD_PROCESS_COUNT,
     flower_directory: Annotated[
         Path, typer.Option(help="Flower's virtual environment, created if it is missing.")
     ] = Path("build/flower"),
 ) -> None:
     """Measure updates per second and server CPU time per update in both systems."""
-    server_cores, load_cores = harness.split_cores(server_core_count)
+    server_cores, load_cores = split_cores(server_core_count)
     sizes = parameter_count, load_process_count
     python = install_flower(flower_directory)
     runs = {"flower": measure_flower(python, flower_cohort_size, *sizes, server_cores, load_cores)}
@@ -111,7 +112,7 @@ def run_benchmark(
         ("rookfl", cohort_size, round_count),
         ("rookfl_small_cohort", flower_cohort_size, _SMALL_ROUND_COUNT),
     ):
-        with harness.start_cluster(max(3, len(server_cores)), cores=server_cores) as cluster:
+        with start_cluster(max(3, len(server_cores)), cores=server_cores) as cluster:
             counts = {Behavior.UPLOAD: size}
             runs[name] = asyncio.run(
                 measure_capacity(cluster, counts, count, *sizes, load_cores=load_cores)
@@ -122,7 +123,7 @@ def run_benchmark(
         for prefix, name in (("", "rookfl"), ("small_cohort_", "rookfl_small_cohort"))
         for ratio_name, key in (("throughput_ratio", "updates_per_second"), ("cpu_ratio", "cpu_ms"))
     }
-    harness.report_summary(ratios | rates | {"verified": all(r["verified"] for r in runs.values())})
+    report_summary(ratios | rates | {"verified": all(r["verified"] for r in runs.values())})
 
 
 if __name__ == "__main__":

@@ -14,10 +14,11 @@ from typing import Annotated
 import psutil
 import typer
 
-from benchmarks import harness
 from benchmarks.capacity import measure_capacity
+from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
 from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.node_files import PORTS_PER_NODE, NodeAddress, write_cluster_files
+from testkit.load.phones import get_behavior_counts
 from tests.robustness.network import Network, enter_private_namespaces
 
 _FIRST_PORT = 7000
@@ -105,7 +106,7 @@ def run_benchmark(
     coordinator_megabytes_per_second: Annotated[int, typer.Option(min=1)] = 100,
     round_count: Annotated[int, typer.Option("--rounds", min=1)] = 1,
     cohort_size: Annotated[int, typer.Option(min=10)] = 6000,
-    parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
+    parameter_count: Annotated[int, typer.Option(min=1024)] = FULL_PARAMETER_COUNT,
     load_process_count: Annotated[int, typer.Option(min=1, help="Per machine.")] = 3,
     use_tls: Annotated[bool, typer.Option("--tls")] = False,
     tunnel_megabytes_per_second: Annotated[
@@ -121,7 +122,7 @@ def run_benchmark(
     if tunnel_megabytes_per_second:
         add_tunnel(network, tunnel_megabytes_per_second)
         total_rate -= max(0, aggregator_megabytes_per_second - tunnel_megabytes_per_second)
-    counts = harness.get_behavior_counts(cohort_size)
+    counts = get_behavior_counts(cohort_size)
     sizes = round_count, parameter_count, machine_count * load_process_count
     with (
         tempfile.TemporaryDirectory(prefix="rookfl-benchmark-") as directory,
@@ -137,7 +138,7 @@ def run_benchmark(
         # What aggregators receive from other machines, mostly checkpoints, over what phones send.
         "peer_traffic_share": round(received_size / interfaces["bridge0"].bytes_sent - 1, 3),
     }
-    harness.report_summary(summary)
+    report_summary(summary)
 
 
 if __name__ == "__main__":

@@ -7,40 +7,27 @@ unless `--max-backoff-seconds` raises its limit. The invited phones use the SDK 
 import asyncio
 import math
 import random
-import socket
 import time
 from collections import Counter
 from typing import Annotated, Any
 
 import numpy as np
-import tomli_w
 import typer
 
-from benchmarks import harness, instant_phones, paced, storm_load
-from benchmarks.instant_phones import JOB_ID, Behavior
-from benchmarks.storm_load import Storm
-from rookfl.cluster.directory import NODE_FILE
+from benchmarks import paced
+from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
 from rookfl.cluster.local import LocalCluster
 from rookfl.protocol.errors import RetryableError
+from testkit.clusters import add_upload_listeners, restrict_cores, split_cores, start_cluster
+from testkit.job_configs import create_job_config
+from testkit.load import storm_load
+from testkit.load.driver import start_job
+from testkit.load.phones import JOB_ID, Behavior, create_phones, split_phones
+from testkit.load.storm_load import Storm
 
 _START_DELAY_SECONDS = 3.0
 # A short period fills the cohort quickly. A phone of the storm stops after its first answer.
 _PERIOD_SECONDS = 1.0
-
-
-def add_upload_listeners(cluster: LocalCluster) -> None:
-    """Restart each aggregator with an `upload_listener`."""
-    for name in cluster.aggregator_names:
-        listener = cluster.read_node_config(name).listener
-        with socket.create_server((listener.host, 0)) as probe:
-            port = probe.getsockname()[1]
-        url = f"{listener.url.rpartition(':')[0]}:{port}"
-        with (cluster.directory / name / NODE_FILE).open("a") as file:
-            table = {"host": listener.host, "port": port, "url": url}
-            file.write("\n" + tomli_w.dumps({"upload_listener": table}))
-        cluster.stop_node(name)
-        cluster.start_node(name)
-        cluster.wait_until_ready()
 
 
 async def measure_storm(
@@ -55,7 +42,7 @@ async def measure_storm(
     deadline_seconds = storm.duration_seconds + 2 * _START_DELAY_SECONDS
     # Dropouts keep the round open, and the next selection closed, until the deadline.
     dropout_count = cohort_size // 2
-    config = harness.create_job_config(
+    config = create_job_config(
         cohort_size + dropout_count,
         quorum=cohort_size // 2,
         deadline_seconds=deadline_seconds,
@@ -64,10 +51,10 @@ async def measure_storm(
         max_version=1,
     )
     counts = {Behavior.UPLOAD: cohort_size, Behavior.DOWNLOAD_ONLY: dropout_count}
-    phones = instant_phones.create_phones(0, 1, counts)
-    batches = harness.split_phones(phones, math.ceil(process_count / 4))
+    phones = create_phones(0, 1, counts)
+    batches = split_phones(phones, math.ceil(process_count / 4))
     indices = random.Random(0).sample(range(phone_count), phone_count)
-    async with harness.start_job(
+    async with start_job(
         cluster, config, parameter_count, process_count + len(batches), load_cores=load_cores
     ) as job:
         cohort = asyncio.gather(*(job.run_load(storm_load.run_cohort, storm, b) for b in batches))
@@ -127,20 +114,20 @@ def run_benchmark(
     aggregator_count: Annotated[int, typer.Option(min=2)] = 2,
     server_core_count: Annotated[int, typer.Option(min=1)] = 4,
     cohort_size: Annotated[int, typer.Option(min=10, help="Without the dropouts.")] = 500,
-    parameter_count: Annotated[int, typer.Option(min=1024)] = harness.FULL_PARAMETER_COUNT,
+    parameter_count: Annotated[int, typer.Option(min=1024)] = FULL_PARAMETER_COUNT,
 ) -> None:
     """Measure how soon the storm is answered, and whether the round survives it."""
     storm = Storm(
         ramp_seconds, duration_seconds, max_backoff_seconds, key_exchange_group, has_late_downloads
     )
-    server_cores, load_cores = harness.split_cores(server_core_count)
-    with harness.start_cluster(aggregator_count, True, server_cores) as cluster:
+    server_cores, load_cores = split_cores(server_core_count)
+    with start_cluster(aggregator_count, True, server_cores) as cluster:
         if has_upload_listeners:
-            with harness.restrict_cores(server_cores):
+            with restrict_cores(server_cores):
                 add_upload_listeners(cluster)
         sizes = phone_count, cohort_size, parameter_count, len(load_cores)
         summary = asyncio.run(measure_storm(cluster, storm, *sizes, load_cores))
-    harness.report_summary(summary)
+    report_summary(summary)
 
 
 if __name__ == "__main__":

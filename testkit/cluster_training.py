@@ -3,19 +3,16 @@
 import asyncio
 import json
 import signal
-import tempfile
-from pathlib import Path
 
 import numpy as np
 from msgspec import structs
 from threadpoolctl import threadpool_limits
 
-from rookfl.client.operator import OperatorClient
 from rookfl.client.transport import HttpTransport
-from rookfl.cluster.local import LocalCluster
 from rookfl.core.tensors import decode_tensors, encode_tensors
 from rookfl.simulator.participation import Target
 from rookfl.simulator.simulation import Simulation
+from testkit.clusters import create_operator, start_cluster
 from testkit.timeline import PARAMETER_COUNT
 
 JOB_ID = "accuracy"
@@ -90,7 +87,7 @@ async def train_on_cluster(
     )
     target = Target(cluster.device_urls, JOB_ID, cluster.device_key)
     async with HttpTransport() as transport, asyncio.TaskGroup() as tasks:
-        operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+        operator = create_operator(cluster, transport)
         await operator.create_job(JOB_ID, config, encode_tensors(model))
         simulation = tasks.create_task(
             Simulation(scenario, target, process_count, **simulation_options).run()
@@ -105,12 +102,7 @@ async def train_on_cluster(
 def train_on_new_cluster(*arguments, **options):
     """Call `train_on_cluster` with three new coordinators and four new aggregators."""
     threadpool_limits(1)
-    with (
-        tempfile.TemporaryDirectory(prefix="rookfl-training-") as directory,
-        LocalCluster.create(
-            Path(directory), aggregator_count=4, node_timeout_seconds=_NODE_TIMEOUT_SECONDS
-        ) as cluster,
-    ):
+    with start_cluster(aggregator_count=4, node_timeout_seconds=_NODE_TIMEOUT_SECONDS) as cluster:
         return asyncio.run(train_on_cluster(cluster, *arguments, **options))
 
 

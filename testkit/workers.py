@@ -1,8 +1,12 @@
-"""One single-threaded worker process per core."""
+"""Process pools for work that holds the GIL."""
 
 import multiprocessing
 import os
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
+
+# Forked processes inherit the function and its items, so neither has to be serializable.
+_task: tuple[Callable, Sequence]
 
 
 def create_worker_pool(process_count: int | None = None) -> ProcessPoolExecutor:
@@ -14,3 +18,17 @@ def create_worker_pool(process_count: int | None = None) -> ProcessPoolExecutor:
     return ProcessPoolExecutor(
         process_count or len(os.sched_getaffinity(0)), multiprocessing.get_context("spawn")
     )
+
+
+def map_in_processes(function: Callable, items: Sequence, process_count: int) -> list:
+    if process_count == 1:
+        return list(map(function, items))
+    global _task
+    _task = function, items
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("fork")) as executor:
+        return list(executor.map(_run_task, range(len(items))))
+
+
+def _run_task(index: int) -> object:
+    function, items = _task
+    return function(items[index])

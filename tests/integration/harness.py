@@ -8,11 +8,13 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from rookfl.client import AsyncDeviceClient, OperatorClient, Request, issue_device_token
+from rookfl.client import AsyncDeviceClient, Request, issue_device_token
 from rookfl.client.responses import ThrottledError
-from rookfl.core.config import AverageConfig, JobConfig
+from rookfl.core.config import AverageConfig
 from rookfl.core.tensors import decode_tensors, encode_tensors
 from rookfl.protocol.device import Assignment
+from testkit.clusters import create_operator
+from testkit.job_configs import create_job_config
 from tests.waiting import WAIT_TIMEOUT_SECONDS
 
 INITIAL_MODEL = {"a": [1, 2], "b": [10]}
@@ -29,19 +31,14 @@ def decode_values(content):
 def create_config(cohort_size, quorum, **changes):
     """Plain weighted averaging. A round waits for the full cohort and for every report."""
     settings = {
-        "max_cohort_size": cohort_size,
         "deadline_seconds": 500,
-        "close_tail_fraction": 0,
-        "check_in_period_seconds": 0,
         "selection_window_seconds": 0.1,
         "selection_timeout_seconds": 500,
         "correct_dropout": False,
         "adaptive_clipping": False,
         "optimizer": AverageConfig(),
-        "upload_encoding": "float32",
-        "download_encoding": "float32",
     }
-    return JobConfig(cohort_size=cohort_size, quorum=quorum, **settings | changes)
+    return create_job_config(cohort_size, quorum=quorum, **settings | changes)
 
 
 async def iterate_chunks(content, chunk_size=7):
@@ -140,11 +137,11 @@ class Device:
 
 
 class Job:
-    def __init__(self, cluster, transport):
+    def __init__(self, cluster, transport, job_id=None):
         self.cluster = cluster
         self.transport = transport
-        self.job_id = f"job-{secrets.token_hex(6)}"
-        self.operator = OperatorClient(cluster.operator_urls, cluster.operator_token, transport)
+        self.job_id = job_id or f"job-{secrets.token_hex(6)}"
+        self.operator = create_operator(cluster, transport)
         self.devices = []
 
     async def create(self, config, model=INITIAL_MODEL):

@@ -9,11 +9,12 @@ from collections import defaultdict
 
 import tomli_w
 
-from rookfl.client import HttpTransport, OperatorClient
+from rookfl.client import HttpTransport
 from rookfl.cluster.directory import ClusterDirectory
 from rookfl.cluster.local import LocalCluster, choose_loopback_address
 from rookfl.cluster.member_state import request_bootstrap
 from rookfl.protocol.errors import RefusalError
+from testkit.clusters import create_operator
 from tests.integration.harness import WAIT_TIMEOUT_SECONDS, Device, Job, create_config
 
 DEVICE_COUNT = 12
@@ -103,9 +104,7 @@ class Deployment:
     async def connect_job(self, job_id=None):
         """Return a job's harness that uses the current secrets and CAs."""
         transport = await self._stack.enter_async_context(HttpTransport(self.files.ca_file))
-        job = Job(self.files, transport)
-        job.job_id = job_id or job.job_id
-        return job
+        return Job(self.files, transport, job_id)
 
     async def create_job(self, **changes):
         job = await self.connect_job()
@@ -136,7 +135,7 @@ class Training:
         await self._task
         # The operator token may have been rotated.
         job, cluster = self.job, self.job.cluster
-        job.operator = OperatorClient(cluster.operator_urls, cluster.operator_token, job.transport)
+        job.operator = create_operator(cluster, job.transport)
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
             while (await job.operator.get_job(job.job_id)).active_round:  # noqa: ASYNC110
                 await asyncio.sleep(0.05)

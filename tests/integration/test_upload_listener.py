@@ -4,7 +4,7 @@ import asyncio
 import signal
 from urllib.parse import urlsplit
 
-from benchmarks.storm import add_upload_listeners
+from testkit.clusters import add_upload_listeners
 from tests.integration.harness import Job, create_config, send_request
 
 

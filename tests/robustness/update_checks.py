@@ -15,10 +15,11 @@ from rookfl.core.rounds import get_next_cohort_size
 from rookfl.core.tensors import decode_tensors
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import CheckIn
+from testkit.workers import map_in_processes
 from tests.robustness.deltas import TIED_TENSORS, decode_delta
 from tests.robustness.history import CallCounts
 from tests.robustness.index import Attempt, HistoryIndex, Upload
-from tests.robustness.parallel import get_worker_count, map_in_processes
+from tests.robustness.parallel import get_worker_count
 from tests.robustness.phones import INELIGIBLE_CLIENT
 
 Violations = Iterator[tuple[str, str]]

@@ -1,31 +1,31 @@
-"""Phones that download, upload and drop out without any delay. They run in load processes."""
+"""What every traffic pattern shares: seeded phones, their updates and their clients."""
 
+import abc
 import asyncio
 import enum
 import functools
 import random
 import secrets
+import time
 from collections import Counter
 from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager, nullcontext, suppress
+from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
-import uvloop
 
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.transport import HttpTransport, Request, Response, Transport
 from rookfl.core.config import Encoding
 from rookfl.core.tensors import Schema, Tensors, encode_tensors, flatten_tensors
+from rookfl.protocol.device import Assignment
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.protocol.tokens import issue_device_token
 from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
 
 JOB_ID = "benchmark"
-
 _COLUMN_COUNT = 128
-_TRANSFERS_PER_PROCESS = 8
 # A saturated 2-core machine delays replies far beyond a phone's usual timeout.
 _TIMEOUT_SECONDS = 300.0
 _LOCALES = [f"locale-{index}" for index in range(16)]
@@ -162,79 +162,44 @@ def create_client(settings: LoadSettings, phone: Phone, transport: Transport) ->
     )
 
 
-def run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[str]:
-    """Take `phones` through one round, and return the number of transfers of each kind."""
-    return uvloop.run(_run_phones(settings, phones))
+def get_behavior_counts(cohort_size: int) -> dict[Behavior, int]:
+    counts = {Behavior.UPLOAD: cohort_size * 6 // 10, Behavior.CUT_UPLOAD: cohort_size // 10}
+    return counts | {Behavior.DOWNLOAD_ONLY: cohort_size - sum(counts.values())}
 
 
-class _UploadCutError(Exception):
-    """The phone closed its connection in the middle of the body."""
+def split_phones(phones: list[Phone], process_count: int) -> list[list[Phone]]:
+    """Give each process an equal share of each behavior, in the original order."""
+    batches: list[list[Phone]] = [[] for _ in range(process_count)]
+    counts: Counter[Behavior] = Counter()
+    for phone in phones:
+        batches[counts[phone.behavior] % process_count].append(phone)
+        counts[phone.behavior] += 1
+    return batches
 
 
-class _UploadTransport:
-    """Cuts the phone's upload if that is its behavior, and reports the end of the transfer."""
+async def upload_update(
+    settings: LoadSettings, phone: Phone, client: AsyncDeviceClient, assignment: Assignment
+) -> None:
+    body = create_body(settings, phone)
+    await client.upload_update(assignment, body, phone.example_count, phone.update_id)
+
+
+class UploadTransport(abc.ABC):
+    """Passes the body of each upload through `iterate_body`, which can delay or truncate it."""
 
     def __init__(self, transport: Transport, phone: Phone) -> None:
-        self.is_body_sent = asyncio.Event()
         self._transport = transport
         self._phone = phone
 
     def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
         if request.method == "PUT":
-            request = replace(request, body=self._iterate_body(request))
+            request = replace(request, body=self.iterate_body(request))
         return self._transport.send_request(request)
 
-    async def _iterate_body(self, request: Request) -> AsyncIterator[memoryview]:
-        is_cut = self._phone.behavior is Behavior.CUT_UPLOAD
-        remaining_size = int(self._phone.cut_fraction * int(request.headers["Content-Length"]))
-        async for chunk in request.body:
-            if is_cut and len(chunk) >= remaining_size:
-                yield chunk[:remaining_size]
-                raise _UploadCutError
-            remaining_size -= len(chunk)
-            yield chunk
-        self.is_body_sent.set()
+    @abc.abstractmethod
+    def iterate_body(self, request: Request) -> AsyncIterator[memoryview]: ...
 
 
-async def _run_phones(settings: LoadSettings, phones: list[Phone]) -> Counter[str]:
-    counts: Counter[str] = Counter()
-    transfer_slots = asyncio.Semaphore(_TRANSFERS_PER_PROCESS)
-    order_lock = asyncio.Lock() if settings.has_fixed_order else nullcontext()
-
-    async def run_phone(phone: Phone, earlier_tasks: list[asyncio.Task[None]]) -> None:
-        transport = _UploadTransport(http_transport, phone)
-        client = create_client(settings, phone, transport)
-        check_in = group.create_task(client.wait_for_assignment())
-        async with order_lock:
-            assignment = await check_in
-        if phone.behavior is Behavior.ABORT:
-            await client.abort_update(assignment)
-            return
-        await asyncio.gather(*earlier_tasks)
-
-        async def upload_update() -> None:
-            body = create_body(settings, phone)
-            with suppress(_UploadCutError):
-                await client.upload_update(assignment, body, phone.example_count, phone.update_id)
-            counts["cut" if phone.behavior is Behavior.CUT_UPLOAD else "accepted"] += 1
-            transport.is_body_sent.set()
-
-        async with transfer_slots:
-            await client.download_model(assignment.quantized_model or assignment.model)
-            counts["download"] += 1
-            if phone.behavior is not Behavior.DOWNLOAD_ONLY:
-                group.create_task(upload_update())
-                await transport.is_body_sent.wait()
-
-    # The round closes on its last upload. That phone waits for the dropouts of its process, so
-    # every download and every cut falls within the measured round.
-    last_phone = next(phone for phone in phones if phone.behavior is Behavior.UPLOAD)
-    async with create_transport(settings) as http_transport, asyncio.TaskGroup() as group:
-        dropout_tasks = []
-        for phone in phones:
-            if phone is not last_phone:
-                task = group.create_task(run_phone(phone, []))
-                if phone.behavior is not Behavior.UPLOAD:
-                    dropout_tasks.append(task)
-        group.create_task(run_phone(last_phone, dropout_tasks))
-    return counts
+async def sleep_until(target_time: float) -> None:
+    if (delay_seconds := target_time - time.monotonic()) > 0:
+        await asyncio.sleep(delay_seconds)

@@ -8,17 +8,24 @@ import hashlib
 import random
 import time
 from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import uvloop
 
-from benchmarks import instant_phones
-from benchmarks.instant_phones import Behavior, LoadSettings, Phone
-from rookfl.client.transport import Request, Response, Transport, TransportError
+from rookfl.client.transport import Request, Transport, TransportError
 from rookfl.protocol.device import Assignment
 from rookfl.protocol.errors import ProtocolError
 from rookfl.protocol.tokens import issue_device_token
+from testkit.load.phones import (
+    Behavior,
+    LoadSettings,
+    Phone,
+    UploadTransport,
+    create_client,
+    create_transport,
+    sleep_until,
+    upload_update,
+)
 
 # Fractions of the deadline, counted from the opening of the round.
 _DOWNLOAD_END_RANGE = (0.2, 0.3)
@@ -42,29 +49,19 @@ class Timeline:
     error: str | None = None
 
 
-async def sleep_until(target_time: float) -> None:
-    if (delay_seconds := target_time - time.monotonic()) > 0:
-        await asyncio.sleep(delay_seconds)
-
-
-class _PacedTransport:
+class _PacedTransport(UploadTransport):
     """Spreads an upload from the end of the download until `upload_end`."""
 
     timeline: Timeline
     upload_end: float
     silence_seconds: float
 
-    def __init__(self, transport: Transport, phone: Phone) -> None:
-        self._transport = transport
-        self._phone = phone
+    def iterate_body(self, request: Request) -> AsyncIterator[memoryview]:
+        # An attempt that fails to connect never starts the generator.
+        self.timeline.attempt_count += 1
+        return self._pace_body(request)
 
-    def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
-        if request.method == "PUT":
-            self.timeline.attempt_count += 1
-            request = replace(request, body=self._iterate_body(request))
-        return self._transport.send_request(request)
-
-    async def _iterate_body(self, request: Request) -> AsyncIterator[memoryview]:
+    async def _pace_body(self, request: Request) -> AsyncIterator[memoryview]:
         started_at, size = time.monotonic(), int(request.headers["Content-Length"])
         sending_seconds = max(0, self.upload_end - started_at - self.silence_seconds)
         sent_size = 0
@@ -92,7 +89,7 @@ async def _download_model(
     download_end: float,
 ) -> None:
     """Check the model without keeping it: 6,000 copies would need 50 GB."""
-    model, hasher = assignment.quantized_model or assignment.model, hashlib.sha256()
+    model, hasher = assignment.download, hashlib.sha256()
     token = issue_device_token(settings.device_key, phone.device_id)
     request = Request("GET", model.url, {"Authorization": f"Bearer {token}"})
     async with transport.send_request(request) as response:
@@ -116,7 +113,7 @@ async def _run_phone(
     is_transferring: bool,
 ) -> Timeline:
     transport = _PacedTransport(http_transport, phone)
-    client = instant_phones.create_client(settings, phone, transport)
+    client = create_client(settings, phone, transport)
     assignment = await client.wait_for_assignment()
     now = time.monotonic()
     timeline = transport.timeline = Timeline(now, now + assignment.remaining_seconds)
@@ -137,8 +134,7 @@ async def _run_phone(
                 settings, http_transport, phone, assignment, timeline, download_end
             )
             if phone.behavior is not Behavior.DOWNLOAD_ONLY:
-                body = instant_phones.create_body(settings, phone)
-                await client.upload_update(assignment, body, phone.example_count, phone.update_id)
+                await upload_update(settings, phone, client, assignment)
                 timeline.acknowledged_at = time.monotonic()
     except (ProtocolError, TimeoutError) as error:
         if not is_cut:
@@ -152,7 +148,7 @@ def run_phones(
     """Take `phones` through one round, or only to their assignments."""
 
     async def gather_timelines() -> list[Timeline]:
-        async with instant_phones.create_transport(settings) as transport:
+        async with create_transport(settings) as transport:
             arguments = deadline_seconds, is_transferring
             return await asyncio.gather(
                 *(_run_phone(settings, transport, phone, *arguments) for phone in phones)

@@ -11,11 +11,17 @@ from urllib.parse import urlsplit
 
 import uvloop
 
-from benchmarks import checkin_load, instant_phones
-from benchmarks.instant_phones import Behavior, LoadSettings, Phone
-from benchmarks.paced_phones import sleep_until
 from rookfl.client.transport import HttpTransport
 from rookfl.protocol.errors import ProtocolError
+from testkit.load import checkin_load
+from testkit.load.phones import (
+    Behavior,
+    LoadSettings,
+    Phone,
+    create_client,
+    sleep_until,
+    upload_update,
+)
 
 _CONNECT_TIMEOUT_SECONDS = 5.0
 _READ_TIMEOUT_SECONDS = 12.0
@@ -102,7 +108,7 @@ def run_cohort(settings: LoadSettings, storm: Storm, phones: list[Phone]) -> dic
     async def run_phone(phone: Phone) -> None:
         # In a shared pool, an upload would take another phone's connection and skip the handshake.
         async with HttpTransport(settings.ca_file) as transport:
-            client = instant_phones.create_client(settings, phone, transport)
+            client = create_client(settings, phone, transport)
             assignment = await client.wait_for_assignment()
             if phone.behavior is not Behavior.UPLOAD:
                 return
@@ -112,13 +118,10 @@ def run_cohort(settings: LoadSettings, storm: Storm, phones: list[Phone]) -> dic
                 await sleep_until(upload_at)
             else:
                 await asyncio.sleep(random.uniform(0, _CONNECT_TIMEOUT_SECONDS))
-            header_size = assignment.model.size - 4 * settings.parameter_count
             with contextlib.suppress(ProtocolError):
-                header = (await client.download_model(assignment.model))[:header_size]
+                await client.download_model(assignment.model)
                 await sleep_until(upload_at)
-                segments = instant_phones.get_delta_segments(settings, phone)
-                body = [header, *(segment.data for segment in segments)]
-                await client.upload_update(assignment, body, phone.example_count, phone.update_id)
+                await upload_update(settings, phone, client, assignment)
                 upload_seconds[phone.update_id] = time.monotonic() - upload_at
 
     async def run_phones() -> None:

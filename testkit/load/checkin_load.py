@@ -16,10 +16,9 @@ from urllib.parse import urlsplit
 import msgspec
 import uvloop
 
-from benchmarks.instant_phones import JOB_ID, LoadSettings
-from benchmarks.paced_phones import sleep_until
 from rookfl.protocol import device
 from rookfl.protocol.tokens import issue_device_token
+from testkit.load.phones import JOB_ID, LoadSettings, sleep_until
 
 _CONNECTIONS_PER_AGGREGATOR = 8
 # Requests that are still unsent this long after the end of the schedule are dropped.

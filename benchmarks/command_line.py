@@ -1,0 +1,33 @@
+"""The options and the output that the cluster benchmarks share."""
+
+import enum
+import json
+from typing import Any, NoReturn
+
+import typer
+
+from rookfl.core.config import Encoding
+from testkit.clusters import CORES
+
+DEFAULT_AGGREGATOR_COUNT = max(3, min(8, len(CORES) // 4))
+DEFAULT_LOAD_PROCESS_COUNT = max(2, len(CORES) // 2)
+FULL_PARAMETER_COUNT = 2_097_152
+
+
+class EncodingOption(enum.StrEnum):
+    """The upload encoding. With any but float32, downloads are int8, as in a default job."""
+
+    FLOAT32 = "float32"
+    FLOAT16 = "float16"
+    INT8 = "int8"
+    INT4 = "int4"
+    INT2 = "int2"
+
+    def get_settings(self) -> dict[str, Encoding]:
+        download_encoding = "float32" if self is self.FLOAT32 else "int8"
+        return {"upload_encoding": self.value, "download_encoding": download_encoding}
+
+
+def report_summary(summary: dict[str, Any]) -> NoReturn:
+    print(json.dumps(summary))
+    raise typer.Exit(0 if summary["verified"] else 1)
