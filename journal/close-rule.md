@@ -79,6 +79,31 @@ random parameters, and at most half of its `max_version`. A trained model's vers
 and get none. Nor does a private job, where every round spends budget. The count is part of the
 learning state, so the manifest records each short round and a new leader needs nothing else.
 
+Format 3 no longer guesses from the parameters whether a model is trained. A round is short only if the
+reported loss fell by 3% in the round before. With the `whitened` optimizer that reached the target in
+975 s, against 1,145 s with no short rounds and 1,018 s with a threshold of 1% (medians of 3 seeds).
+With the first `adaptive` optimizer the gain was only 4%.
+
+## Probe rounds
+
+The maximum over strata is the mean again when the strata are random. Generated cases with
+uninformative declarations closed after 4 to 13 s, and lost up to 11 points. No rule within one round
+can see a slow group that has not begun to arrive. So the first round, and every 50th, waits 20 times
+as long as most updates take, and later rounds stay open until its 99th percentile. That gained
+5.4 points on the `slow-text` family and 1.8 on `hidden` without the arrival factor
+([dropout-correction.md](dropout-correction.md)). Always waiting for the deadline gained 0.1 more.
+
+- **The price** is time. On the default scenario with the same optimizer, the target took 975 s
+  instead of 666 s (3 seeds). The first probe is 111 s of that; the rest is fewer short rounds and
+  one more round.
+- **A factor of 8 was too small.** A test with a group 13 times slower than the rest never saw it.
+- **Only a probe raises the minimum.** Quantiles of ordinary rounds are censored, and would shrink it
+  in every round. It falls only to 1.25 times the last arrival of three rounds, so that a fault during
+  a probe does not slow the next 49.
+- A completion rate 4 standard deviations below the probe's, three times in a row, causes a new probe.
+- Counting the uploads that are refused after the close would cost no waiting. It was not built: the
+  counts lie on every aggregator, outside the committed state, and a device need not send them.
+
 ## Details
 
 - Strata with under 100 invitations are pooled by link class, or chance would leave one empty in most

@@ -61,3 +61,23 @@ is probably the step count, which the server does not see.
 
 `time-zones` and `slow-text` informed these choices. `three-zones` and `slow-writers` were defined
 before them, and the defaults were first run on those two afterwards.
+
+## Aliases, variants and new locales
+
+The boost trusted locale names. `en-US-u-mu-celsius` got three times the weight of `en-US`, and a
+language under three names three times its share.
+
+- **Names** are reduced to language, script and region by `langcodes`, which has CLDR's aliases and
+  likely scripts and no dependencies. A few patterns first remove what Android, Java, ICU and POSIX add.
+  Only candidates are normalized, not rejected check-ins: 0.9 µs from the cache, and 60 µs for a new name.
+- **Two levels.** Languages are boosted first, and locales then divide their language's total. Boosting
+  languages alone would do nothing for a job whose dialects are regions of one language.
+- **The limit is 2.** When the largest locale holds half of the dialects, any boost is a bias, and no
+  metadata reveals that. On the two worst such cases, 2 gained 0.7 and 0.3 over 3, and 1 gained 1.5 on
+  both. But 1 lost 0.35 on `default` and 0.7 on `slow-writers`, where 2 lost under 0.1 (one run each).
+- **A new locale** with half of the cohort had 11% of the weight, because long-run shares remember
+  1,000 rounds. A shorter memory would follow the daily swing. The counts now restart when strata with
+  5% of the invitations exceed four times their long-run share. A smaller lasting change is still
+  followed slowly; `population_shares` states it.
+- **A rare locale** that dropped 19 of 20 invitations had 25 times the mean weight. Its strata are now
+  limited to 4 times below 2% of the invitations, and any update to 12 times.
