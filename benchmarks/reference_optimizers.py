@@ -113,9 +113,10 @@ class _AdaptiveReference:
         safe_rate = min(0.025 * norm**2 / total_slope, 0.015)
         max_rate = 1000 * norm / (np.linalg.norm(step) + 1e-100)
         rate = self._advance_rate(agreement, count, safe_rate, max_rate)
+        decay = min(1, config.weight_decay * min(rate, rate**2 / 0.2))
         weight = max(5 / (4 + self._step_number), 0.08)
         for name, matrix in steps.items():
-            change = rate * matrix - min(1, rate * config.weight_decay) * decays[name]
+            change = rate * matrix - decay * decays[name]
             distance = self._previous.get((name, "lag"), 0) + change
             self._store((name, "lag"), (1 - weight) * distance)
             matrix[:] = 0.35 * change + 0.65 * weight * distance
@@ -127,7 +128,7 @@ class _AdaptiveReference:
         previous, age, _, reference_loss, accuracy = self._previous.get("rate", initial)
         has_gained = 0 < loss < reference_loss * (0.97 - count**-0.5)
         credited = max(agreement, min(agreement + 0.4, 0.15)) if has_gained else agreement
-        is_untrained, evidence = accuracy < 0.02, min(1, credited - 0.25 / count)
+        is_untrained, evidence = accuracy < 0.02, min(1, credited - 0.17 / count**0.5)
         if self._step_number == 1:
             rate = 0.1 * is_untrained
         elif evidence > 0:
@@ -135,16 +136,16 @@ class _AdaptiveReference:
             if not is_untrained:
                 rate = min(rate, previous + evidence * (0.04 + 0.7 * previous))
         else:
-            tolerance = min(3 * previous, 1) / (1 + 10 / count)
+            tolerance = min(3 * previous, 1) / (1 + 50 / count)
             rate = previous / np.clip(1 + (-credited - tolerance) * (0.5 + 6 / count), 1, 3)
         if self._step_number <= 2 or math.isinf(reference_loss):
             reference_loss = max(reference_loss, loss)
         elif loss > reference_loss and not is_untrained:
             rate, reference_loss = min(rate, previous / 2), 0.9 * reference_loss + 0.1 * loss
-        progress = age / config.decay_rounds
+        progress = min(9, age / config.decay_rounds)
         fraction = max(1 - progress, config.tail_rate_fraction / max(1, progress) ** 0.5)
         scheduled = config.learning_rate * fraction / (1 + 250 / count) ** 0.5
-        rate = min(max(rate, safe_rate), scheduled, max_rate)
+        rate = min(max(rate, min(safe_rate, 0.15 * scheduled)), scheduled, max_rate)
         speed = rate / (scheduled + 1e-100) * (1 + 3 * np.clip(-agreement, 0, 1))
         age += max(0.3, speed)
         self._store("rate", [rate, age, rate == scheduled, reference_loss, accuracy])

@@ -9,7 +9,7 @@ import itertools
 
 import numpy as np
 
-from rookfl.core.config import AdamConfig, WhitenedConfig
+from rookfl.core.config import AdamConfig, AdaptiveConfig, WhitenedConfig
 from rookfl.core.optimizers import compute_step
 from rookfl.core.tensors import flatten_tensors, get_schema, split_vector
 
@@ -59,7 +59,15 @@ def train(config, model, teacher, is_classifier):
         loss, gradient = compute_loss(model, inputs, targets, is_classifier)
         losses.append(loss)
         mean_delta = -0.1 * gradient.astype(np.float64)
-        step, state = compute_step(config, state, model, mean_delta, round_index + 1)
+        step, state = compute_step(
+            config,
+            state,
+            model,
+            mean_delta,
+            round_index + 1,
+            1000.0,
+            3 * np.linalg.norm(mean_delta),
+        )
         model = split_vector((flatten_tensors(model) + step).astype(np.float32), get_schema(model))
     return model, [losses[index] for index in REPORTED_ROUNDS]
 
@@ -81,7 +89,8 @@ def run_experiment():
         "trained classifier": (train(AdamConfig(), shallow, teacher, True)[0], teacher, True),
     }
     optimizers = {
-        "default": WhitenedConfig(),
+        "default": AdaptiveConfig(),
+        "whitened": WhitenedConfig(),
         "whitened 0.03": WhitenedConfig(learning_rate=0.03),
         "adam 0.03": AdamConfig(),
         "adam 0.2": AdamConfig(learning_rate=0.2),

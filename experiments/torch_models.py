@@ -10,7 +10,7 @@ import numpy as np
 
 from experiments.torch_tasks import TASKS, TorchTask
 from rookfl.core import tensors
-from rookfl.core.config import AdamConfig, AverageConfig, JobConfig, WhitenedConfig
+from rookfl.core.config import AdamConfig, AdaptiveConfig, AverageConfig, JobConfig, WhitenedConfig
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import DropoutConfig, Group, Scenario
 from testkit.cache import cache_on_disk
@@ -21,7 +21,8 @@ UPDATE_COUNTS = (3, 30, 300)
 PRETRAINING_STEP_COUNTS = (0, 150, 2000)
 # The table shows each family's best setting, chosen per row on the reported accuracy itself.
 FAMILIES = {
-    "default": [WhitenedConfig()],
+    "default": [AdaptiveConfig()],
+    "whitened": [WhitenedConfig()],
     "fixed rate": [WhitenedConfig(adaptive_rate=False)],
     "FedAvg": [AverageConfig(*pair) for pair in [(0.3, 0), (1, 0), (1, 0.8), (3, 0.8)]],
     "FedAdam": [AdamConfig(rate) for rate in (0.001, 0.003, 0.01, 0.03, 0.1)],

@@ -1,4 +1,4 @@
-"""Starts jobs from trained models, and prints the validation accuracy of their versions.
+"""Starts `whitened` jobs from trained models, and prints their validation accuracy.
 
 python -m experiments.warm_start
 """

@@ -110,6 +110,28 @@ def test_negligible_deltas_change_little_in_10000_rounds():
     assert 8 < model["logits"].max() < 8 + 10_000 * 1000 * 1e-6 + 1
 
 
+def test_weight_decay_does_not_erode_a_model_in_3000_rounds_of_noise():
+    generator, state = np.random.default_rng(0), {}
+    model = {"w": np.ones((30, 8), np.float32)}
+    for number in range(1, 3001):
+        delta = generator.normal(0, 0.01, 240)
+        step, state = compute_step(AdaptiveConfig(), state, model, delta, number, 3.0, 0.3)
+        model["w"] += step.reshape(30, 8)
+    assert model["w"].mean() == pytest.approx(1, abs=0.02)
+
+
+def test_old_job_still_learns_a_new_word():
+    generator, state = np.random.default_rng(0), {}
+    model, target = {"w": np.zeros((30, 8), np.float32)}, generator.normal(0, 1, (30, 8))
+    for number in range(1, 3031):
+        if number == 3001:
+            target[0] += 1
+        delta = ((target - model["w"]) / 100 + generator.normal(0, 1e-3, (30, 8))).ravel()
+        step, state = compute_step(AdaptiveConfig(), state, model, delta, number, 3000.0, 0.8)
+        model["w"] += step.reshape(30, 8)
+    assert model["w"][0] == pytest.approx(target[0], abs=0.5)
+
+
 def test_large_weights_are_learned_from_zero():
     target = np.random.default_rng(0).normal(0, 100, 20)
     version = create_initial_version("job", JobConfig(cohort_size=2), {"w": np.zeros(20, "f4")})

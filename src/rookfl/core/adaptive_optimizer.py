@@ -23,6 +23,8 @@ _MAX_ROW_AMPLIFICATION = 1.7
 _MATRIX_SCALE = 0.75
 _MIN_MATRIX_RMS = 0.1
 _VECTOR_SCALE = 0.2
+# Weight decay fades below this rate, since small, noisy steps cannot restore what it removes.
+_FULL_DECAY_RATE = 0.2
 
 _NESTEROV_FRACTION = 0.5
 _CAUTION = 3.0
@@ -137,7 +139,8 @@ class _StepComputation:
     def _compute_tensor_step(self, name: str, direction: _Direction, rate: float) -> Matrix:
         """Overwrites `direction.values`."""
         step, tensor = direction.values, self._inputs.model[name]
-        decays = min(rate * self._config.weight_decay, 1.0) * direction.activities
+        decay = self._config.weight_decay * rate * min(1.0, rate / _FULL_DECAY_RATE)
+        decays = min(decay, 1.0) * direction.activities
         parameters = np.array(whitening.view_as_tall_matrix(tensor, tensor.shape), order="C")
         whitening.combine_rows(step, rate * direction.scale, parameters, -decays)
         weight = _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + self._inputs.step_number)

@@ -17,6 +17,7 @@ TINY = 1e-100
 
 _SAFE_LOSS_FRACTION = 0.025
 _MAX_SAFE_RATE = 0.015
+_MAX_SAFE_FRACTION = 0.15
 # Below this reported accuracy a model has nothing to lose, and its rate may rise at once.
 _UNTRAINED_ACCURACY = 0.02
 _UNTRAINED_RATE = 0.1
@@ -28,10 +29,10 @@ _MAX_RELATIVE_INCREASE = 0.7
 _DECREASE = 0.5
 _MAX_DECREASE_FACTOR = 3.0
 _TOLERANCE_PER_RATE = 3.0
-# Each is divided by the update count: few updates need more evidence to raise the rate.
-_NOISE_MARGIN = 0.25
+# These count less as the update count grows: few updates need more evidence to raise the rate.
+_NOISE_MARGIN = 0.17
 _NOISE_DECREASE = 6.0
-_NOISE_INTOLERANCE = 10.0
+_NOISE_INTOLERANCE = 50.0
 _NOISY_UPDATE_COUNT = 250.0
 
 # The first round has no history for its dropout correction, so its loss is not comparable.
@@ -45,6 +46,8 @@ _MAX_STEP_NORM_RATIO = 1000.0
 
 _MIN_AGE_INCREMENT = 0.3
 _AGE_PER_OVERSHOOT = 3.0
+# The schedule stops decaying here, so that an old job still learns new words.
+_MAX_PROGRESS = 9.0
 
 _GAIN_THRESHOLD = 0.2
 _GAIN_INCREASE = 0.25
@@ -98,7 +101,8 @@ def advance_rate(
         reference_loss += _REFERENCE_LOSS_WEIGHT * (loss - reference_loss)
 
     scheduled_rate = _compute_scheduled_rate(config, state.age, count)
-    rate = min(max(rate, _compute_safe_rate(measured)), scheduled_rate)
+    safe_rate = min(_compute_safe_rate(measured), _MAX_SAFE_FRACTION * scheduled_rate)
+    rate = min(max(rate, safe_rate), scheduled_rate)
     # If every device's update is negligible, so is the step.
     rate = min(rate, _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY))
     # The schedule advances slowly while the rate is below it, and fast while steps overshoot.
@@ -118,7 +122,7 @@ def adapt_gain(gain: float, agreement: float, model_agreement: float, state: Rat
 
 
 def _adapt_rate(rate: float, agreement: float, count: float, is_untrained: bool) -> float:
-    if (evidence := min(1.0, agreement - _NOISE_MARGIN / count)) > 0:
+    if (evidence := min(1.0, agreement - _NOISE_MARGIN / math.sqrt(count))) > 0:
         # On a parabola the minimum is 1 / (1 - agreement) steps from the start.
         factor = min(_MAX_INCREASE_FACTOR, (1 + _OVERSHOOT * evidence) / (1 - evidence + TINY))
         # The loss of a trained model can fall linearly up to a step that destroys it.
@@ -143,7 +147,7 @@ def _compute_safe_rate(measured: Measurements) -> float:
 
 def _compute_scheduled_rate(config: AdaptiveConfig, age: float, update_count: float) -> float:
     """Decay linearly, then with the inverse square root, which needs no known last round."""
-    progress = age / config.decay_rounds
+    progress = min(age / config.decay_rounds, _MAX_PROGRESS)
     fraction = max(1 - progress, config.tail_rate_fraction / math.sqrt(max(1.0, progress)))
     return config.learning_rate * fraction / math.sqrt(1 + _NOISY_UPDATE_COUNT / update_count)
 
