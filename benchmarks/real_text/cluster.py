@@ -1,6 +1,6 @@
 """Trains an 8 MB keyboard model on real text on a local cluster that loses two nodes.
 
-    python -m benchmarks.real_text.cluster [--preset lstm-large] [--rounds 14]
+    python -m benchmarks.real_text.cluster [--preset lstm-large] [--rounds 12]
 
 An aggregator and then the leader are killed in the middle of a round. The last line is JSON.
 """
@@ -22,7 +22,7 @@ from testkit.cluster_training import summarize_versions, train_on_new_cluster
 def run_benchmark(
     preset: str = "transformer-large",
     corpus: str = BUILT_IN_CORPUS,
-    round_count: Annotated[int, typer.Option("--rounds", min=5)] = 14,
+    round_count: Annotated[int, typer.Option("--rounds", min=5)] = 12,
     cohort_size: Annotated[int, typer.Option(min=20)] = 6000,
     time_scale: Annotated[float, typer.Option(min=0.01, help="Lower it on few cores.")] = 1.0,
     process_count: Annotated[int, typer.Option(min=1)] = 12,

@@ -267,9 +267,10 @@ async def test_phones_train_a_keyboard_model_on_a_corpus_file(
         return subprocess.check_output([*ROOKFL, *arguments, model_file])
 
     run_command("model", "--architecture", architecture)
-    keys = {"cohort_size": 50, "quorum": 20, "goal_count": 20, "max_version": 12}
+    # With 40% dropout, the quorum is 6 standard deviations below the mean number of finishers.
+    keys = {"cohort_size": 80, "quorum": 20, "goal_count": 20, "max_version": 12}
     await create_job(decode_tensors(model_file.read_bytes()), control_variates=has_controls, **keys)
-    counters = read_counters(start_simulator("available_count = 80", "--corpus", corpus_file))
+    counters = read_counters(start_simulator("available_count = 130", "--corpus", corpus_file))
     assert counters["accepted_count"] == await verify_versions(operator, job_id, 12)
     model_file.write_bytes(await operator.get_model(job_id, 12))
     result = json.loads(run_command("evaluate", "--corpus", corpus_file, "--json"))

@@ -13,6 +13,7 @@ from sys import intern
 import numpy as np
 import regex
 from numpy.typing import NDArray
+from threadpoolctl import threadpool_limits
 
 from rookfl.simulator.text.records import CorpusError, Record, read_records
 from rookfl.simulator.text.sources import read_packaged_records
@@ -188,8 +189,10 @@ def _compute_styles(texts: list[Tokens]) -> list[float]:
     for row, text in zip(features, texts, strict=True):
         counts = np.bincount(text, minlength=_STYLE_WORD_COUNT)
         row[:] = counts[:_STYLE_WORD_COUNT] / len(text)
-    covariance = np.cov(features.T, fweights=list(map(len, texts)))
-    direction = np.linalg.eigh(covariance).eigenvectors[:, -1]
+    # On a loaded machine, BLAS threads spin for seconds while they wait for each other.
+    with threadpool_limits(1):
+        covariance = np.cov(features.T, fweights=list(map(len, texts)))
+        direction = np.linalg.eigh(covariance).eigenvectors[:, -1]
     # The sign and the last bits of an eigenvector depend on the machine.
     direction *= np.sign(direction[np.abs(direction).argmax()])
     return list((features @ direction).round(6))
