@@ -9,7 +9,9 @@ from hypothesis import strategies as st
 from hypothesis.extra.numpy import array_shapes, arrays
 
 from rookfl.core.tensors import encode_tensors, flatten_tensors, get_schema
+from rookfl.protocol.encodings import encode_quantized
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.updates import UpdateParser
 from tests.unit.decoding import decode_update
 
 TENSORS = st.dictionaries(
@@ -98,3 +100,18 @@ def test_deeply_nested_header_is_refused():
     text = b'{"a":' + b"[" * 30_000 + b"]" * 30_000 + b"}"
     with pytest.raises(RefusalError, match=ErrorCode.MALFORMED_UPDATE):
         decode(len(text).to_bytes(8, "little") + text)
+
+
+@pytest.mark.parametrize("encoding", ["float32", "float16", "int8", "int4"])
+def test_frozen_tensor_must_be_finite_unless_its_base_is_not(encoding):
+    delta = dict.fromkeys(("base", "head", "mask"), np.ones(1024, np.float32))
+    parser = UpdateParser(get_schema(delta), None, ("base", "mask"), ("base",))
+    invalid = np.float32([1] * 1023 + [np.nan])
+
+    def parse_delta(tensors):
+        return parser.parse_update(memoryview(encode_quantized(tensors, encoding)))
+
+    for tensors in (delta, {"head": delta["head"]}, delta | {"mask": invalid}):
+        assert parse_delta(tensors).size == 1024
+    with pytest.raises(RefusalError, match="non_finite_update"):
+        parse_delta(delta | {"base": invalid})

@@ -97,8 +97,8 @@ class CheckInService:
 
     async def _wait_for_reply(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         job = await self._view.get_job(job_id)
-        # A finished job can be continued, and its refusal is final for the device.
-        if request.highest_version > job.latest.version or job.state == "finished":
+        # A finished job can be continued or restored, and its refusal is final for the device.
+        if request.highest_version > job.latest.version or job.is_finished:
             job = await self._models.read_job(job_id, request.highest_version)
         if job.is_finished:
             raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} starts no more rounds")

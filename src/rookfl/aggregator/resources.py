@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass, field
 from functools import partial
 
+import numpy as np
 from async_lru import alru_cache
 
 from rookfl.core import tensors
@@ -41,6 +42,7 @@ class RoundContext:
     max_update_size: int
     exact_tensors: tuple[str, ...]
     base_vector: BaseVector | None
+    finite_frozen_tensors: tuple[str, ...]
 
 
 @dataclass(frozen=True)
@@ -190,6 +192,9 @@ def _create_context(job: Job, invitation: Invitation, content: bytes) -> RoundCo
         max_update_size=get_max_update_size(content) + extra_size,
         exact_tensors=find_exact_tensors(job.config, model, roles, is_download=False),
         base_vector=create_base_vector(plan, model),
+        finite_frozen_tensors=tuple(
+            name for name in plan.frozen_tensors or () if np.isfinite(model[name]).all()
+        ),
     )
 
 

@@ -181,7 +181,12 @@ class Shard:
         head = self.head
         self.context = await self._resources.load_round(head.job_id, head.round_id)
         schema, plan = self.context.schema, self.context.plan
-        self._parser = UpdateParser(schema, plan.tensor_scales, plan.frozen_tensors or ())
+        self._parser = UpdateParser(
+            schema,
+            plan.tensor_scales,
+            plan.frozen_tensors or (),
+            self.context.finite_frozen_tensors,
+        )
         self._value_count = count_parameters(get_sum_schema(plan, schema))
         shard_count = len(self._view.snapshot.shard_heads[head.job_id])
         self._invited_count = sum(

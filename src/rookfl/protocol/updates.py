@@ -17,6 +17,7 @@ from rookfl.core.kernels import (
     FLOAT32_BITS,
     EncodedDelta,
     Layout,
+    compute_norm,
     create_encoded_delta,
     find_invalid_scale,
 )
@@ -53,13 +54,17 @@ class UpdateParser:
         schema: Schema,
         tensor_scales: Mapping[str, float] | None = None,
         frozen_tensors: Collection[str] = (),
+        finite_frozen_tensors: Collection[str] = (),
     ) -> None:
-        """A body may omit any of `frozen_tensors`. Their values are never read."""
+        """A body may omit any of `frozen_tensors`, whose values are never added.
+
+        Only those in `finite_frozen_tensors` must be finite: the delta of an infinite mask is NaN.
+        """
         self._names = sorted(schema.keys() - set(frozen_tensors))
         indices = {name: index for index, name in enumerate(self._names)}
         self._factors = [(indices[name], factor) for name, factor in (tensor_scales or {}).items()]
         self._parse_header = functools.lru_cache(_CACHED_HEADER_COUNT)(
-            functools.partial(_parse_header, schema, self._names)
+            functools.partial(_parse_header, schema, self._names, finite_frozen_tensors)
         )
 
     def parse_update(self, body: memoryview) -> EncodedDelta:
@@ -68,12 +73,14 @@ class UpdateParser:
         # A body that is nearly all header must not stay in the cache.
         is_cacheable = len(header_text) <= _MAX_CACHED_HEADER_SIZE
         parse = self._parse_header if is_cacheable else self._parse_header.__wrapped__
-        layout, data_size = parse(bytes(header_text))
+        layout, frozen_layout, data_size = parse(bytes(header_text))
         if len(data) != data_size:
             raise RefusalError(
                 ErrorCode.TRUNCATED_BODY if len(data) < data_size else ErrorCode.OVERSIZED_BODY,
                 f"the body has {len(body)} bytes; expected {len(body) - len(data) + data_size}",
             )
+        if len(frozen_layout):
+            _check_frozen_values(create_encoded_delta(data, frozen_layout))
         delta = create_encoded_delta(data, layout)
         self._check_scales(delta)
         return self._scale_tensors(delta) if self._factors else delta
@@ -104,13 +111,28 @@ class UpdateParser:
             )
 
 
-def _parse_header(schema: Schema, names: list[str], header_text: bytes) -> tuple[Layout, int]:
-    """Return the layout, with one run for each of `names`, and the size of the data."""
+def _check_frozen_values(delta: EncodedDelta) -> None:
+    if not math.isfinite(compute_norm(delta)):
+        raise RefusalError(ErrorCode.NON_FINITE_UPDATE, "a frozen tensor holds NaN or infinity")
+
+
+def _parse_header(
+    schema: Schema, names: list[str], optional_names: Collection[str], header_text: bytes
+) -> tuple[Layout, Layout, int]:
+    """Return the layouts of `names` and of the present `optional_names`, and the data's size."""
     headers = _parse_tensor_headers(header_text)
     quantization = _parse_quantization(header_text, schema)
     _check_names(headers.keys(), schema, names)
     _check_schema(headers, schema, quantization)
     data_size = _check_offsets(headers)
+    present_names = [name for name in optional_names if name in headers]
+    create_layout = functools.partial(_create_layout, headers, schema, quantization)
+    return create_layout(names), create_layout(present_names), data_size
+
+
+def _create_layout(
+    headers: dict[str, _TensorHeader], schema: Schema, quantization: Quantization, names: list[str]
+) -> Layout:
     runs = [
         (
             math.prod(schema[name]),
@@ -119,7 +141,7 @@ def _parse_header(schema: Schema, names: list[str], header_text: bytes) -> tuple
         )
         for name in names
     ]
-    return np.array(runs, np.int64).reshape(-1, 3), data_size
+    return np.array(runs, np.int64).reshape(-1, 3)
 
 
 def _split_body(body: memoryview) -> tuple[memoryview, memoryview]:
