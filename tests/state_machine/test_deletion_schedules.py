@@ -10,6 +10,7 @@ from msgspec import structs
 
 from rookfl.core.config import RetentionConfig
 from rookfl.core.verification import verify_version
+from rookfl.protocol.device import CheckIn, Pending, Rejection
 from rookfl.protocol.errors import RefusalError, RetryableError
 from tests.state_machine import faults
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
@@ -85,5 +86,23 @@ def test_disks_end_with_exactly_the_last_generation(seed):
         blobs = {item.digest: hosts[0].disk.blobs[item] for item in expected}
         results = [verify_version(b, a, blobs) for a, b in itertools.pairwise(records)]
         assert all(result.is_rederived for result in results[-3:])
+
+    run_scenario(check_cluster)
+
+
+def test_stale_snapshot_does_not_refuse_devices_of_the_next_generation():
+    async def check_cluster(environment):
+        await run_command(environment, "commands", "set_state", JOB_ID, "stop", "stopped")
+        host = environment.get_hosts("aggregator")[0]
+        stale_snapshot = await host.view.read()
+        await run_command(environment, "retention", "delete_job", JOB_ID, "delete")
+        await run_command(environment, "commands", "create_job", JOB_ID, CONFIG, MODEL)
+
+        async def get_stale_job(job_id):
+            return stale_snapshot.jobs[job_id]
+
+        host.view.get_job = get_stale_job
+        reply = await host.service.check_ins._wait_for_reply(JOB_ID, "device", CheckIn())
+        assert isinstance(reply, Pending | Rejection)
 
     run_scenario(check_cluster)

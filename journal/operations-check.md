@@ -1,0 +1,57 @@
+# Independent check of state, storage and upgrades
+
+Incremental state reads, job isolation, retention, deletion and the job upgrade had their authors'
+tests, but no long random fault run and no review by anyone else.
+
+## What was checked
+
+| Promise | Check | Result |
+|---|---|---|
+| Promises 1 to 4 of `docs/guarantees.md`, receipts, refusals, commands and privacy budgets | `tests.robustness`, seeds 8100 to 8109 for 300 s at `c2e7f9b`: 262 faults, 857 versions | Two seeds failed (fault 1). No update was lost. |
+| Only an operator deletes a model or manifest; pins, archives and backups hold | Four clusters with four jobs each ran random rounds, rollbacks, pins, prunes, policies, archives, backups, expiries, 29 restores and 5 recreations for 120 s. 41 faults killed one or all nodes, or wiped a disk. Models were compared with expected values, and finally each disk with its job records. | One job met fault 2. For the other 15, no disk had a missing or an extra blob. |
+| Nodes upgrade in any order | Default, private, Adam and paused jobs of 0.3.0, with its SDK. Rollbacks, backups and a restore ran in the mixed cluster. | All 96 versions were re-derived. Pins, policies, intervals and deletion were refused until the last upgrade. |
+| Every stored configuration upgrades | About 10,000 random configurations from 0.3.0's constructor | Fault 3. 23 did not decode, but 0.3.0's server refuses those too. |
+| Bounded state | 330 jobs with 13 kB of tensor patterns, then a kill of every node | The cluster reopened and published. |
+| Isolated jobs | A file in place of one job's next version directory, on every coordinator | Only that job was blocked. The term did not change, and the round published afterwards. |
+| Exactly once | A rollback repeated after 140 commands | No second effect |
+| The privacy floor | An unset, float or lower `quorum`; a lower `goal_count` or metric group | Refused |
+| Cost does not grow with age | Step 1,000,000 of four optimizers on 300 tensors | At most 23 ms, against 19 ms at step 2 |
+
+All but the first row were one-off scripts. Accuracy, full disks outside the fault test, NOSPACE, the
+etcd downgrade, two failure domains and the certificate metric were not tried again.
+Defragmentation and the change log were read, and no fault was found.
+
+## Faults
+
+1. **A NaN in a frozen tensor was accepted** (P3, seeds 8102 and 8107, once each in a private job). The
+   history holds no bodies, so the cause was inferred from the phones' code and the parser. No model was
+   affected. The parser skipped these values on purpose, because an earlier SDK computes NaN as the delta
+   of a mask with −inf. Relaxing the checker would count a device whose training is broken. The parser now
+   checks a frozen tensor if the update has it and its base is finite.
+2. **A restored job's devices got a final `job_finished`.** An aggregator answered from a snapshot in which
+   the job was stopped, which was safe before jobs could be deleted. It now reads the job first.
+3. **The upgrade could waste most of a private job's budget.** It lowers the `clip_norm` of a job from
+   0.3.0's SDK from 100 to 1e-6, and kept second moments that were 1e16 times too large. On a synthetic
+   matrix the step's norm fell from 4.7 to 0.0001 and took 140 rounds to recover; the default budget is
+   200. A restart of the optimizer would repeat its large early steps on a trained model, so the second
+   moments are rescaled instead. A higher norm needs nothing, since larger values replace them at once.
+4. **`backup expire` could delete the only copy of archived manifests**: those of another job with the
+   same ID in that directory. It now deletes only digests that the backup's own records name.
+5. **A restore uploaded every saved model, and the policy then deleted them.** Frequent backups hold
+   nearly every model, so they could not fit the disks that the policy was meant for. The client now
+   applies the policy first, and `--pin` brings a chosen model back. Dropping the policy on restore
+   would fill the same disks.
+6. **A restore sent all version records in one request and wrote them to etcd.** They now go to blobs
+   in pages of 100, and etcd gets one digest per page. 790,000 synthetic records with archived manifests
+   took 141 s on 4 vCPUs. etcd stayed at 46 MiB, and another job's slowest check-in and upload took
+   0.7 s. The old path was not run at this size. Unarchived manifests still cost one request each.
+7. **Restoring one backup twice could spend a privacy budget twice.** The tombstone identified a job by
+   its salt, which each restore replaces. For a private job it now uses the first salt.
+
+Faults 4 to 7 were found by reading. Each of the seven has a regression test.
+
+## Left
+
+- Deleting a job deletes its idempotency keys. A `stop` that was repeated after a deletion and a new
+  creation stopped the new job.
+- By reading: `backup salvage` saves no job if one job's record cannot be decoded.
