@@ -86,6 +86,7 @@ loss. Up to 30 updates, devices took real local steps, except in the generated c
 |---|---|
 | 10,000 rounds: converged LSTM and transformer with 3 updates; perceptron and bigram from random parameters | Every 2,000th version within 0.4 of the baseline |
 | LoRA on EleutherAI/pythia-14m, chat text, 3 updates, 60 rounds | 14.1 to 15.6, never below the start |
+| The same on two layers, 16 updates | 14.1 to 14.3, with a dip of 0.7 |
 | Half-trained CNN and 7-layer network, 3 updates, worst of 3 seeds | Dips of 0.7 and 2.1 |
 | Accuracy on 4 new words, 30 and 40 rounds after round 100 | 48 and 49 (whitened: 25 and 28) |
 | The same after round 700 | 21 and 46 (whitened: 17 and 21) |
