@@ -1,7 +1,6 @@
 """The URLs that devices should use for an update, and those that they should avoid."""
 
 from rookfl.protocol import device
-from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.tickets import Ticket
 from rookfl.storage.records import get_node_name
 from rookfl.storage.snapshot import Snapshot
@@ -10,8 +9,7 @@ from rookfl.storage.view import ClusterView
 
 def get_outages(view: ClusterView) -> device.Outages:
     # A node that has just started or is disconnected would report live nodes as dead.
-    if not view.is_ready:
-        raise UnavailableError(f"{view.node.name} is not ready")
+    view.check_readiness()
     snapshot = view.snapshot
     dead_urls, live_urls = set[str](), set[str]()
     for node in snapshot.nodes.values():

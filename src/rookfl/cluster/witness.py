@@ -17,7 +17,9 @@ from msgspec import Meta, Struct
 
 from rookfl.cluster.config import CoordinatorConfig
 from rookfl.cluster.member_state import MemberDirectory, MemberState
+from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.key_rings import KeyRing
+from rookfl.storage.peers import send_peer_request
 
 WITNESS_PATH = "/peer/etcd/witness"
 
@@ -101,16 +103,14 @@ class Witness:
         etcd_urls = {}
 
         async def exchange_with_peer(name: str, url: str) -> None:
+            parts = [memoryview(self._encode_message(is_durable))]
+            timeout = aiohttp.ClientTimeout(self._config.node_timeout_seconds)
             try:
-                async with session.post(
-                    url + WITNESS_PATH,
-                    data=self._encode_message(is_durable),
-                    headers={"Authorization": f"Bearer {self._peer_token.get_active_key()}"},
-                    timeout=aiohttp.ClientTimeout(self._config.node_timeout_seconds),
-                    raise_for_status=True,
-                ) as response:
-                    reply = msgspec.json.decode(await response.read(), type=WitnessMessage)
-            except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                content = await send_peer_request(
+                    session, self._peer_token, url + WITNESS_PATH, parts, timeout
+                )
+                reply = msgspec.json.decode(content, type=WitnessMessage)
+            except (UnavailableError, msgspec.DecodeError) as error:
                 _logger.debug("no witness reply from %s: %s", name, error)
                 return
             self._merge_counters(reply.witnessed)

@@ -18,7 +18,7 @@ from rookfl.core.model_import import check_file_name, import_model
 from rookfl.core.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
 from rookfl.protocol import operator
 from rookfl.protocol.config_files import ConfigError
-from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.protocol.json_input import decode_message
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
@@ -100,7 +100,7 @@ class OperatorRoutes:
             raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
-        self._check_readiness()
+        self._view.check_readiness()
         await self._commands.create_job(job_id, config, model, get_metadata(parts["model"]))
         return await self._get_job(request)
 
@@ -135,7 +135,7 @@ class OperatorRoutes:
 
     async def _delete_job(self, request: web.Request) -> web.Response:
         key = _get_idempotency_key(request)
-        self._check_readiness()
+        self._view.check_readiness()
         await self._retention.delete_job(request.match_info["job_id"], key)
         return create_json_response({})
 
@@ -146,7 +146,7 @@ class OperatorRoutes:
         argument: object,
     ) -> web.Response:
         key = _get_idempotency_key(request)
-        self._check_readiness()
+        self._view.check_readiness()
         job_id = request.match_info["job_id"]
         await command(job_id, key, argument)
         [status] = await self._get_statuses([await self._view.get_job(job_id)])
@@ -181,17 +181,12 @@ class OperatorRoutes:
         content = await self._coordinator.replicator.read_blob(blob_id)
         return web.Response(body=content, content_type="application/octet-stream")
 
-    def _check_readiness(self) -> None:
-        self._view.check_connection()
-        if not self._view.is_ready:
-            raise UnavailableError(f"{self._view.node.name} is catching up")
-
     async def _read_snapshot(self) -> Snapshot:
-        self._check_readiness()
+        self._view.check_readiness()
         return await self._view.read()
 
     async def _read_job(self, request: web.Request) -> Job:
-        self._check_readiness()
+        self._view.check_readiness()
         return await self._view.read_job(request.match_info["job_id"])
 
     async def _read_version(self, request: web.Request) -> tuple[Job, VersionRecord]:

@@ -12,15 +12,20 @@ from aiohttp.typedefs import Handler, Middleware
 
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.protocol.errors import (
-    HTTP_STATUSES,
     ErrorCode,
     ProtocolError,
     RefusalError,
-    create_error_reply,
 )
 from rookfl.protocol.key_rings import KeyRing
 from rookfl.server.http_protocol import IDLE_TIMEOUT_SECONDS, limit_body_stall
-from rookfl.server.listener import BACKLOG, READY_PATH, open_listener, parse_bearer_token
+from rookfl.server.listener import (
+    BACKLOG,
+    JSON_HEADERS,
+    READY_PATH,
+    encode_error,
+    open_listener,
+    parse_bearer_token,
+)
 from rookfl.storage.peers import BUFFER_SIZE
 
 # A client that is still writing sees a reset, not the refusal, unless its body is read to the end.
@@ -28,13 +33,8 @@ _LINGER_SECONDS = 120.0
 _SHUTDOWN_SECONDS = 0.1
 
 
-def create_json_response(message: object, status: int = 200) -> web.Response:
-    return web.Response(
-        body=msgspec.json.encode(message),
-        status=status,
-        content_type="application/json",
-        headers={"Cache-Control": "no-store"},
-    )
+def create_json_response(message: object) -> web.Response:
+    return web.Response(body=msgspec.json.encode(message), headers=JSON_HEADERS)
 
 
 def has_token(request: web.Request, key_ring: KeyRing) -> bool:
@@ -64,10 +64,8 @@ async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamR
         error = RefusalError(ErrorCode.OVERSIZED_BODY, caught.text or "")
     except (web.RequestPayloadError, HttpProcessingError, ConnectionError) as caught:
         error = RefusalError(ErrorCode.TRUNCATED_BODY, f"cannot read the body: {caught}")
-    response = create_json_response(create_error_reply(error), HTTP_STATUSES[ErrorCode(error.code)])
-    if error.code == ErrorCode.UNAUTHENTICATED:
-        response.headers["WWW-Authenticate"] = "Bearer"
-    return response
+    status, headers, body = encode_error(error)
+    return web.Response(status=status, headers=headers, body=body)
 
 
 @contextlib.asynccontextmanager

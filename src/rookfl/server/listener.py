@@ -1,17 +1,28 @@
-"""What every HTTP listener needs: its socket, and the parsing of credentials and numbers."""
+"""What every HTTP listener needs: its socket, its error replies, and parsers for headers."""
 
 import re
 import socket
 import ssl
+from collections.abc import Mapping
+from http import HTTPStatus
+
+import msgspec
 
 from rookfl.cluster.addresses import resolve_bind_address
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.protocol.config_files import ConfigError
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import (
+    HTTP_STATUSES,
+    ErrorCode,
+    ProtocolError,
+    RefusalError,
+    create_error_reply,
+)
 from rookfl.protocol.retransmission import TCP_NOTSENT_LOWAT
 
 READY_PATH = "/health/ready"
 BACKLOG = 16_384
+JSON_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
 
 # Without this limit the kernel buffers megabytes of the model for every slow download.
 _MAX_UNSENT_BYTES = 256 * 1024
@@ -36,6 +47,15 @@ def open_listener(
 
 def limit_unsent_bytes(connection: socket.socket, size: int = _MAX_UNSENT_BYTES) -> None:
     connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)
+
+
+def encode_error(error: ProtocolError) -> tuple[HTTPStatus, Mapping[str, str], bytes]:
+    """Return the status, the headers and the body of the reply."""
+    status, headers = HTTP_STATUSES[ErrorCode(error.code)], JSON_HEADERS
+    # HTTP requires the challenge, and some clients raise an I/O error on a 401 without one.
+    if status is HTTPStatus.UNAUTHORIZED:
+        headers = JSON_HEADERS | {"WWW-Authenticate": "Bearer"}
+    return status, headers, msgspec.json.encode(create_error_reply(error))
 
 
 def parse_bearer_token(authorization: str) -> str:

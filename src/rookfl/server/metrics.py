@@ -13,6 +13,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from rookfl.cluster.config import NodeConfig
+from rookfl.protocol.errors import UnavailableError
 from rookfl.server import logs
 from rookfl.server.runtime import NodeRuntime
 
@@ -82,7 +83,11 @@ class NodeMetrics(Collector):
             ["node", "role", "failure_domain", "release"],
         )
         is_out_of_space = self._runtime.store.is_out_of_space
-        is_ready = self._runtime.find_unready_reason() is None
+        try:
+            self._runtime.check_readiness()
+            is_ready = True
+        except UnavailableError:
+            is_ready = False
         yield create_metric("node_ready", "1 if the node accepts work.", is_ready)
         yield create_metric(
             "etcd_connected",

@@ -29,7 +29,13 @@ from rookfl.server.http import (
 )
 from rookfl.storage.disk_space import DiskSpace
 from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.peers import PEER_PATH, HttpPeerTransport, PeerRequest, receive_request
+from rookfl.storage.peers import (
+    PEER_PATH,
+    HttpPeerTransport,
+    PeerRequest,
+    receive_request,
+    send_peer_request,
+)
 from rookfl.storage.records import Node, create_instance
 from rookfl.storage.view import ClusterView
 
@@ -67,19 +73,18 @@ class NodeRuntime:
     def monitoring_token(self) -> KeyRing:
         return self.key_rings[Secret.MONITORING_TOKEN]
 
-    def find_unready_reason(self) -> str | None:
+    def check_readiness(self) -> dict[str, str]:
+        """New work needs a ready view, disk space, and a heartbeat that says so in etcd."""
         view, name = self.view, self.view.node.name
         if self.store.is_out_of_space:
-            return f"{name} is not ready: etcd is out of space (NOSPACE alarm)"
+            raise UnavailableError(f"{name} is not ready: etcd is out of space (NOSPACE alarm)")
         if view.status.is_disk_low:
-            return f"{name} is not ready: its disk is full up to min_free_disk_bytes"
-        if not (view.is_ready and view.node.instance in view.snapshot.get_ready_nodes()):
-            return f"{name} is not ready"
-        return None
-
-    def check_readiness(self) -> dict[str, str]:
-        if reason := self.find_unready_reason():
-            raise UnavailableError(reason)
+            raise UnavailableError(
+                f"{name} is not ready: its disk is full up to min_free_disk_bytes"
+            )
+        view.check_readiness()
+        if view.node.instance not in view.snapshot.get_ready_nodes():
+            raise UnavailableError(f"{name} is not ready: etcd has no ready heartbeat from it")
         return {"status": "ready"}
 
     async def monitor_disk(self) -> None:
@@ -108,16 +113,13 @@ class NodeRuntime:
 
     async def fetch_credentials(self, node: Node) -> NodeCredentials | None:
         """Return None if `node` does not answer."""
+        url = node.peer_url + _CREDENTIALS_PATH
+        timeout = aiohttp.ClientTimeout(self.config.node_timeout_seconds)
         try:
-            async with self.session.get(
-                node.peer_url + _CREDENTIALS_PATH,
-                headers={"Authorization": f"Bearer {self.peer_token.get_active_key()}"},
-                timeout=aiohttp.ClientTimeout(self.config.node_timeout_seconds),
-                raise_for_status=True,
-            ) as response:
-                return msgspec.json.decode(await response.read(), type=NodeCredentials)
-        except (aiohttp.ClientError, OSError):
+            content = await send_peer_request(self.session, self.peer_token, url, (), timeout)
+        except UnavailableError:
             return None
+        return msgspec.json.decode(content, type=NodeCredentials)
 
     def serve_peers(
         self,

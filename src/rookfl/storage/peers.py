@@ -140,25 +140,50 @@ class HttpPeerTransport:
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
         # `sock_read` also limits the wait for the reply, which follows the fsync of a whole blob.
         read_seconds = timeout_seconds if isinstance(request, PutBlob) else self._timeout_seconds
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                response = await self._session.post(
-                    peer_url + PEER_PATH,
-                    data=_iterate_blocks(parts),
-                    headers={
-                        "Authorization": f"Bearer {self._peer_token.get_active_key()}",
-                        "Content-Length": str(size),
-                    },
-                    read_bufsize=BUFFER_SIZE,
-                    timeout=aiohttp.ClientTimeout(sock_read=read_seconds),
-                )
-            async with response:
-                content = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"{peer_url}: {type(error).__name__} {error}") from error
-        if response.status != 200:
-            raise UnavailableError(f"{peer_url}: {content[:200]!r}")
-        return content
+        return await send_peer_request(
+            self._session,
+            self._peer_token,
+            peer_url + PEER_PATH,
+            parts,
+            aiohttp.ClientTimeout(sock_read=read_seconds),
+            head_timeout_seconds=timeout_seconds,
+        )
+
+
+async def send_peer_request(
+    session: aiohttp.ClientSession,
+    peer_token: KeyRing,
+    url: str,
+    body_parts: Sequence[memoryview],
+    client_timeout: aiohttp.ClientTimeout,
+    head_timeout_seconds: float | None = None,
+) -> bytes:
+    """POST `body_parts`, or GET if there are none. Raise `UnavailableError` without a 200 reply.
+
+    `head_timeout_seconds` limits the time until the head of the reply has arrived.
+    """
+    headers = {"Authorization": f"Bearer {peer_token.get_active_key()}"}
+    method, body = "GET", None
+    if body_parts:
+        method, body = "POST", _iterate_blocks(body_parts)
+        headers["Content-Length"] = str(sum(map(len, body_parts)))
+    try:
+        async with asyncio.timeout(head_timeout_seconds):
+            response = await session.request(
+                method,
+                url,
+                data=body,
+                headers=headers,
+                read_bufsize=BUFFER_SIZE,
+                timeout=client_timeout,
+            )
+        async with response:
+            content = await response.read()
+    except (aiohttp.ClientError, OSError) as error:
+        raise UnavailableError(f"{url}: {type(error).__name__} {error}") from error
+    if response.status != 200:
+        raise UnavailableError(f"{url}: {content[:200]!r}")
+    return content
 
 
 def _encode_request(request: PeerRequest) -> list[memoryview]:

@@ -82,6 +82,12 @@ class ClusterView:
         if not self.is_connected:
             raise UnavailableError(f"{self.node.name} cannot reach an etcd majority")
 
+    def check_readiness(self) -> None:
+        """Raise `UnavailableError` with the cause unless `is_ready`."""
+        self.check_connection()
+        if not self.is_ready:
+            raise UnavailableError(f"{self.node.name} is catching up or accepts no work")
+
     async def read(self) -> Snapshot:
         """Return a snapshot from a transaction that starts after this call. Callers share it."""
         started_count = self._started_count

@@ -13,10 +13,10 @@ from rookfl.aggregator.http.bodies import Body, ChunkedBody, FramedBody, GzipBod
 from rookfl.aggregator.http.connections import Connection
 from rookfl.aggregator.http.stream import Stream, move_prefix
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.server.listener import JSON_HEADERS
 
 MAX_HEAD_SIZE = 16 * 1024
 
-_JSON_HEADERS = {"Content-Type": "application/json", "Cache-Control": "no-store"}
 # Without these a body is plain bytes of a declared length.
 _BODY_HEADERS = frozenset(["content-encoding", "expect", "transfer-encoding"])
 
@@ -70,8 +70,8 @@ class _Head:
         self.headers[key] = f"{self.headers[key]}, {text}" if key in self.headers else text
 
 
-def create_json_response(message: object, status: HTTPStatus = HTTPStatus.OK) -> Response:
-    return Response(status, _JSON_HEADERS, msgspec.json.encode(message))
+def create_json_response(message: object) -> Response:
+    return Response(HTTPStatus.OK, JSON_HEADERS, msgspec.json.encode(message))
 
 
 async def receive_request(connection: Connection) -> Request:
@@ -156,9 +156,6 @@ def _pop_prefix(content: bytearray, size: int) -> bytearray:
 def _format_first_lines(status: HTTPStatus, is_keep_alive: bool, timestamp: int) -> str:
     lines = [f"HTTP/1.1 {status.value} {status.phrase}"]
     lines.append(f"Date: {formatdate(timestamp, usegmt=True)}")
-    # HTTP requires the challenge, and some clients raise an I/O error on a 401 without one.
-    if status is HTTPStatus.UNAUTHORIZED:
-        lines.append("WWW-Authenticate: Bearer")
     if not is_keep_alive:
         lines.append("Connection: close")
     return "\r\n".join([*lines, ""])

@@ -12,7 +12,6 @@ from rookfl.aggregator.http.connections import Connection, ConnectionTable
 from rookfl.aggregator.http.messages import (
     Request,
     Response,
-    create_json_response,
     format_response_head,
     receive_request,
 )
@@ -20,12 +19,10 @@ from rookfl.aggregator.http.scheduler import Scheduler
 from rookfl.aggregator.http.stream import Stream
 from rookfl.cluster.config import ListenerConfig, TlsConfig
 from rookfl.protocol.errors import (
-    HTTP_STATUSES,
-    ErrorCode,
     ProtocolError,
     UnavailableError,
-    create_error_reply,
 )
+from rookfl.server.listener import encode_error
 
 logger = logging.getLogger(__name__)
 
@@ -87,10 +84,10 @@ async def _serve_request(connection: Connection, handler: Handler) -> bool:
         request = await receive_request(connection)
         response = await handler(request)
     except ProtocolError as error:
-        response = _create_error_response(error)
+        response = Response(*encode_error(error))
     except Exception:
         logger.exception("a request failed")
-        response = _create_error_response(UnavailableError("the server has an internal error"))
+        response = Response(*encode_error(UnavailableError("the server has an internal error")))
 
     is_consumed = request is not None and request.framed_body.is_consumed
     is_keep_alive = (
@@ -114,7 +111,3 @@ async def _discard_input(stream: Stream) -> None:
                 stream.pending.clear()
                 stream.record_activity()
                 await stream.receive_pending()
-
-
-def _create_error_response(error: ProtocolError) -> Response:
-    return create_json_response(create_error_reply(error), HTTP_STATUSES[ErrorCode(error.code)])
