@@ -13,6 +13,7 @@ tests, but no long random fault run and no review by anyone else.
 | Every stored configuration upgrades | About 10,000 random configurations from 0.3.0's constructor | Fault 3. 23 did not decode, but 0.3.0's server refuses those too. |
 | Bounded state | 330 jobs with 13 kB of tensor patterns, then a kill of every node | The cluster reopened and published. |
 | Isolated jobs | A file in place of one job's next version directory, on every coordinator | Only that job was blocked. The term did not change, and the round published afterwards. |
+| Records can grow | Unknown fields at three depths of a job record; a corrupt record | The fields survived a round. Other jobs continued, but see fault 8. |
 | Exactly once | A rollback repeated after 140 commands | No second effect |
 | The privacy floor | An unset, float or lower `quorum`; a lower `goal_count` or metric group | Refused |
 | Cost does not grow with age | Step 1,000,000 of four optimizers on 300 tensors | At most 23 ms, against 19 ms at step 2 |
@@ -47,8 +48,10 @@ Defragmentation and the change log were read, and no fault was found.
    0.7 s. The old path was not run at this size. Unarchived manifests still cost one request each.
 7. **Restoring one backup twice could spend a privacy budget twice.** The tombstone identified a job by
    its salt, which each restore replaces. For a private job it now uses the first salt.
+8. **`backup create` omitted a job with an undecodable record, and succeeded.** It now saves the other
+   jobs, names that one and exits with 1.
 
-Faults 4 to 7 were found by reading. Each of the seven has a regression test.
+Faults 4 to 7 were found by reading. Each of the eight has a regression test.
 
 ## Left
 

@@ -1,5 +1,6 @@
 """Backups that hold more than the cluster does: long histories, pruned models and archives."""
 
+import aiohttp
 import msgspec
 import pytest
 from msgspec import structs
@@ -9,7 +10,10 @@ from rookfl.cluster.backup import back_up_job, expire_blobs, restore_job, write_
 from rookfl.core.config import RetentionConfig
 from rookfl.protocol.administration import Restore
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.records import decode_job, encode_record
+from rookfl.storage.etcd import EtcdStore
+from rookfl.storage.records import JOB_PREFIX, decode_job, encode_record
+from rookfl.storage.replica import _TRUNCATION_KEY
+from rookfl.storage.transactions import Transaction
 from tests.integration import test_privacy
 from tests.integration.harness import Job, create_config, decode_values
 from tests.integration.test_blob_recovery import publish_versions
@@ -95,3 +99,17 @@ async def test_second_restore_of_a_backup_cannot_spend_a_budget_again(cluster, t
 
     with pytest.raises(RefusalError, match="deleted at version 2"):
         await restore_job(job.operator, job.job_id, tmp_path, 1, 1)
+
+
+async def test_backup_fails_if_it_omits_an_undecodable_job(create_cluster, transport, tmp_path):
+    job, key = Job(create_cluster(aggregator_count=2), transport), JOB_PREFIX + "corrupt"
+    await job.create(create_config(1, 1))
+    config = job.cluster.read_node_config(job.cluster.coordinator_names[0])
+    async with aiohttp.ClientSession() as session:
+        store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
+        # A truncation of the change log makes every node scan the job records.
+        await store.transact(Transaction(key, puts={key: b"corrupt", _TRUNCATION_KEY: b""}))
+
+    output = await run_command(job, "backup", "create", tmp_path, expected_code=1)
+    assert "job 'corrupt' is not saved" in output
+    assert (tmp_path / f"{job.job_id}.json").exists()

@@ -41,6 +41,8 @@ async def create_backup(client: "OperatorClient", directory: DirectoryArgument) 
             backup_files.append(await back_up_job(client, job.job_id, directory))
         except (ClusterError, RefusalError) as error:
             errors.append(str(error))
+    for job_id, reason in (await client.get_cluster()).unreadable_jobs.items():
+        errors.append(f"job {job_id!r} is not saved: {reason}")
     _report_backups(backup_files, errors)
 
 
