@@ -12,7 +12,7 @@ TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores >= 32 ? 8 : (cores + 3) 
 # With PYTHONDONTWRITEBYTECODE, every start of an editable installation would compile the sources.
 install: $(INSTALLED)
 	@$(BIN)/python -m compileall -q src
-	@$(BIN)/python -c 'from rookfl.cluster.etcd_binary import resolve_etcd_binary as r; r()'
+	@$(BIN)/python -c 'from rookfl.etcd_supervisor.binary import resolve_etcd_binary as r; r()'
 
 demo: install
 	$(BIN)/rookfl demo

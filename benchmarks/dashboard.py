@@ -21,19 +21,19 @@ from rookfl.coordinator.dashboard.archiver import AttemptArchiver
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
 from rookfl.coordinator.dashboard.page import DashboardPage, PageQuery
-from rookfl.coordinator.forecast import DiskForecaster
-from rookfl.core import manifest as manifests
+from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.core.config import JobConfig
-from rookfl.core.evaluation import MetricMean, MetricSummary
-from rookfl.core.rounds import Phase, Round
-from rookfl.core.tensors import compute_digest
-from rookfl.server.activity import Attempt, RequestCounts, StratumCounts
-from rookfl.storage import records
+from rookfl.core.records import manifest as manifests
+from rookfl.core.records.evaluation import MetricMean, MetricSummary
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.node.monitoring.activity import Attempt, RequestCounts, StratumCounts
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.disk_space import DiskSpace
-from rookfl.storage.transactions import Entry, MetadataStore, Reply
-from rookfl.storage.versions import VersionIndex
-from rookfl.storage.view import ClusterView
+from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply
+from rookfl.storage.state import records
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.disk_space import DiskSpace
+from rookfl.tensors import compute_digest
 
 UPDATE_COUNT = 3600
 STRATA = [f"region-{index // 4}/{index % 4}" for index in range(32)]

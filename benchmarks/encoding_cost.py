@@ -7,14 +7,14 @@ from typing import get_args
 
 import numpy as np
 
-from rookfl.core import kernels
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation import kernels
 from rookfl.core.config import Encoding
-from rookfl.core.tensors import flatten_tensors, get_schema
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
-from rookfl.protocol.updates import UpdateParser
 from rookfl.simulator.model import SgdSettings, create_model, train_model
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
+from rookfl.tensors import flatten_tensors, get_schema
 
 PHONE_COUNT = 20
 

@@ -18,7 +18,7 @@ import typer
 import uvloop
 
 from benchmarks.command_line import DEFAULT_AGGREGATOR_COUNT, report_summary
-from rookfl.client.transport import Request, Response, Transport
+from rookfl.client.http.transport import Request, Response, Transport
 from rookfl.cluster.local import LocalCluster
 from rookfl.protocol.device import Assignment, Pending
 from rookfl.protocol.errors import RefusalError

@@ -16,10 +16,10 @@ from pathlib import Path
 
 from OpenSSL import SSL
 
-from rookfl.aggregator.http.memory_files import MemoryFile
-from rookfl.aggregator.http.tls import create_tls_context
-from rookfl.cluster.certificates import CertificateAuthority
-from rookfl.cluster.config import TlsConfig
+from rookfl.auth.certificates import CertificateAuthority
+from rookfl.http_server.memory_files import MemoryFile
+from rookfl.http_server.tls import create_tls_context
+from rookfl.node.config import TlsConfig
 
 _HOST = "127.0.0.1"
 _BATCH_SIZE = 512 * 1024

@@ -14,7 +14,7 @@ import numpy as np
 
 from rookfl.client import HttpTransport
 from rookfl.core.config import JobConfig
-from rookfl.core.tensors import encode_tensors
+from rookfl.tensors import encode_tensors
 from testkit.clusters import create_operator, start_cluster
 
 MODEL_SIZES = {"50 KB": 50_000, "8 MB": 2**23, "128 MB": 2**27}

@@ -17,11 +17,11 @@ import uvloop
 from benchmarks.command_line import report_summary
 from rookfl.client import HttpTransport
 from rookfl.core.config import AverageConfig
-from rookfl.core.tensors import decode_tensors, encode_tensors
+from rookfl.tensors import decode_tensors, encode_tensors
 from testkit.clusters import create_operator, start_cluster
 from testkit.job_configs import create_job_config
+from testkit.jobs import Device, Job
 from testkit.load.server_meter import ServerMeter
-from tests.integration.harness import Device, Job
 
 COHORT_SIZE = 8
 ONES = encode_tensors({"w": np.ones(16, np.float32)})

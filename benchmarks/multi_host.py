@@ -27,13 +27,12 @@ import typer
 
 from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
 from benchmarks.floor import BatchedTlsChannel, SocketChannel
-from benchmarks.reference import ReferenceModel
+from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
-from rookfl.client.transport import HttpTransport
 from rookfl.core.config import MAX_SHARD_COUNT
-from rookfl.protocol.config_files import read_secret
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.protocol.file_limit import raise_file_limit
+from rookfl.system.process.file_limit import raise_file_limit
+from rookfl.system.serialization.config_files import read_secret
 from testkit.clusters import CORES
 from testkit.job_configs import ROUND_TIMEOUT_SECONDS, create_job_config
 from testkit.load import instant_phones
@@ -51,6 +50,7 @@ from testkit.load.phones import (
     get_deltas,
     split_phones,
 )
+from testkit.reference.aggregation import ReferenceModel
 
 _MODEL_SIZE = 4 * FULL_PARAMETER_COUNT
 _COHORT_SIZE = 6000

@@ -26,10 +26,10 @@ from benchmarks.command_line import (
     report_summary,
 )
 from rookfl.cluster.local import LocalCluster
-from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.records import STATE_PREFIX
-from rookfl.storage.snapshot import decode_snapshot
-from rookfl.storage.transactions import Transaction
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.records import STATE_PREFIX
+from rookfl.storage.state.snapshot import decode_snapshot
 from testkit.clusters import start_cluster
 from testkit.job_configs import create_job_config
 from testkit.load import paced_phones

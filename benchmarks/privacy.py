@@ -12,8 +12,8 @@ from benchmarks.accuracy import centralized
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run, summarize_seeds
+from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.privacy.mechanism import decode_state
-from rookfl.core.selection import compute_pseudonym
 from rookfl.protocol.job_config import convert_job_config
 from testkit.workers import create_worker_pool
 

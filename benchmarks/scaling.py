@@ -19,7 +19,7 @@ from benchmarks.command_line import FULL_PARAMETER_COUNT, report_summary
 from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.node_files import PORTS_PER_NODE, NodeAddress, write_cluster_files
 from testkit.load.phones import get_behavior_counts
-from tests.robustness.network import Network, enter_private_namespaces
+from testkit.network import Network, enter_private_namespaces
 
 _FIRST_PORT = 7000
 # The rate limit counts whole Ethernet frames.

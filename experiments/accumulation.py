@@ -6,12 +6,12 @@ import time
 
 import numpy as np
 
-from rookfl.core import kernels
-from rookfl.core.accumulator import Accumulator
-from rookfl.core.quantization import CODE_BITS
-from rookfl.core.tensors import compute_digest
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation import kernels
+from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.protocol.encodings import encode_quantized
-from rookfl.protocol.updates import UpdateParser
+from rookfl.tensors import compute_digest
+from rookfl.tensors.quantization import CODE_BITS
 
 PARAMETER_COUNT = 2**21
 CHUNK_SIZE = 2**14

@@ -18,9 +18,9 @@ from benchmarks.accuracy.local_training import apply_sgd_step
 from benchmarks.accuracy.recipes import create_default_recipe
 from rookfl.client.drift import DriftCorrection
 from rookfl.client.training import AssignedTraining
-from rookfl.core.control_variates import CONTROL_PREFIX, split_controls
-from rookfl.core.tensors import flatten_tensors, get_schema, split_vector
 from rookfl.simulator.model import PRESET_SIZES, compute_gradients, iterate_batches
+from rookfl.tensors import flatten_tensors, get_schema, split_vector
+from rookfl.tensors.control_variates import CONTROL_PREFIX, split_controls
 from testkit.cache import cache_on_disk
 
 SIZES = PRESET_SIZES["small"]

@@ -8,7 +8,7 @@ import time
 import numpy as np
 
 from rookfl.core.config import AdaptiveConfig, WhitenedConfig
-from rookfl.core.optimizers import compute_step
+from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.simulator.model import create_model
 from rookfl.simulator.text.models import ARCHITECTURES
 

@@ -10,8 +10,8 @@ import itertools
 import numpy as np
 
 from rookfl.core.config import AdamConfig, AdaptiveConfig, WhitenedConfig
-from rookfl.core.optimizers import compute_step
-from rookfl.core.tensors import flatten_tensors, get_schema, split_vector
+from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.tensors import flatten_tensors, get_schema, split_vector
 
 REPORTED_ROUNDS = (0, 1, 3, 10, 20, 30, 60, 200)
 INPUT_SIZE = 32

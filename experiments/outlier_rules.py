@@ -19,9 +19,9 @@ from benchmarks.generality import variants
 from benchmarks.generality.cases import generate_cases
 from benchmarks.generality.runs import LAST_VERSION_COUNT, ROUND_COUNT, create_job
 from benchmarks.generality.task import CaseTask
-from rookfl.core import outliers
+from rookfl.core.aggregation import outliers
 from rookfl.core.config import JobConfig
-from rookfl.core.publication import derive_rollback
+from rookfl.core.versions.publication import derive_rollback
 from testkit.cache import ensure_cache_directory
 from testkit.virtual_job import VirtualJob
 from testkit.workers import create_worker_pool

@@ -13,14 +13,14 @@ import numpy as np
 from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.recipes import create_default_recipe
-from rookfl.core import adaptive_optimizer
+from rookfl.core.optimizers import adaptive
 
 FAMILIES = ("default", "rows only", "shampoo", "soap", "muon")
 # A longer side is a vocabulary, whose rows are only normalized.
 MAX_SIDE = 400
 
 
-class Computation(adaptive_optimizer._StepComputation):
+class Computation(adaptive._StepComputation):
     family = "default"
 
     def _whiten_delta(self, name):
@@ -63,7 +63,7 @@ def run_family(family):
     job = InProcessJob(
         CASES["default"].replace_seed(101), create_default_recipe(2000), "validation"
     )
-    with mock.patch.object(adaptive_optimizer, "_StepComputation", Computation):
+    with mock.patch.object(adaptive, "_StepComputation", Computation):
         return [np.mean(attempt.accuracies or np.nan) for attempt in job.run_attempts(40)]
 
 

@@ -21,11 +21,12 @@ from msgspec import Struct
 from benchmarks.accuracy.cases import CASES, draw_invitations
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.recipes import create_default_recipe
-from rookfl.core import tensors, weighting
+from rookfl import tensors
+from rookfl.core.aggregation import planning
 from rookfl.core.config import AdamConfig, AverageConfig, WhitenedConfig
-from rookfl.core.manifest import LearningState, UpdateEntry
-from rookfl.core.optimizers import compute_step
-from rookfl.core.selection import format_stratum
+from rookfl.core.devices.selection import format_stratum
+from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.records.manifest import LearningState, UpdateEntry
 from rookfl.simulator import model as next_word
 from testkit.codecs import Codec
 
@@ -122,7 +123,7 @@ def run_arm(text):
     for round_id, noise in enumerate(noises, 1):
         invitations = draw_invitations(case, round_id, config.cohort_size)
         strata = [format_stratum(phone.locale, phone.link_class) for phone, _, _ in invitations]
-        plan = weighting.create_plan(config, learning_state, Counter(strata))
+        plan = planning.create_plan(config, learning_state, Counter(strata))
         corrections = [plan.strata[stratum].correction_weight for stratum in strata]
         cap = max(1, arm.weight_cap * np.mean(corrections))
         if arm.weight_quantile:
@@ -143,7 +144,7 @@ def run_arm(text):
             delta *= weight * min(1, arm.clip_norm / (math.sqrt(delta @ delta) + 1e-30))
             total += delta
             entries.append(UpdateEntry("", "", stratum, 1, 1, 1.0, 1.0, 0))
-        learning_state = weighting.advance_learning_state(config, learning_state, plan, entries)
+        learning_state = planning.advance_learning_state(config, learning_state, plan, entries)
         mean_delta = total.astype(float) / config.quorum
         step, optimizer_state = compute_step(
             create_optimizer(arm), optimizer_state, job.model, mean_delta, round_id

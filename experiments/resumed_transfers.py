@@ -11,10 +11,10 @@ from random import Random
 import numpy as np
 
 from benchmarks.accuracy.cases import CASES, draw_invitations
+from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import LearningState
-from rookfl.core.selection import format_stratum
-from rookfl.core.weighting import create_plan
+from rookfl.core.devices.selection import format_stratum
+from rookfl.core.records.manifest import LearningState
 from rookfl.simulator.model import count_trained_examples, parse_sgd_settings
 from testkit import timeline
 from testkit.codecs import count_encoded_bytes

@@ -11,8 +11,8 @@ from http import HTTPStatus
 
 import uvloop
 
-from rookfl.aggregator.http.messages import Request, Response
-from tests.unit.http_server import HOST, start_server
+from rookfl.http_server.messages import Request, Response
+from testkit.http_server import HOST, start_server
 
 _SIZE = 8 * 2**20
 _CLIENT_COUNT = 4

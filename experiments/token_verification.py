@@ -6,7 +6,7 @@ pip install PyJWT joserfc python-jose oxyjwt && python -m experiments.token_veri
 import time
 from importlib import import_module
 
-from rookfl.protocol.tokens import issue_device_token, verify_device_token
+from rookfl.auth.tokens import issue_device_token, verify_device_token
 
 KEY = "0123456789abcdef" * 4
 AUDIENCE = "rookfl-device"

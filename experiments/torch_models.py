@@ -9,7 +9,7 @@ from concurrent.futures import ProcessPoolExecutor
 import numpy as np
 
 from experiments.torch_tasks import TASKS, TorchTask
-from rookfl.core import tensors
+from rookfl import tensors
 from rookfl.core.config import AdamConfig, AdaptiveConfig, AverageConfig, JobConfig, WhitenedConfig
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import DropoutConfig, Group, Scenario

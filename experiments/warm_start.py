@@ -12,7 +12,7 @@ from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.recipes import CONTROL_SETTINGS, create_control, create_default_recipe
 from rookfl.core.config import WhitenedConfig
-from rookfl.core.whitened_optimizer import is_model_trained
+from rookfl.core.optimizers.whitened import is_model_trained
 from rookfl.simulator.language import Language
 from rookfl.simulator.model import compute_accuracies, create_model
 from testkit.cache import cache_on_disk

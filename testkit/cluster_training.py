@@ -8,10 +8,10 @@ import numpy as np
 from msgspec import structs
 from threadpoolctl import threadpool_limits
 
-from rookfl.client.transport import HttpTransport
-from rookfl.core.tensors import decode_tensors, encode_tensors
-from rookfl.simulator.participation import Target
+from rookfl.client.http.transport import HttpTransport
+from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.simulation import Simulation
+from rookfl.tensors import decode_tensors, encode_tensors
 from testkit.clusters import create_operator, start_cluster
 from testkit.timeline import PARAMETER_COUNT
 

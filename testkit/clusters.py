@@ -10,8 +10,8 @@ from typing import Any
 
 import tomli_w
 
+from rookfl.client.http.transport import Transport
 from rookfl.client.operator import OperatorClient
-from rookfl.client.transport import Transport
 from rookfl.cluster.directory import NODE_FILE, ClusterDirectory
 from rookfl.cluster.local import LocalCluster
 

@@ -5,10 +5,9 @@ import math
 import numba
 import numpy as np
 
-from rookfl.core import quantization
-from rookfl.core.quantization import BLOCK_SIZE
-from rookfl.core.tensors import iterate_slices
 from rookfl.protocol.encodings import select_quantized_tensors
+from rookfl.tensors import iterate_slices, quantization
+from rookfl.tensors.quantization import BLOCK_SIZE
 
 _OFFSET_COUNT = 2**16
 

@@ -2,8 +2,8 @@
 
 from collections import Counter
 
-from rookfl.core import rounds
-from rookfl.core.coverage import ArrivalHistory
+from rookfl.core.records import rounds
+from rookfl.core.rounds.close_rule import ArrivalHistory
 from rookfl.simulator.model import count_trained_examples
 from rookfl.simulator.population import DropoutPhase
 

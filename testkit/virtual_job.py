@@ -8,24 +8,33 @@ from typing import Any, NamedTuple, Protocol
 import numpy as np
 from msgspec import Struct
 
-from rookfl.core import rounds, tensors
-from rookfl.core.accumulator import Accumulator, NonFiniteUpdateError
+from rookfl import tensors
+from rookfl.core.aggregation.accumulator import Accumulator, NonFiniteUpdateError
+from rookfl.core.aggregation.kernels import wrap_vector
+from rookfl.core.aggregation.outliers import choose_relaxation, create_base_vector
+from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.tensor_scales import (
+    add_tensor_rules,
+    expand_tensor_scales,
+    get_sum_schema,
+)
 from rookfl.core.config import TrainingSettings
-from rookfl.core.evaluation import summarize_metrics
-from rookfl.core.kernels import wrap_vector
-from rookfl.core.manifest import decode_manifest
-from rookfl.core.outlier_records import count_outliers
-from rookfl.core.outliers import choose_relaxation, create_base_vector
+from rookfl.core.devices.selection import format_stratum
 from rookfl.core.privacy.mechanism import derive_noise_key
-from rookfl.core.publication import InvalidRoundError, create_initial_version, derive_version
-from rookfl.core.selection import format_stratum
+from rookfl.core.records import rounds
+from rookfl.core.records.evaluation import summarize_metrics
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.outliers import count_outliers
 from rookfl.core.tensor_roles import decode_model
-from rookfl.core.tensor_scales import add_tensor_rules, expand_tensor_scales, get_sum_schema
-from rookfl.core.tensors import FloatVector, Tensors
-from rookfl.core.weighting import create_plan
+from rookfl.core.versions.publication import (
+    InvalidRoundError,
+    create_initial_version,
+    derive_version,
+)
 from rookfl.protocol.encodings import find_exact_tensors
 from rookfl.simulator.model import parse_sgd_settings
 from rookfl.simulator.population import Behavior, Phone
+from rookfl.tensors import FloatVector, Tensors
 from testkit import timeline
 from testkit.codecs import Codec, count_encoded_bytes
 

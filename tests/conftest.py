@@ -8,7 +8,7 @@ import pytest
 from hypothesis import settings
 
 from rookfl.cluster.local import LocalCluster
-from rookfl.protocol.file_limit import raise_file_limit
+from rookfl.system.process.file_limit import raise_file_limit
 from tests.programs import extend_search_path
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)

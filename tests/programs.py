@@ -12,8 +12,8 @@ from pathlib import Path
 import platformdirs
 import pytest
 
-from rookfl.cluster.conda_packages import install_conda_packages
-from rookfl.cluster.file_lock import lock_file
+from rookfl.system.conda_packages import install_conda_packages
+from rookfl.system.file_lock import lock_file
 
 CACHE_DIRECTORY = platformdirs.user_cache_path("rookfl") / "test-programs"
 BIN_DIRECTORY = CACHE_DIRECTORY / "bin"

@@ -4,10 +4,10 @@ import itertools
 
 import numpy as np
 
-from rookfl.core.tensors import flatten_tensors, get_schema, split_vector
 from rookfl.simulator.language import DIALECT_COUNT, VOCABULARY_SIZE
 from rookfl.simulator.model import compute_accuracies, compute_gradients, create_model
 from rookfl.simulator.population import Population
+from rookfl.tensors import flatten_tensors, get_schema, split_vector
 from testkit.cache import cache_on_disk
 
 MIXES = ("pooled", "balanced")

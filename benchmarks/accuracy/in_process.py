@@ -6,10 +6,10 @@ import numpy as np
 
 from benchmarks.accuracy.cases import draw_invitations
 from benchmarks.accuracy.local_training import apply_sgd_step
-from rookfl.core.selection import format_stratum
-from rookfl.core.tensors import flatten_tensors
+from rookfl.core.devices.selection import format_stratum
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
+from rookfl.tensors import flatten_tensors
 from testkit.cache import cache_on_disk
 from testkit.virtual_job import LocalUpdate, VirtualJob
 

@@ -14,8 +14,8 @@ from benchmarks.generality.centralized import compute_baseline
 from benchmarks.generality.control import run_tuned_control
 from benchmarks.generality.runs import ARMS, ROUND_COUNT, run_arm
 from benchmarks.generality.variants import FAULTS
-from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.system.serialization.config_files import ConfigError
 from testkit.cache import ensure_cache_directory
 from testkit.workers import create_worker_pool
 

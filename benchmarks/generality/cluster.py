@@ -15,9 +15,9 @@ from benchmarks.generality.cases import generate_cases
 from benchmarks.generality.centralized import compute_baseline, create_initial_model
 from benchmarks.generality.runs import LAST_VERSION_COUNT, ROUND_COUNT, run_arm
 from rookfl.client import TrainingResult
-from rookfl.core.tensors import get_schema, split_vector
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.simulator.population import Population
+from rookfl.tensors import get_schema, split_vector
 from testkit.cluster_training import summarize_versions, train_on_new_cluster
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from benchmarks.generality.runs import ROUND_COUNT, create_job, run_job
 from benchmarks.generality.task import CaseTask
 from rookfl.core.config import AdamConfig, JobConfig
-from rookfl.core.migrations import downgrade_config
+from rookfl.core.records.migrations import downgrade_config
 from testkit.cache import cache_on_disk
 
 _MAX_LINE_SEARCH_STEP_COUNT = 5

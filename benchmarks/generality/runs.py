@@ -10,7 +10,7 @@ from benchmarks.generality import variants
 from benchmarks.generality.centralized import compute_baseline, create_initial_model
 from benchmarks.generality.dataset import get_dataset
 from benchmarks.generality.task import CaseTask
-from rookfl.core.migrations import downgrade_config
+from rookfl.core.records.migrations import downgrade_config
 from rookfl.protocol.job_config import convert_job_config
 from testkit.virtual_job import VirtualJob
 

@@ -9,8 +9,8 @@ from benchmarks.generality.architectures import (
     select_trained_names,
 )
 from benchmarks.generality.dataset import get_dataset
-from rookfl.core.tensors import count_parameters, get_schema, iterate_slices
 from rookfl.simulator.model import parse_sgd_settings
+from rookfl.tensors import count_parameters, get_schema, iterate_slices
 from testkit.virtual_job import LocalUpdate
 
 # More phones per call amortize PyTorch's dispatch, and fewer stay in the processor's cache.

@@ -3,7 +3,7 @@
 import numpy as np
 
 from benchmarks.generality.task import CaseTask, count_steps, parse_case_settings
-from rookfl.core.tensors import flatten_tensors
+from rookfl.tensors import flatten_tensors
 
 FAULTS = ("weights", "noise", "flipped", "scaled")
 ORACLES = ("dialect-oracle", "observable-oracle")

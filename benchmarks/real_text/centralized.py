@@ -4,9 +4,9 @@ import itertools
 
 import numpy as np
 
-from rookfl.core.tensors import flatten_tensors, split_vector
 from rookfl.simulator.text.corpus import WINDOW_SIZE, create_windows
 from rookfl.simulator.text.matrices import create_zeros
+from rookfl.tensors import flatten_tensors, split_vector
 
 _BATCH_WINDOW_COUNT = 128
 _WARMUP_STEP_COUNT = 200

@@ -7,9 +7,9 @@ import numpy as np
 from msgspec import structs
 
 from rookfl.core.config import AdamConfig, JobConfig
-from rookfl.core.migrations import downgrade_config
-from rookfl.core.optimizers import AdamOptimizer
-from rookfl.core.tensors import flatten_tensors
+from rookfl.core.optimizers.dispatch import AdamOptimizer
+from rookfl.core.records.migrations import downgrade_config
+from rookfl.tensors import flatten_tensors
 from testkit.virtual_job import VirtualJob
 
 RELEASE_CONFIG = downgrade_config(JobConfig())

@@ -11,7 +11,6 @@ from random import Random
 
 import numpy as np
 
-from rookfl.core.tensors import count_parameters, flatten_tensors
 from rookfl.simulator.model import parse_sgd_settings
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
@@ -19,6 +18,7 @@ from rookfl.simulator.text.corpus import BUILT_IN_CORPUS, count_targets
 from rookfl.simulator.text.models import ARCHITECTURES, draw_batches
 from rookfl.simulator.text.phones import WRITER_GROUP, draw_windows
 from rookfl.simulator.workloads import TextWorkload
+from rookfl.tensors import count_parameters, flatten_tensors
 from testkit.virtual_job import LocalUpdate, VirtualJob
 
 _CHUNK_SIZE = 8

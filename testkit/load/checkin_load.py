@@ -16,8 +16,8 @@ from urllib.parse import urlsplit
 import msgspec
 import uvloop
 
+from rookfl.auth.tokens import issue_device_token
 from rookfl.protocol import device
-from rookfl.protocol.tokens import issue_device_token
 from testkit.load.phones import JOB_ID, LoadSettings, sleep_until
 
 _CONNECTIONS_PER_AGGREGATOR = 8

@@ -13,12 +13,11 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.reference import Comparison, ReferenceModel, SentUpdate
+from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
-from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import JobConfig
-from rookfl.protocol.file_limit import raise_file_limit
+from rookfl.system.process.file_limit import raise_file_limit
 from testkit.clusters import CORES, create_operator
 from testkit.load.phones import (
     JOB_ID,
@@ -31,6 +30,7 @@ from testkit.load.phones import (
     create_phones,
 )
 from testkit.load.server_meter import ServerMeter
+from testkit.reference.aggregation import Comparison, ReferenceModel, SentUpdate
 from testkit.workers import map_in_processes
 
 

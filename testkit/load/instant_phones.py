@@ -7,7 +7,7 @@ from contextlib import nullcontext, suppress
 
 import uvloop
 
-from rookfl.client.transport import Request, Transport
+from rookfl.client.http.transport import Request, Transport
 from testkit.load.phones import (
     Behavior,
     LoadSettings,

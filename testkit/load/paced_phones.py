@@ -12,10 +12,10 @@ from dataclasses import dataclass
 
 import uvloop
 
-from rookfl.client.transport import Request, Transport, TransportError
+from rookfl.auth.tokens import issue_device_token
+from rookfl.client.http.transport import Request, Transport, TransportError
 from rookfl.protocol.device import Assignment
 from rookfl.protocol.errors import ProtocolError
-from rookfl.protocol.tokens import issue_device_token
 from testkit.load.phones import (
     Behavior,
     LoadSettings,

@@ -15,14 +15,14 @@ from pathlib import Path
 
 import numpy as np
 
+from rookfl.auth.tokens import issue_device_token
 from rookfl.client.device import AsyncDeviceClient
-from rookfl.client.transport import HttpTransport, Request, Response, Transport
+from rookfl.client.http.transport import HttpTransport, Request, Response, Transport
 from rookfl.core.config import Encoding
-from rookfl.core.tensors import Schema, Tensors, encode_tensors, flatten_tensors
 from rookfl.protocol.device import Assignment
 from rookfl.protocol.encodings import decode_quantized
-from rookfl.protocol.tokens import issue_device_token
-from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.simulator.devices.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.tensors import Schema, Tensors, encode_tensors, flatten_tensors
 
 JOB_ID = "benchmark"
 _COLUMN_COUNT = 128

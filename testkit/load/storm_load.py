@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import uvloop
 
-from rookfl.client.transport import HttpTransport
+from rookfl.client.http.transport import HttpTransport
 from rookfl.protocol.errors import ProtocolError
 from testkit.load import checkin_load
 from testkit.load.phones import (

@@ -5,7 +5,7 @@ import shutil
 
 from playwright.async_api import async_playwright, expect
 
-from tests.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 SCREENS = {
     "desktop": {"viewport": {"width": 1280, "height": 720}},

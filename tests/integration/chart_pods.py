@@ -13,10 +13,10 @@ import yaml
 
 from rookfl.client import HttpTransport
 from rookfl.cluster.local import LocalCluster
-from tests.integration.harness import Job, create_config, send_request
-from tests.integration.operations import DEVICE_COUNT, Training, run_rookfl
-from tests.robustness.network import Network, enter_private_namespaces
-from tests.waiting import wait_until
+from testkit.deployment import DEVICE_COUNT, Training, run_rookfl
+from testkit.jobs import Job, create_config, send_request
+from testkit.network import Network, enter_private_namespaces
+from testkit.waiting import wait_until
 
 CHART_ARGUMENTS = [
     Path(__file__).parents[2] / "deploy/helm/rookfl",

@@ -1,8 +1,8 @@
 import pytest
 
 from rookfl.client import HttpTransport
+from testkit.jobs import INITIAL_MODEL, Job, create_config
 from tests.integration.browser import open_tabs
-from tests.integration.harness import INITIAL_MODEL, Job, create_config
 from tests.programs import require_program
 
 

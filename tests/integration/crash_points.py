@@ -11,13 +11,13 @@ import signal
 import sys
 from pathlib import Path
 
-from rookfl.aggregator.checkpoints import CheckpointStore
-from rookfl.aggregator.shard import Shard
-from rookfl.coordinator.driver import JobDriver
-from rookfl.coordinator.replication import BlobReplicator
-from rookfl.storage import records
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.shards.shard import Shard
+from rookfl.coordinator.leader.driver import JobDriver
+from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state import records
+from rookfl.storage.state.view import ClusterView
 
 METHOD_STEPS = {
     "add_update": (Shard, "add_update"),

@@ -6,8 +6,8 @@ import subprocess
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from testkit.waiting import wait_until
 from tests.programs import require_program
-from tests.waiting import wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
 

@@ -15,8 +15,8 @@ from rookfl.client import (
     issue_device_token,
 )
 from rookfl.cluster.local import LocalCluster
-from rookfl.core.tensors import decode_tensors, encode_tensors
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.tensors import decode_tensors, encode_tensors
 
 SETTINGS = {
     "cohort_size": 1,

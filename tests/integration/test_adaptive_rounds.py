@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from tests.integration.harness import Device
+from testkit.jobs import Device
 
 
 async def test_round_closes_before_its_deadline_once_arrivals_end(create_job):

@@ -7,9 +7,9 @@ import gzip
 import pytest
 
 from rookfl.core.config import AverageConfig
-from rookfl.core.tensors import compute_digest
 from rookfl.protocol.errors import RefusalError
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS
+from rookfl.tensors import compute_digest
+from testkit.jobs import WAIT_TIMEOUT_SECONDS
 
 
 async def publish_versions(job, version_count):

@@ -12,20 +12,20 @@ from msgspec import structs
 from rookfl.client import OperatorClient
 from rookfl.cluster.local import LocalCluster
 from rookfl.coordinator import transitions
-from rookfl.coordinator.commands import MAX_CONFIG_SIZE
-from rookfl.core.blocking import format_reason
+from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
+from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.config import MAX_COHORT_SIZE, MAX_SHARD_COUNT, JobConfig
-from rookfl.core.manifest import LearningState, VersionRecord
-from rookfl.core.rounds import Phase, Round
-from rookfl.core.selection import select_cohort
-from rookfl.core.weighting import create_plan
-from rookfl.storage import records
-from rookfl.storage.transactions import Transaction
-from tests.integration.harness import Job, create_config, encode_values
+from rookfl.core.devices.selection import select_cohort
+from rookfl.core.records.manifest import LearningState, VersionRecord
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.rounds.blocking import format_reason
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import records
+from testkit.jobs import Job, create_config, encode_values
+from testkit.releases import create_release_prefix
 from tests.integration.test_isolation import check_job_publishes, connect_store
 from tests.integration.test_rolling_upgrade import run_release
 from tests.integration.test_state_replica import Reader
-from tests.releases import create_release_prefix
 
 MODEL = encode_values({"w": [0]})
 TRAINING = {"notes": "x" * 14_000}

@@ -6,10 +6,10 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from rookfl.auth.certificates import CertificateAuthority
 from rookfl.client import HttpTransport
-from rookfl.cluster.certificates import CertificateAuthority
-from rookfl.core.tensors import compute_digest
-from tests.integration.harness import (
+from rookfl.tensors import compute_digest
+from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
     Job,
     create_config,

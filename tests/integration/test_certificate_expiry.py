@@ -4,10 +4,10 @@ import ssl
 
 from cryptography import x509
 
+from rookfl.auth import certificates
+from rookfl.auth.secret_files import Secret, load_key_ring
 from rookfl.client import HttpTransport
-from rookfl.cluster import certificates
-from rookfl.cluster.secret_files import Secret, load_key_ring
-from tests.integration.harness import send_request
+from testkit.jobs import send_request
 
 
 async def test_expiry_is_that_of_the_served_certificate(create_cluster, monkeypatch):

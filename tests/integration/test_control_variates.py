@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.client import DriftCorrection, RefusalError, TrainingResult
-from rookfl.core.tensors import encode_tensors
+from rookfl.tensors import encode_tensors
 
 RATE = 1 / 8
 # A device's loss is curvature / 2 * (w - optimum) ** 2. The sum of both is lowest at w = 3.

@@ -5,13 +5,13 @@ import shutil
 import signal
 
 from rookfl.client import OperatorClient
-from rookfl.cluster.etcd_admin import EtcdAdmin
 from rookfl.cluster.local import choose_loopback_address
-from rookfl.cluster.member_state import request_bootstrap
-from rookfl.cluster.sessions import create_session
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, send_request
-from tests.integration.operations import Deployment, Training
-from tests.waiting import wait_until
+from rookfl.etcd_supervisor.admin import EtcdAdmin
+from rookfl.etcd_supervisor.member_state import request_bootstrap
+from rookfl.node.sessions import create_session
+from testkit.deployment import Deployment, Training
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
+from testkit.waiting import wait_until
 
 
 async def set_coordinator_host(deployment, name, host, copied_names=None):

@@ -7,8 +7,8 @@ import pytest
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import AverageConfig
+from testkit.jobs import Job, create_config, list_update_ids
 from tests.integration import crash_points
-from tests.integration.harness import Job, create_config, list_update_ids
 
 GROUP_COUNT = 4
 

@@ -10,8 +10,16 @@ from playwright.async_api import expect
 
 from rookfl.client import issue_device_token
 from rookfl.coordinator.dashboard.monitor import ACTIVITY_FILE
-from rookfl.core.privacy.config import PrivacyConfig
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.device import METRICS_HEADER, UPDATE_PATH
+from testkit.jobs import (
+    WAIT_TIMEOUT_SECONDS,
+    Job,
+    create_config,
+    encode_values,
+    send_request,
+)
+from testkit.waiting import wait_until
 from tests.integration.browser import (
     assert_no_horizontal_overflow,
     expect_funnel,
@@ -19,14 +27,6 @@ from tests.integration.browser import (
     open_job,
     sign_in,
 )
-from tests.integration.harness import (
-    WAIT_TIMEOUT_SECONDS,
-    Job,
-    create_config,
-    encode_values,
-    send_request,
-)
-from tests.waiting import wait_until
 
 DELTA = {"a": [1, 1], "b": [1]}
 

@@ -12,9 +12,9 @@ from rookfl.client import OperatorClient
 from rookfl.coordinator.dashboard.archive import ARCHIVE_FILE
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.operator import format_unix_time
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config
 from tests.integration.browser import assert_no_horizontal_overflow, expect_funnel, open_job
-from tests.integration.harness import Job, create_config
-from tests.integration.operations import run_rookfl
 
 UPDATE = {"a": [1, 1], "b": [1]}, 1
 REASON = "1 updates arrived; the quorum is 2"

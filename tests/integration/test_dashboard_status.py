@@ -7,10 +7,10 @@ import signal
 
 from playwright.async_api import expect
 
-from rookfl.storage import records
-from rookfl.storage.transactions import Transaction
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import records
+from testkit.jobs import Job, create_config
 from tests.integration.browser import assert_no_horizontal_overflow, locate_node, open_job, sign_in
-from tests.integration.harness import Job, create_config
 from tests.integration.test_disk_space import change_node_files
 from tests.integration.test_isolation import connect_store
 

@@ -11,8 +11,8 @@ from rookfl.client import AsyncDeviceClient
 from rookfl.coordinator.dashboard.history import SeriesPage
 from rookfl.coordinator.dashboard.series import MetricPoint, VersionSummary
 from rookfl.protocol.device import METRICS_HEADER
+from testkit.jobs import encode_values
 from tests.integration.browser import assert_no_horizontal_overflow, open_job, wait_for_refresh
-from tests.integration.harness import encode_values
 
 DELTA = {"a": [1, 1], "b": [1]}
 

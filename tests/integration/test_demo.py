@@ -8,7 +8,7 @@ import sys
 import psutil
 import pytest
 
-from rookfl.cluster.processes import identify_process
+from rookfl.system.process.identity import identify_process
 
 
 @pytest.fixture

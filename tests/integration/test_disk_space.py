@@ -12,8 +12,8 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import merge_tables
-from tests.integration.harness import Job, create_config, encode_values, send_request
-from tests.waiting import WAIT_TIMEOUT_SECONDS, wait_until
+from testkit.jobs import Job, create_config, encode_values, send_request
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 
 DELTA = {"a": [1, 1], "b": [1]}
 

@@ -6,14 +6,14 @@ import signal
 
 from rookfl.client import Request
 from rookfl.cluster.local import LOG_FILE
-from tests.integration.harness import (
+from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
     Job,
     create_config,
     encode_values,
     list_update_ids,
 )
-from tests.waiting import wait_until
+from testkit.waiting import wait_until
 
 
 def find_owner(cluster, device):

@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 
 from rookfl.client import AsyncDeviceClient, Outcome, TrainingResult, TransportError
-from rookfl.core.quantization import CODE_BITS
-from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, send_request
+from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
+from rookfl.tensors.quantization import CODE_BITS
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
 
 SCHEMA = {"bias": (3,), "norm.running_mean": (1024,), "weight": (100, 333)}
 

@@ -4,11 +4,11 @@ import aiohttp
 
 from rookfl.coordinator.transitions import create_job
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import VersionRecord
-from rookfl.storage import records
-from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.transactions import Transaction
-from rookfl.storage.versions import VersionIndex
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import records
+from rookfl.storage.state.versions import VersionIndex
 
 
 async def test_history_of_more_than_4_mib_is_read_completely(cluster):

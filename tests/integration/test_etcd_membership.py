@@ -14,13 +14,13 @@ import pytest
 from aiohttp import web
 from msgspec import structs
 
-from rookfl.cluster.etcd_admin import EtcdAdmin, MembershipError
-from rookfl.cluster.etcd_member import EtcdMember
+from rookfl.auth.key_rings import KeyRing
 from rookfl.cluster.local import LocalCluster
-from rookfl.cluster.member_state import MemberDirectory, request_bootstrap
-from rookfl.cluster.witness import WITNESS_PATH, Witness
-from rookfl.protocol.key_rings import KeyRing
-from tests import waiting
+from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
+from rookfl.etcd_supervisor.member import EtcdMember
+from rookfl.etcd_supervisor.member_state import MemberDirectory, request_bootstrap
+from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
+from testkit import waiting
 
 PEER_TOKEN = KeyRing("peer-token")
 TIMEOUT_SECONDS = 90

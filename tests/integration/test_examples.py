@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from rookfl.cluster.secret_files import Secret
+from rookfl.auth.secret_files import Secret
 
 ROOT = Path(__file__).parents[2]
 FLOWER_PYTHON = ROOT / "build/flower/bin/python"

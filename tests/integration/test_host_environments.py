@@ -11,7 +11,7 @@ import pytest
 from aiohttp import test_utils, web
 
 from rookfl.client import AsyncDeviceClient, DeviceClient, HttpTransport, Request, TrainingResult
-from tests.integration.harness import INITIAL_MODEL, encode_values
+from testkit.jobs import INITIAL_MODEL, encode_values
 
 
 @pytest.fixture

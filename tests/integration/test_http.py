@@ -9,8 +9,8 @@ from urllib.parse import urlsplit
 import pytest
 
 from rookfl.client import HttpTransport, TransportError, issue_device_token
-from rookfl.core.tensors import compute_digest
-from tests.integration.harness import (
+from rookfl.tensors import compute_digest
+from testkit.jobs import (
     Job,
     create_config,
     encode_values,

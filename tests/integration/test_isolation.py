@@ -8,13 +8,13 @@ import aiohttp
 import msgspec
 
 from rookfl.coordinator.dashboard.routes import CONTENT_PATH
-from rookfl.storage import records
-from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.transactions import Transaction
-from tests.integration.harness import Job, create_config, list_update_ids, send_request
-from tests.integration.operations import run_rookfl
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import records
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config, list_update_ids, send_request
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration.test_monitoring import scrape_samples, sum_samples
-from tests.waiting import WAIT_TIMEOUT_SECONDS
 
 UPDATE = {"a": [1, 1], "b": [1]}, 1
 

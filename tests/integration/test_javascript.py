@@ -13,10 +13,10 @@ import pytest
 
 from rookfl.client import TrainingResult
 from rookfl.client.training import compute_update
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.encodings import decode_quantized
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, Job, create_config
+from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job, create_config
 
 DRIVER = Path(__file__).with_name("javascript_device.mjs")
 EXAMPLE = Path(__file__).parents[2] / "examples/javascript/device.mjs"

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
+from rookfl.auth.tokens import verify_device_token
 from rookfl.client import RefusalError
-from rookfl.protocol.tokens import verify_device_token
-from tests.integration.harness import (
+from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
     Device,
     Job,

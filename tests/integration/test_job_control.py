@@ -7,8 +7,8 @@ import pytest
 from rookfl.client import RefusalError
 from rookfl.core.config import AverageConfig
 from rookfl.protocol.device import Rejection
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, Device, decode_values, send_request
-from tests.waiting import wait_until
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, Device, decode_values, send_request
+from testkit.waiting import wait_until
 
 
 async def publish_delta(job, value):

@@ -6,10 +6,10 @@ import pytest
 
 from rookfl.client import RefusalError
 from rookfl.cluster.backup import back_up_job, restore_job
-from rookfl.core.tensors import decode_tensors, encode_tensors
-from rookfl.storage.records import LEADER_KEY
-from rookfl.storage.transactions import Transaction
-from tests.integration.harness import INITIAL_MODEL, Job, create_config, encode_values
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.records import LEADER_KEY
+from rookfl.tensors import decode_tensors, encode_tensors
+from testkit.jobs import INITIAL_MODEL, Job, create_config, encode_values
 from tests.integration.test_isolation import connect_store
 from tests.integration.test_state_replica import create_registration
 

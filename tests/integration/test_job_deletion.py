@@ -9,14 +9,14 @@ import pytest
 
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.records import decode_job
+from rookfl.storage.state.records import decode_job
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config, decode_values, encode_values, send_request
+from testkit.waiting import wait_until
 from tests.integration import test_privacy
-from tests.integration.harness import Job, create_config, decode_values, encode_values, send_request
-from tests.integration.operations import run_rookfl
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions, wait_for_blobs
 from tests.integration.test_retention import list_etcd_keys, run_command
 from tests.unit.test_stored_formats import FIXTURE_DIRECTORY, JOB_RECORD
-from tests.waiting import wait_until
 
 
 async def delete_job(job):

@@ -19,8 +19,8 @@ import psutil
 import pytest
 
 from rookfl.cluster.local import LocalCluster
-from rookfl.cluster.processes import identify_process
-from rookfl.cluster.witness import WITNESS_PATH
+from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH
+from rookfl.system.process.identity import identify_process
 
 TIMEOUT_SECONDS = 60
 

@@ -12,10 +12,10 @@ from urllib.parse import urlsplit
 import numpy as np
 import pytest
 
-from rookfl.aggregator.http.connections import MAX_COUNT_PER_DEVICE
-from rookfl.core.tensors import compute_digest
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, encode_values, send_request
-from tests.unit.http_server import read_response
+from rookfl.http_server.connections import MAX_COUNT_PER_DEVICE
+from rookfl.tensors import compute_digest
+from testkit.http_server import read_response
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, encode_values, send_request
 
 # Larger than the socket buffers, so a transfer lasts until the other side reads it.
 LARGE_MODEL = encode_values({"a": np.ones(2**21)})

@@ -8,9 +8,9 @@ import pytest
 
 from rookfl.client import RefusalError, TrainingResult
 from rookfl.core.config import AdamConfig, AdaptiveConfig
-from rookfl.core.tensors import decode_tensors, encode_tensors
 from rookfl.protocol.encodings import encode_quantized
-from tests.integration.harness import encode_values
+from rookfl.tensors import decode_tensors, encode_tensors
+from testkit.jobs import encode_values
 
 
 async def run_rounds(job, train, round_count):

@@ -12,7 +12,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from rookfl.client import issue_device_token
 from rookfl.cluster.local import LOG_FILE
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, send_request
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
 from tests.programs import require_program
 
 ROOT_DIRECTORY = Path(__file__).parents[2]

@@ -13,7 +13,7 @@ from rookfl.client import RefusalError, Response, TrainingResult
 from rookfl.cluster.archive import DirectoryArchive
 from rookfl.protocol import administration, device, operator
 from rookfl.protocol.openapi import format_description
-from tests.integration.harness import Job, create_config, encode_values, send_request
+from testkit.jobs import Job, create_config, encode_values, send_request
 
 DESCRIPTION = json.loads(format_description("test"))
 OPERATIONS = {

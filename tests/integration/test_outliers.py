@@ -13,9 +13,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from rookfl.client import AsyncDeviceClient, Outcome, TrainingResult
-from tests.integration.harness import Job, create_config, encode_values, send_request
-from tests.releases import create_release_prefix
-from tests.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.jobs import Job, create_config, encode_values, send_request
+from testkit.releases import create_release_prefix
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 MODEL = {"w": np.random.default_rng(0).normal(0, 1, 400)}
 DELTA = np.pad(np.full(16, 0.25), (0, 384))

@@ -8,12 +8,12 @@ import numpy as np
 import pytest
 
 from rookfl.cluster.local import LocalCluster
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.tensors import decode_tensors
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.tensors import decode_tensors
+from testkit.jobs import WAIT_TIMEOUT_SECONDS, Device, Job, create_config, send_request
+from testkit.waiting import wait_until
 from tests.integration import crash_points
-from tests.integration.harness import WAIT_TIMEOUT_SECONDS, Device, Job, create_config, send_request
-from tests.waiting import wait_until
 
 SIZE = 5000
 MODEL = {"w": [0] * SIZE}

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from tests.integration.harness import create_config
-from tests.integration.operations import DELTA, DEVICE_COUNT, Deployment
-from tests.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.deployment import DELTA, DEVICE_COUNT, Deployment
+from testkit.jobs import create_config
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 
 async def test_generated_deployment_has_a_floor(tmp_path):

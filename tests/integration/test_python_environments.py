@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from rookfl.cluster.conda_packages import install_conda_packages
-from rookfl.cluster.file_lock import lock_file
+from rookfl.system.conda_packages import install_conda_packages
+from rookfl.system.file_lock import lock_file
 
 ROOT = Path(__file__).parents[2]
 ENVIRONMENTS_DIRECTORY = ROOT / "build" / "environments"

@@ -10,7 +10,7 @@ import pytest
 
 from rookfl.client import Request
 from rookfl.protocol.device import Missing
-from tests.integration.harness import (
+from testkit.jobs import (
     INITIAL_MODEL,
     encode_values,
     iterate_chunks,

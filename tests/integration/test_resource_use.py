@@ -6,8 +6,8 @@ import numpy as np
 import psutil
 import pytest
 
-from rookfl.core.tensors import encode_tensors
-from tests.integration.harness import Device, Job, create_config
+from rookfl.tensors import encode_tensors
+from testkit.jobs import Device, Job, create_config
 
 UPDATE_SIZE = 2**20
 BODY = encode_tensors({"w": np.ones(UPDATE_SIZE // 4, np.float32) / 1024})

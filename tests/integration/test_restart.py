@@ -6,8 +6,8 @@ import signal
 import pytest
 
 from rookfl.core.config import AdamConfig, AverageConfig
-from rookfl.core.rounds import Phase
-from tests.integration.harness import Job, create_config, list_update_ids
+from rookfl.core.records.rounds import Phase
+from testkit.jobs import Job, create_config, list_update_ids
 
 OPTIMIZERS = [AverageConfig(momentum=0.9), AdamConfig()]
 # The mean delta of round r is (2 r + 3 * 6 r) / 4 = 5 r.

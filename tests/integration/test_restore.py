@@ -10,12 +10,12 @@ from rookfl.cluster.backup import back_up_job, expire_blobs, restore_job, write_
 from rookfl.core.config import RetentionConfig
 from rookfl.protocol.administration import Restore
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.records import JOB_PREFIX, decode_job, encode_record
-from rookfl.storage.replica import _TRUNCATION_KEY
-from rookfl.storage.transactions import Transaction
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.records import JOB_PREFIX, decode_job, encode_record
+from rookfl.storage.state.replica import _TRUNCATION_KEY
+from testkit.jobs import Job, create_config, decode_values
 from tests.integration import test_privacy
-from tests.integration.harness import Job, create_config, decode_values
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_retention import list_etcd_keys, run_command

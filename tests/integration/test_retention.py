@@ -14,12 +14,12 @@ from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.salvage import salvage_jobs
 from rookfl.core.config import RetentionConfig
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.transactions import Transaction
-from tests.integration.harness import Job, create_config, decode_values, send_request
-from tests.integration.operations import run_rookfl
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config, decode_values, send_request
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions, wait_for_blobs
-from tests.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 
 
 async def run_command(job, *arguments, expected_code=0):

@@ -12,11 +12,11 @@ import numpy as np
 from rookfl.cluster.backup import read_backup
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import FORMAT_VERSION, JobConfig
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, encode_values
+from testkit.releases import create_release_prefix
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration import released_devices
-from tests.integration.harness import Job, encode_values
-from tests.integration.operations import run_rookfl
-from tests.releases import create_release_prefix
-from tests.waiting import WAIT_TIMEOUT_SECONDS
 
 DEVICE_COUNT = 24
 SETTINGS = {

@@ -7,10 +7,10 @@ import pytest
 
 from rookfl.client import HttpTransport, Outcome, RefusalError, TrainingResult
 from rookfl.core.config import DEFAULT_TRAINING, AdamConfig, JobConfig
-from rookfl.core.rounds import Phase
+from rookfl.core.records.rounds import Phase
 from rookfl.protocol.device import Aborted, Assignment, Missing
-from rookfl.protocol.file_limit import raise_file_limit
-from tests.integration.harness import Device, Job, create_config, encode_values, list_update_ids
+from rookfl.system.process.file_limit import raise_file_limit
+from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids
 
 MODEL = {"w": [100]}
 UPDATE_ID = "0123456789abcdef" * 2

@@ -10,17 +10,18 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from rookfl.auth import key_rings
+from rookfl.auth.certificates import CertificateAuthority
+from rookfl.auth.secret_files import Secret
 from rookfl.client import HttpTransport
-from rookfl.cluster.certificates import CertificateAuthority
-from rookfl.cluster.config import PeerTlsConfig
 from rookfl.cluster.directory import write_certificate
-from rookfl.cluster.etcd_binary import resolve_etcd_binary
-from rookfl.cluster.etcd_process import run_etcd
 from rookfl.cluster.local import LocalCluster, choose_loopback_address
-from rookfl.cluster.secret_files import Secret
-from rookfl.protocol import key_rings
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.process import run_etcd
+from rookfl.node.config import PeerTlsConfig
 from rookfl.protocol.errors import RefusalError
-from tests.integration.harness import (
+from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, Training, run_rookfl
+from testkit.jobs import (
     INITIAL_MODEL,
     WAIT_TIMEOUT_SECONDS,
     Job,
@@ -29,8 +30,7 @@ from tests.integration.harness import (
     encode_values,
     send_request,
 )
-from tests.integration.operations import DELTA, DEVICE_COUNT, Deployment, Training, run_rookfl
-from tests.releases import create_release_prefix
+from testkit.releases import create_release_prefix
 
 RELEASED_COMMITS = ["e2a6589", "e039980"]
 RELEASED_JOB = f"""

@@ -9,7 +9,7 @@ import signal
 import pytest
 
 from rookfl.client import AsyncDeviceClient, Outcome, Response, TrainingResult, TransportError
-from tests.integration.harness import Job, create_config, list_update_ids
+from testkit.jobs import Job, create_config, list_update_ids
 
 
 def add_six(model, settings):

@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 
 from rookfl.client import Outcome, TrainingResult
-from rookfl.core.quantization import CODE_BITS
-from rookfl.core.tensors import encode_tensors
 from rookfl.simulator.language import Language
 from rookfl.simulator.model import SgdSettings, create_model, train_model
+from rookfl.tensors import encode_tensors
+from rookfl.tensors.quantization import CODE_BITS
 
 
 async def complete_round(job, *training_functions):

@@ -12,7 +12,7 @@ from msgspec import structs
 
 from rookfl.client import AsyncDeviceClient, HttpTransport, OperatorClient
 from rookfl.protocol.device import OUTAGES_PATH, Assignment, Missing
-from tests.integration.harness import (
+from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
     Job,
     create_config,

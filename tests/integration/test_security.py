@@ -12,12 +12,12 @@ from urllib.parse import urlsplit
 import aiohttp
 import pytest
 
+from rookfl.auth.secret_files import Secret
 from rookfl.client import HttpTransport, issue_device_token
 from rookfl.cluster.local import LocalCluster
-from rookfl.cluster.secret_files import Secret
-from rookfl.cluster.sessions import create_session
+from rookfl.node.sessions import create_session
 from rookfl.protocol import administration, device, operator
-from tests.integration.harness import Device, Job, create_config, encode_values, send_request
+from testkit.jobs import Device, Job, create_config, encode_values, send_request
 
 DEVICE_ID = "imei-356938035643809"
 # A float32 whose decimal digits and bytes are unlikely to occur by chance.

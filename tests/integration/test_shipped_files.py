@@ -9,18 +9,18 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from rookfl.auth.certificates import CertificateAuthority
 from rookfl.client import HttpTransport
-from rookfl.cluster.certificates import CertificateAuthority
 from rookfl.cluster.local import choose_loopback_address
-from rookfl.cluster.sessions import create_session
-from tests.integration.harness import (
+from rookfl.node.sessions import create_session
+from testkit.deployment import DELTA, Deployment
+from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
     create_config,
     gather_gradually,
     list_update_ids,
     send_request,
 )
-from tests.integration.operations import DELTA, Deployment
 from tests.integration.proxies import (
     DEPLOY_DIRECTORY,
     copy_shipped_file,
@@ -124,7 +124,7 @@ def test_etcd_is_installed_inside_the_cache_directory_of_the_systemd_unit(tmp_pa
     for assignment in [*settings["Environment"].split(), f"HOME={tmp_path}"]:
         monkeypatch.setenv(*assignment.split("="))
     monkeypatch.setenv("PATH", "")
-    script = "from rookfl.cluster.etcd_binary import resolve_etcd_binary as r; print(r())"
+    script = "from rookfl.etcd_supervisor.binary import resolve_etcd_binary as r; print(r())"
     binary = subprocess.check_output([sys.executable, "-c", script], text=True).strip()
     assert b"etcd Version" in subprocess.check_output([binary, "--version"])
     # ProtectSystem=strict makes every other directory read-only.

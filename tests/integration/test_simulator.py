@@ -9,13 +9,13 @@ import psutil
 import pytest
 
 from rookfl.client import HttpTransport, OperatorClient
-from rookfl.cluster.processes import identify_process
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
-from rookfl.core.tensors import decode_tensors, encode_tensors, flatten_tensors, get_schema
+from rookfl.simulator.devices.synthetic_deltas import SyntheticDeltas
 from rookfl.simulator.language import VOCABULARY_SIZE, Language
 from rookfl.simulator.model import compute_accuracies, create_model
-from rookfl.simulator.synthetic_deltas import SyntheticDeltas
-from tests.waiting import wait_until
+from rookfl.system.process.identity import identify_process
+from rookfl.tensors import decode_tensors, encode_tensors, flatten_tensors, get_schema
+from testkit.waiting import wait_until
 
 ROOKFL = [sys.executable, "-m", "rookfl"]
 FAST_SCENARIO = "time_scale = 100\nramp_up_seconds = 10\n"

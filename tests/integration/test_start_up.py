@@ -3,7 +3,7 @@
 import asyncio
 import sys
 
-from tests.integration.harness import INITIAL_MODEL, Job, create_config, decode_values
+from testkit.jobs import INITIAL_MODEL, Job, create_config, decode_values
 
 # Usage: RELEASE_FILE python -m rookfl ARGUMENT...
 RUN_WITH_BLOCKED_COMPILER = """

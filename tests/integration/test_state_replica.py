@@ -5,10 +5,10 @@ import secrets
 
 import pytest
 
-from rookfl.storage import records
-from rookfl.storage.replica import StateReplica
-from rookfl.storage.snapshot import Snapshot, update_snapshot
-from rookfl.storage.transactions import MetadataStore, Transaction
+from rookfl.storage.etcd.transactions import MetadataStore, Transaction
+from rookfl.storage.state import records
+from rookfl.storage.state.replica import StateReplica
+from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from tests.integration.test_isolation import connect_store
 
 

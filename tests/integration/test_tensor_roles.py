@@ -7,10 +7,10 @@ import pytest
 
 from rookfl.client import RefusalError, TrainingResult
 from rookfl.client.training import compute_update
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.role_inference import encode_roles
-from rookfl.core.tensors import decode_tensors, encode_tensors, get_metadata
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.encodings import decode_quantized
+from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
+from rookfl.tensors.role_inference import encode_roles
 
 MODEL = {
     "base": np.random.default_rng(0).standard_normal(2048, np.float32),

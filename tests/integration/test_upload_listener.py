@@ -5,7 +5,7 @@ import signal
 from urllib.parse import urlsplit
 
 from testkit.clusters import add_upload_listeners
-from tests.integration.harness import Job, create_config, send_request
+from testkit.jobs import Job, create_config, send_request
 
 
 async def test_uploads_use_their_own_listener_and_fail_over(create_cluster, transport):

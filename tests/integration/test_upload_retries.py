@@ -9,10 +9,10 @@ from urllib.parse import urljoin
 import pytest
 
 from rookfl.client import Request
-from rookfl.client.transport import TransportError
+from rookfl.client.http.transport import TransportError
 from rookfl.protocol.device import Missing, Receipt
-from tests.integration.harness import encode_values
-from tests.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.jobs import encode_values
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 UPDATE_ID = "a" * 32
 VALUES = {"a": [2, 4], "b": [8]}

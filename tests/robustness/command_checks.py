@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import Manifest
+from rookfl.core.records.manifest import Manifest
 from rookfl.protocol import device as wire
 from tests.robustness.index import HistoryIndex
 from tests.robustness.update_checks import Violations

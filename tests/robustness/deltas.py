@@ -9,7 +9,9 @@ import numpy as np
 import safetensors
 
 from rookfl.core.config import Encoding
-from rookfl.core.tensors import (
+from rookfl.protocol.encodings import decode_quantized, encode_quantized
+from rookfl.simulator.devices.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.tensors import (
     QUANTIZATION_KEY,
     Schema,
     Tensors,
@@ -18,8 +20,6 @@ from rookfl.core.tensors import (
     get_header,
     get_schema,
 )
-from rookfl.protocol.encodings import decode_quantized, encode_quantized
-from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
 from tests.robustness.history import Payload, Run
 
 TIED_TENSORS = ("embedding", "output")

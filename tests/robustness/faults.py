@@ -20,11 +20,11 @@ from typing import Annotated
 
 import typer
 
+from rookfl.auth.secret_files import Secret
 from rookfl.cluster.node_files import SECRETS_DIRECTORY
-from rookfl.cluster.secret_files import Secret
-from rookfl.protocol.config_files import read_config
+from rookfl.system.serialization.config_files import read_config
+from testkit.network import enter_private_namespaces
 from tests.robustness.history import CallCounts, Fault, Finding, HistoryWriter, get_time
-from tests.robustness.network import enter_private_namespaces
 from tests.robustness.nodes import IsolatedCluster
 from tests.robustness.observer import HistoryFollower, sample_memory
 from tests.robustness.rotation import rotate_secrets

@@ -10,8 +10,8 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from rookfl.core.manifest import decode_manifest
-from rookfl.core.rounds import Round
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.rounds import Round
 from rookfl.protocol import device as wire
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, create_simulator_body
 from tests.robustness.history import (

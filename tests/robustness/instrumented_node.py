@@ -14,8 +14,8 @@ import weakref
 from pathlib import Path
 from typing import TextIO
 
-from rookfl.core import kernels
-from rookfl.storage.array_pool import ArrayPool
+from rookfl.aggregator.array_pool import ArrayPool
+from rookfl.core.aggregation import kernels
 
 # Four of these are a finite float32, so no validation refuses them before they reach a sum.
 _POISON_BYTE = 0x3C
@@ -23,28 +23,28 @@ _POISON_BYTE = 0x3C
 # By role, since the other role's modules would slow the start.
 _LOGGED_METHODS = {
     "aggregator": {
-        "moved_upload": "rookfl.aggregator.buffers:PartialBody._move_to_disk",
-        "spilled_upload": "rookfl.aggregator.spill:SpilledBody.read_content",
-        "relayed_model": "rookfl.aggregator.models:ModelService.relay_model",
-        "prefetched_model": "rookfl.aggregator.prefetch:ModelPrefetcher._load_model",
+        "moved_upload": "rookfl.aggregator.uploads.buffers:PartialBody._move_to_disk",
+        "spilled_upload": "rookfl.aggregator.uploads.spill:SpilledBody.read_content",
+        "relayed_model": "rookfl.aggregator.downloads.models:ModelService.relay_model",
+        "prefetched_model": "rookfl.aggregator.downloads.prefetch:ModelPrefetcher._load_model",
     },
     "coordinator": {
-        "sliced_sum": "rookfl.coordinator.reduction:ShardReducer._fetch_slices",
-        "unsliced_sum": "rookfl.coordinator.reduction:ShardReducer._fetch_checkpoints",
+        "sliced_sum": "rookfl.coordinator.leader.reduction:ShardReducer._fetch_slices",
+        "unsliced_sum": "rookfl.coordinator.leader.reduction:ShardReducer._fetch_checkpoints",
     },
 }
 # Synchronous methods of an aggregator, with a condition on the instance and the result.
 _LOGGED_CONDITIONS = {
     "fast_upload_batch": (
-        "rookfl.aggregator.http.bodies:SizedBody._measure_rate",
+        "rookfl.http_server.bodies:SizedBody._measure_rate",
         lambda body, _: body._is_client_fast and body._remaining_size > body._batch_size,
     ),
     "silent_upload": (
-        "rookfl.aggregator.http.stream:Stream._is_client_silent",
+        "rookfl.http_server.stream:Stream._is_client_silent",
         lambda _, is_silent: is_silent,
     ),
     "candidate_release": (
-        "rookfl.aggregator.candidates:CandidatePool._release_displaced",
+        "rookfl.aggregator.checkin.candidates:CandidatePool._release_displaced",
         lambda *_: True,
     ),
 }

@@ -24,15 +24,15 @@ import typer
 import uvloop
 from msgspec import structs
 
+from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
-from rookfl.client.transport import HttpTransport
 from rookfl.core.config import JobConfig
-from rookfl.protocol.config_files import read_config, read_secret, read_table
 from rookfl.protocol.errors import ProtocolError
-from rookfl.protocol.file_limit import raise_file_limit
 from rookfl.protocol.job_config import convert_job_config
-from rookfl.simulator.participation import Target
+from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.scenario import Scenario
+from rookfl.system.process.file_limit import raise_file_limit
+from rookfl.system.serialization.config_files import read_config, read_secret, read_table
 from tests.robustness import hosts
 from tests.robustness.commands import CommandSender
 from tests.robustness.deltas import encode_initial_model, get_run_schema

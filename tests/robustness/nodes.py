@@ -17,15 +17,15 @@ from pathlib import Path
 import aiohttp
 import tomli_w
 
+from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
-from rookfl.client.transport import HttpTransport
 from rookfl.cluster.local import LOG_FILE, LocalCluster
 from rookfl.cluster.node_files import NODE_FILE, NodeAddress, write_cluster_files
-from rookfl.core.rounds import Phase
-from rookfl.protocol.config_files import read_table
+from rookfl.core.records.rounds import Phase
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import BlobId, BlobStore
-from tests.robustness.network import Network
+from rookfl.system.serialization.config_files import read_table
+from testkit.network import Network
 
 _FIRST_PORT = 7000
 _DOMAIN_COUNT = 3

@@ -11,16 +11,16 @@ from typing import get_args
 
 import numpy as np
 
+from rookfl.auth.tokens import issue_device_token
 from rookfl.client.device import AsyncDeviceClient
-from rookfl.client.failover import FailoverClient
+from rookfl.client.http.failover import FailoverClient
 from rookfl.core.config import Encoding
-from rookfl.core.tensors import encode_tensors, split_vector
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import Assignment, Receipt
 from rookfl.protocol.encodings import encode_quantized
 from rookfl.protocol.errors import ErrorCode, ProtocolError
-from rookfl.protocol.tokens import issue_device_token
-from rookfl.simulator.participation import Target
+from rookfl.simulator.devices.participation import Target
+from rookfl.tensors import encode_tensors, split_vector
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, create_metrics, decode_delta
 from tests.robustness.history import Operation, RoundIntent, RoundKind, Run, get_time
 from tests.robustness.recording import Recorder, RecordingTransport

@@ -5,12 +5,12 @@ import functools
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from rookfl.client.failover import FailoverClient
+from rookfl.auth.tokens import issue_device_token
+from rookfl.client.http.failover import FailoverClient
 from rookfl.client.operator import OperatorClient
 from rookfl.protocol.device import LATEST_VERSION_PATH, ModelVersion
 from rookfl.protocol.errors import ProtocolError
-from rookfl.protocol.tokens import issue_device_token
-from rookfl.simulator.participation import Target
+from rookfl.simulator.devices.participation import Target
 from tests.robustness.recording import Recorder, RecordingTransport
 
 

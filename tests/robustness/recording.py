@@ -12,9 +12,9 @@ from typing import Any
 import jwt
 import msgspec
 
-from rookfl.client.transport import Request, Response, Transport, TransportError
-from rookfl.core.tensors import Schema
+from rookfl.client.http.transport import Request, Response, Transport, TransportError
 from rookfl.protocol import device as wire
+from rookfl.tensors import Schema
 from tests.robustness.deltas import describe_payload
 from tests.robustness.history import Exchange, HistoryWriter, Payload, get_time
 

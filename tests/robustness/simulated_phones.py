@@ -3,11 +3,11 @@
 import asyncio
 import logging
 
-from rookfl.protocol.file_limit import raise_file_limit
-from rookfl.simulator.participation import Target
+from rookfl.simulator.devices.participation import Target
+from rookfl.simulator.devices.scheduler import Scheduler
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.scheduler import Scheduler
+from rookfl.system.process.file_limit import raise_file_limit
 from tests.robustness.recording import Recorder, RecordingTransport
 
 logger = logging.getLogger(__name__)

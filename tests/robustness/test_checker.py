@@ -10,17 +10,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from rookfl.cluster.file_lock import lock_file
-from rookfl.core.clipping import compute_unit_scale
+from rookfl.core.aggregation.clipping import compute_unit_scale
+from rookfl.core.aggregation.tensor_scales import expand_tensor_scales
 from rookfl.core.config import Encoding
-from rookfl.core.manifest import decode_manifest, encode_manifest
-from rookfl.core.model_step import apply_mean_delta
-from rookfl.core.optimizers import compute_effective_update_count
-from rookfl.core.outlier_records import OutlierEntry
+from rookfl.core.optimizers.dispatch import compute_effective_update_count
+from rookfl.core.records.manifest import decode_manifest, encode_manifest
+from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.tensor_roles import decode_model
-from rookfl.core.tensor_scales import expand_tensor_scales
-from rookfl.core.tensors import decode_tensors, encode_tensors, get_schema
+from rookfl.core.versions.model_step import apply_mean_delta
 from rookfl.protocol import device as wire
+from rookfl.system.file_lock import lock_file
+from rookfl.tensors import decode_tensors, encode_tensors, get_schema
 from tests.programs import require_program
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, decode_delta

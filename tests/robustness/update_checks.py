@@ -7,14 +7,14 @@ import zlib
 from collections import Counter
 from collections.abc import Iterator
 
-from benchmarks.reference import Noise, ReferenceModel, SentUpdate
-from rookfl.core.manifest import Manifest, UpdateEntry
 from rookfl.core.privacy.mechanism import compute_standard_deviation
 from rookfl.core.privacy.noise import sample_discrete_gaussian
-from rookfl.core.rounds import get_next_cohort_size
-from rookfl.core.tensors import decode_tensors
+from rookfl.core.records.manifest import Manifest, UpdateEntry
+from rookfl.core.records.rounds import get_next_cohort_size
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import CheckIn
+from rookfl.tensors import decode_tensors
+from testkit.reference.aggregation import Noise, ReferenceModel, SentUpdate
 from testkit.workers import map_in_processes
 from tests.robustness.deltas import TIED_TENSORS, decode_delta
 from tests.robustness.history import CallCounts

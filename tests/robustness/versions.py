@@ -3,9 +3,9 @@
 from pathlib import Path
 
 from rookfl.client.operator import OperatorClient
-from rookfl.core.tensors import decode_tensors
-from rookfl.core.verification import VerificationError
+from rookfl.core.versions.verification import VerificationError
 from rookfl.protocol.errors import ProtocolError
+from rookfl.tensors import decode_tensors
 from tests.robustness.history import Finding, HistoryWriter, NoiseKey, write_version
 
 

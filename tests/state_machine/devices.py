@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from rookfl.aggregator.updates import Upload
-from rookfl.core.tensors import compute_digest, encode_tensors
+from rookfl.aggregator.uploads.handler import Upload
 from rookfl.protocol.device import Assignment, CheckIn, Missing, Receipt, Rejection
 from rookfl.protocol.errors import RefusalError, RetryableError
+from rookfl.tensors import compute_digest, encode_tensors
 from tests.state_machine.environment import DEVICE
 
 JOB_ID = "job"

@@ -9,15 +9,15 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from rookfl.aggregator.buffers import UploadBuffers
 from rookfl.aggregator.service import Aggregator
+from rookfl.aggregator.uploads.buffers import UploadBuffers
+from rookfl.auth.key_rings import KeyRing
 from rookfl.coordinator.service import Coordinator
 from rookfl.protocol.errors import ProtocolError, UnavailableError
-from rookfl.protocol.key_rings import KeyRing
-from rookfl.storage import records
 from rookfl.storage.blobs import BlobId
-from rookfl.storage.transactions import Entry, MetadataStore, Reply
-from rookfl.storage.view import ClusterView
+from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply
+from rookfl.storage.state import records
+from rookfl.storage.state.view import ClusterView
 from tests.state_machine.virtual_loop import Process
 
 NODE_TIMEOUT_SECONDS = 2.0

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from rookfl.storage.signals import wait_for_event
+from rookfl.system.notifications import wait_for_event
 from tests.state_machine.environment import DEVICE, ETCD
 
 NODE_FAULTS = ["kill", "pause", "isolate", "block_outbound", "block_inbound", "block_peers", "pair"]

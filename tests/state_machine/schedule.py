@@ -9,14 +9,14 @@ import msgspec
 import numpy as np
 
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import VersionRecord, decode_manifest
-from rookfl.core.rounds import NEXT_PHASES, Phase
-from rookfl.core.tensors import decode_tensors
-from rookfl.core.verification import verify_version
+from rookfl.core.records.manifest import VersionRecord, decode_manifest
+from rookfl.core.records.rounds import NEXT_PHASES, Phase
+from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.errors import ErrorCode, UnavailableError
-from rookfl.storage import records
 from rookfl.storage.blobs import BlobId
-from rookfl.storage.snapshot import decode_snapshot
+from rookfl.storage.state import records
+from rookfl.storage.state.snapshot import decode_snapshot
+from rookfl.tensors import decode_tensors
 from tests.state_machine import faults
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import Environment

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from rookfl.core.tensors import compute_digest
+from rookfl.tensors import compute_digest
 from tests.state_machine.devices import JOB_ID, Device, History
 from tests.state_machine.schedule import DEVICE_COUNT
 from tests.state_machine.test_regressions import run_scenario

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from rookfl.aggregator import shard
-from rookfl.aggregator.updates import Upload
-from rookfl.core.tensors import encode_tensors
+from rookfl.aggregator.shards import shard
+from rookfl.aggregator.uploads.handler import Upload
 from rookfl.protocol.device import CheckIn
+from rookfl.tensors import encode_tensors
 from tests.state_machine import schedule
 from tests.state_machine.devices import JOB_ID, SlowBody
 from tests.state_machine.test_regressions import run_scenario

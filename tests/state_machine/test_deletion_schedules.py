@@ -9,7 +9,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.config import RetentionConfig
-from rookfl.core.verification import verify_version
+from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.device import CheckIn, Pending, Rejection
 from rookfl.protocol.errors import RefusalError, RetryableError
 from tests.state_machine import faults

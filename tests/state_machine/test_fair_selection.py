@@ -7,9 +7,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from rookfl.core import selection
+from rookfl.core.devices import selection
+from rookfl.node import peers
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
-from rookfl.storage import peers
 from tests.state_machine.environment import Connection
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.test_regressions import run_scenario

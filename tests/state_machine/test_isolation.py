@@ -7,13 +7,13 @@ from unittest import mock
 import msgspec
 import pytest
 
-from rookfl.aggregator.resources import _Cache
-from rookfl.aggregator.shard import Shard
-from rookfl.coordinator.driver import JobDriver
-from rookfl.core.rounds import Phase
+from rookfl.aggregator.caches import _Cache
+from rookfl.aggregator.shards.shard import Shard
+from rookfl.coordinator.leader.driver import JobDriver
+from rookfl.core.records.rounds import Phase
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage import records
-from rookfl.storage.snapshot import decode_snapshot
+from rookfl.storage.state import records
+from rookfl.storage.state.snapshot import decode_snapshot
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID, Device, History
 from tests.state_machine.schedule import DEVICE_COUNT, create_job

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from rookfl.core.tensors import compute_digest
-from rookfl.storage import peers
+from rookfl.node import peers
 from rookfl.storage.blobs import BlobId
+from rookfl.tensors import compute_digest
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.test_regressions import run_scenario

@@ -5,10 +5,10 @@ import contextlib
 
 import pytest
 
-from rookfl.coordinator import reduction
-from rookfl.core.rounds import Phase
+from rookfl.coordinator.leader import reduction
+from rookfl.core.records.rounds import Phase
+from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage import peers
 from tests.state_machine.devices import JOB_ID, Device, History
 from tests.state_machine.environment import Connection
 from tests.state_machine.schedule import DEVICE_COUNT, run_schedule

@@ -6,14 +6,14 @@ from unittest import mock
 
 import pytest
 
-from rookfl.aggregator.checkpoints import CheckpointStore
-from rookfl.coordinator import reduction
-from rookfl.core.rounds import Phase
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.coordinator.leader import reduction
+from rookfl.core.records.rounds import Phase
+from rookfl.node import peers
+from rookfl.node.peers import PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage import peers
-from rookfl.storage.peers import PutCheckpoint
-from rookfl.storage.records import get_node_name
+from rookfl.storage.state.records import get_node_name
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection, Environment
 from tests.state_machine.schedule import DEVICE_COUNT, create_job

@@ -5,10 +5,10 @@ import asyncio
 import numpy as np
 import pytest
 
-from rookfl.aggregator.updates import Upload
-from rookfl.core.tensors import encode_tensors
+from rookfl.aggregator.uploads.handler import Upload
 from rookfl.protocol.device import CheckIn
 from rookfl.protocol.errors import RefusalError
+from rookfl.tensors import encode_tensors
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, SlowBody
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.test_regressions import run_scenario

@@ -4,8 +4,8 @@ import dataclasses
 
 import pytest
 
-from rookfl.aggregator.shard import Shard
-from rookfl.storage.view import ClusterView
+from rookfl.aggregator.shards.shard import Shard
+from rookfl.storage.state.view import ClusterView
 from tests.state_machine.devices import JOB_ID
 from tests.state_machine.environment import Environment
 from tests.state_machine.schedule import BLOCKED_JOB_ID, CONFIG, PACED_CONFIG, run_schedule

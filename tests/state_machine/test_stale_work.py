@@ -5,11 +5,11 @@ import asyncio
 import numpy as np
 import pytest
 
-from rookfl.aggregator.updates import Upload
-from rookfl.core.tensors import encode_tensors
+from rookfl.aggregator.uploads.handler import Upload
 from rookfl.protocol.device import CheckIn
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.blobs import BlobId
+from rookfl.tensors import encode_tensors
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History, SlowBody
 from tests.state_machine.environment import ETCD
 from tests.state_machine.schedule import CONFIG, DEVICE_COUNT

@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from rookfl.core.accumulator import Accumulator
-from rookfl.core.manifest import LearningState, decode_manifest
-from rookfl.core.publication import derive_version
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, expand_tensor_scales
+from rookfl.core.records.manifest import LearningState, decode_manifest
 from rookfl.core.tensor_roles import decode_model
-from rookfl.core.tensor_scales import add_tensor_rules, expand_tensor_scales
-from rookfl.core.tensors import get_schema
-from rookfl.core.weighting import create_plan
+from rookfl.core.versions.publication import derive_version
+from rookfl.tensors import get_schema
 
 STRATUM = "en/0"
 

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from rookfl.core import kernels
-from rookfl.protocol.updates import UpdateParser
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation import kernels
 
 
 def decode_delta(delta):

@@ -4,25 +4,25 @@ from collections import Counter
 
 import numpy as np
 
-from rookfl.core import weighting
+from rookfl.core.aggregation import planning
 from rookfl.core.config import JobConfig
-from rookfl.core.evaluation import MetricSummary
-from rookfl.core.manifest import UpdateEntry
+from rookfl.core.records.evaluation import MetricSummary
+from rookfl.core.records.manifest import UpdateEntry
 
 
 class RoundSequence:
     def __init__(self, **settings):
         self.config = JobConfig(**settings)
-        self.state = weighting.create_learning_state(self.config, {"w": np.ones(1, np.float32)})
+        self.state = planning.create_learning_state(self.config, {"w": np.ones(1, np.float32)})
 
     def create_plan(self, invited_counts):
-        return weighting.create_plan(self.config, self.state, invited_counts)
+        return planning.create_plan(self.config, self.state, invited_counts)
 
     def compute_weights(self, invited_counts, arrivals):
         """`arrivals` has a (seconds, stratum) pair per update."""
         plan = self.create_plan(invited_counts)
         return np.array(
-            [weighting.compute_weight(self.config, plan, name, 1, time) for time, name in arrivals]
+            [planning.compute_weight(self.config, plan, name, 1, time) for time, name in arrivals]
         )
 
     def compute_shares(self, invited_counts, update_counts=None):
@@ -43,7 +43,7 @@ class RoundSequence:
         ]
         evaluation = {} if loss is None else {"loss": MetricSummary(loss, len(entries), {})}
         for _ in range(round_count):
-            self.state = weighting.advance_learning_state(
+            self.state = planning.advance_learning_state(
                 self.config, self.state, self.create_plan(invited_counts), entries, evaluation
             )
 

@@ -6,13 +6,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
-from rookfl.core import kernels
-from rookfl.core.accumulator import Accumulator, NonFiniteUpdateError, is_checksum_valid
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation import kernels
+from rookfl.core.aggregation.accumulator import Accumulator, NonFiniteUpdateError, is_checksum_valid
 from rookfl.core.config import MAX_COHORT_SIZE, MAX_CORRECTION_WEIGHT, JobConfig
-from rookfl.core.quantization import CODE_BITS
-from rookfl.core.tensors import flatten_tensors
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
-from rookfl.protocol.updates import UpdateParser
+from rookfl.tensors import flatten_tensors
+from rookfl.tensors.quantization import CODE_BITS
 from tests.unit.builders import STRATUM, add_update, create_test_plan
 
 FINITE_FLOATS = st.floats(width=32, allow_nan=False, allow_infinity=False)

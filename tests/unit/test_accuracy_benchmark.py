@@ -7,10 +7,10 @@ from benchmarks.accuracy.cases import CASES
 from benchmarks.accuracy.in_process import InProcessJob
 from benchmarks.accuracy.metrics import summarize_run
 from benchmarks.accuracy.recipes import create_default_recipe
-from rookfl.core.tensors import flatten_tensors, get_schema
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
+from rookfl.tensors import flatten_tensors, get_schema
 from testkit.codecs import Codec
 from testkit.virtual_job import Attempt
 

@@ -5,12 +5,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.reference_optimizers import compute_reference_step
 from rookfl.core.config import AdaptiveConfig, WhitenedConfig
 from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers import compute_step, create_optimizer
-from rookfl.core.tensors import flatten_tensors, get_schema
+from rookfl.core.optimizers.dispatch import compute_step, create_optimizer
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.tensors import flatten_tensors, get_schema
+from testkit.reference.optimizers import compute_reference_step
 
 SHAPES = st.sampled_from([(), (0, 3), (7,), (1, 9), (5, 3), (3, 40), (4, 3, 2, 2), (90, 70)])
 

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
-from rookfl.cluster import reload
-from rookfl.protocol.config_files import ConfigError
+from rookfl.node import reload
+from rookfl.system.serialization.config_files import ConfigError
+from testkit.waiting import wait_until
 from tests.unit.test_deployment import generate_files
-from tests.waiting import wait_until
 
 
 async def test_invalid_file_is_ignored_until_it_is_valid(tmp_path, monkeypatch, caplog):

@@ -11,15 +11,15 @@ import time
 
 import pytest
 
-from rookfl.aggregator.http import handshakes
-from rookfl.aggregator.http import server as server_module
-from rookfl.aggregator.http.connections import MAX_COUNT_PER_DEVICE
-from rookfl.aggregator.http.messages import create_json_response
-from rookfl.aggregator.http.scheduler import Scheduler
-from rookfl.aggregator.http.tls import TlsStream
-from rookfl.cluster.config import TlsConfig
-from tests.unit.http_server import HOST, read_response, start_server
-from tests.waiting import wait_until
+from rookfl.http_server import handshakes
+from rookfl.http_server import server as server_module
+from rookfl.http_server.connections import MAX_COUNT_PER_DEVICE
+from rookfl.http_server.messages import create_json_response
+from rookfl.http_server.scheduler import Scheduler
+from rookfl.http_server.tls import TlsStream
+from rookfl.node.config import TlsConfig
+from testkit.http_server import HOST, read_response, start_server
+from testkit.waiting import wait_until
 
 
 async def handle_request(request):

@@ -5,9 +5,9 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.storage import array_pool
-from rookfl.storage.array_pool import ArrayPool
-from tests.waiting import wait_until
+from rookfl.aggregator import array_pool
+from rookfl.aggregator.array_pool import ArrayPool
+from testkit.waiting import wait_until
 
 
 @given(st.lists(st.tuples(st.integers(0, 300), st.booleans()), max_size=40))

@@ -10,9 +10,9 @@ from rookfl.coordinator.dashboard.archive import (
     AttemptRecord,
 )
 from rookfl.coordinator.dashboard.attempts import compute_stage_seconds
-from rookfl.core.rounds import Phase, Round
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.node.monitoring.activity import Attempt
 from rookfl.protocol.errors import UnavailableError
-from rookfl.server.activity import Attempt
 from tests.unit.test_dashboard_records import ATTEMPTS, create_event
 
 

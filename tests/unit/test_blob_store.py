@@ -1,7 +1,7 @@
 import pytest
 
-from rookfl.core.tensors import compute_digest
 from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.tensors import compute_digest
 
 
 def write_blob(store, version, content):

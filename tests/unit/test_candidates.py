@@ -1,6 +1,6 @@
 import asyncio
 
-from rookfl.aggregator.candidates import CandidatePool
+from rookfl.aggregator.checkin.candidates import CandidatePool
 
 
 async def add_candidates(pool, ranks):

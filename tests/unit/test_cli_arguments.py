@@ -7,8 +7,8 @@ import typer
 from hypothesis import given
 from hypothesis import strategies as st
 
+from rookfl.cli.common.options import CommandError
 from rookfl.cli.job.assignments import parse_assignment
-from rookfl.cli.options import CommandError
 from rookfl.cli.simulate import parse_process_range
 from rookfl.cli.verify import parse_version_range
 

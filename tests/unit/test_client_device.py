@@ -21,9 +21,8 @@ from rookfl.client import (
     TrainingResult,
     TransportError,
 )
-from rookfl.client.outages import DeadNodeError
-from rookfl.client.responses import parse_error_response
-from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors
+from rookfl.client.http.outages import DeadNodeError
+from rookfl.client.http.responses import parse_error_response
 from rookfl.protocol.device import (
     Aborted,
     Assignment,
@@ -35,6 +34,7 @@ from rookfl.protocol.device import (
     RetryWindow,
 )
 from rookfl.protocol.errors import ErrorReply
+from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 
 MODEL_CONTENT = encode_tensors({"w": np.array([1, 2], np.float32)})
 MODEL = ModelVersion(5, compute_digest(MODEL_CONTENT), len(MODEL_CONTENT), "http://a/model")

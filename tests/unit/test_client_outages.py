@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from rookfl.client import AsyncDeviceClient, Response, TransportError
-from rookfl.client.outages import DeadNodeError, Watch, watch_request
+from rookfl.client.http.outages import DeadNodeError, Watch, watch_request
 from rookfl.protocol.device import Outages, Pending
 
 ENTRY_URLS = ["http://a", "http://b", "http://c", "http://d"]

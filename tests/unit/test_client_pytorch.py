@@ -15,10 +15,10 @@ from rookfl.client.pytorch import (
     load_module,
     save_module,
 )
-from rookfl.client.pytorch_names import match_names
-from rookfl.core.model_import import import_model
-from rookfl.core.role_inference import decode_roles
-from rookfl.core.tensors import get_metadata
+from rookfl.client.pytorch.names import match_names
+from rookfl.tensors import get_metadata
+from rookfl.tensors.model_import import import_model
+from rookfl.tensors.role_inference import decode_roles
 
 
 def create_module(dtype=torch.float32):

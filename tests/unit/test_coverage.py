@@ -1,10 +1,10 @@
 import pytest
 
-from rookfl.core import rounds
 from rookfl.core.config import JobConfig
-from rookfl.core.coverage import ArrivalHistory
-from rookfl.core.manifest import RoundPlan, StratumPlan
-from rookfl.core.rounds import Phase, Progress, Round
+from rookfl.core.records import rounds
+from rookfl.core.records.manifest import RoundPlan, StratumPlan
+from rookfl.core.records.rounds import Phase, Progress, Round
+from rookfl.core.rounds.close_rule import ArrivalHistory
 
 CONFIG = JobConfig()
 OPEN_ROUND = Round(1, Phase.OPEN, 0.0, deadline=150.0, invited_count=6000)

@@ -13,20 +13,20 @@ from cryptography import x509
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.cluster.certificates import read_hosts
-from rookfl.cluster.config import ListenerConfig
+from rookfl.auth import key_rings
+from rookfl.auth.certificates import read_hosts
+from rookfl.auth.key_rings import FileKeyRing, derive_key
+from rookfl.auth.secret_files import Secret, load_key_ring
 from rookfl.cluster.directory import ClusterDirectory
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.etcd_binary import resolve_member_binary
 from rookfl.cluster.inventory import Inventory, write_deployment
 from rookfl.cluster.rotation import SecretRotation
-from rookfl.cluster.secret_files import Secret, load_key_ring
 from rookfl.core.config import merge_tables
-from rookfl.protocol import key_rings
-from rookfl.protocol.config_files import ConfigError, read_config
-from rookfl.protocol.key_rings import FileKeyRing, derive_key
-from rookfl.server.listener import open_listener
-from rookfl.server.log_file import MAX_LOG_BYTES
+from rookfl.etcd_supervisor.binary import resolve_member_binary
+from rookfl.node.config import ListenerConfig
+from rookfl.node.listener import open_listener
+from rookfl.node.monitoring.log_file import MAX_LOG_BYTES
+from rookfl.system.errors import ClusterError
+from rookfl.system.serialization.config_files import ConfigError, read_config
 
 INVENTORY = {
     "coordinators": {f"c{index}": {"host": f"192.0.2.{index}"} for index in (1, 2, 3)},
@@ -214,7 +214,7 @@ def test_key_ring_survives_bad_files(tmp_path, monkeypatch, caplog):
 def test_log_file_is_rotated(tmp_path):
     script = f"""
 import pathlib, sys, time
-from rookfl.server.log_file import redirect_stderr
+from rookfl.node.monitoring.log_file import redirect_stderr
 path = pathlib.Path(sys.argv[1])
 redirect_stderr(path)
 print("x" * {MAX_LOG_BYTES}, file=sys.stderr)

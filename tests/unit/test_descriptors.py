@@ -4,7 +4,7 @@ import sys
 
 READ_TABLE_SIZE = """
 import re
-from rookfl.server.descriptors import prepare_descriptors
+from rookfl.system.process.descriptors import prepare_descriptors
 
 prepare_descriptors()
 print(re.search(r"FDSize:(.*)", open("/proc/self/status").read())[1])

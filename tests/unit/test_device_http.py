@@ -17,15 +17,15 @@ import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.aggregator.http import bodies
-from rookfl.aggregator.http import server as server_module
-from rookfl.aggregator.http import stream as stream_module
-from rookfl.aggregator.http.bodies import read_body
-from rookfl.aggregator.http.messages import Response, create_json_response
 from rookfl.client import HttpTransport, Request
-from rookfl.client import transport as transport_module
-from tests.unit.http_server import HOST, read_response, start_server
-from tests.waiting import wait_until
+from rookfl.client.http import transport as transport_module
+from rookfl.http_server import bodies
+from rookfl.http_server import server as server_module
+from rookfl.http_server import stream as stream_module
+from rookfl.http_server.bodies import read_body
+from rookfl.http_server.messages import Response, create_json_response
+from testkit.http_server import HOST, read_response, start_server
+from testkit.waiting import wait_until
 
 MAX_SIZE = 2**20
 TCP_RTO_MAX_MS = 44
@@ -263,7 +263,7 @@ async def test_both_ends_limit_the_retransmission_timeout_until_the_close(monkey
 
 
 async def test_kernel_may_lack_the_retransmission_limit(monkeypatch):
-    monkeypatch.setattr("rookfl.protocol.retransmission._TCP_RTO_MAX_MS", 9999)
+    monkeypatch.setattr("rookfl.system.retransmission._TCP_RTO_MAX_MS", 9999)
     async with (
         start_server(handle_request) as server,
         HttpTransport() as transport,

@@ -13,12 +13,12 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from rookfl.aggregator.http import stream as stream_module
-from rookfl.aggregator.http.bodies import read_body
-from rookfl.aggregator.http.messages import create_json_response
-from tests.unit import http_server
-from tests.unit.http_server import HOST, read_response, start_server
-from tests.waiting import wait_until
+from rookfl.http_server import stream as stream_module
+from rookfl.http_server.bodies import read_body
+from rookfl.http_server.messages import create_json_response
+from testkit import http_server
+from testkit.http_server import HOST, read_response, start_server
+from testkit.waiting import wait_until
 
 
 async def handle_request(request):

@@ -8,9 +8,9 @@ import typer
 from msgspec import inspect
 
 from rookfl.cli.main import app
-from rookfl.cluster.config import AggregatorConfig, CoordinatorConfig
 from rookfl.cluster.inventory import Inventory
 from rookfl.core.config import MANAGED_KEYS, JobConfig
+from rookfl.node.config import AggregatorConfig, CoordinatorConfig
 from rookfl.protocol.errors import HTTP_STATUSES
 from rookfl.simulator.scenario import Scenario
 

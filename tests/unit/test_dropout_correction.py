@@ -3,9 +3,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.core.accumulator import Accumulator
+from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
-from rookfl.core.privacy.config import PrivacyConfig
+from rookfl.core.settings.privacy import PrivacyConfig
 from tests.unit.builders import add_update
 from tests.unit.round_sequence import RoundSequence, list_arrivals, spread_arrivals
 

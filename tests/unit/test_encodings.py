@@ -12,24 +12,24 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import arrays
 
+from rookfl.core.aggregation.kernels import create_encoded_delta
 from rookfl.core.config import JobConfig
-from rookfl.core.kernels import create_encoded_delta
-from rookfl.core.quantization import CODE_BITS, dequantize_values, quantize_values
 from rookfl.core.tensor_roles import resolve_roles
-from rookfl.core.tensors import (
-    QUANTIZATION_KEY,
-    compute_digest,
-    decode_tensors,
-    flatten_tensors,
-    get_schema,
-)
 from rookfl.protocol.encodings import (
     decode_quantized,
     encode_quantized,
     find_exact_tensors,
 )
 from rookfl.protocol.errors import RefusalError
-from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.simulator.devices.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.tensors import (
+    QUANTIZATION_KEY,
+    compute_digest,
+    decode_tensors,
+    flatten_tensors,
+    get_schema,
+)
+from rookfl.tensors.quantization import CODE_BITS, dequantize_values, quantize_values
 from tests.unit.decoding import decode_delta, decode_update
 
 MAX_CODES = {"int8": 127, "int4": 7, "int2": 1}

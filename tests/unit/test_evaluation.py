@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.core.config import JobConfig
-from rookfl.core.evaluation import add_metric_sums, create_metric_sums, summarize_metrics
+from rookfl.core.records.evaluation import add_metric_sums, create_metric_sums, summarize_metrics
 
 CONFIG = JobConfig(metrics={"score": (-2.0, 6.0)}, min_metric_group_size=3)
 REPORTS = st.lists(

@@ -13,9 +13,9 @@ from benchmarks.generality.dataset import HeldOutSet, get_dataset
 from benchmarks.generality.runs import Run
 from benchmarks.generality.task import CaseTask, count_steps, iterate_batches, train_models
 from benchmarks.generality.variants import FaultyTask, OracleTask
-from rookfl.core.tensors import flatten_tensors
 from rookfl.simulator.model import SgdSettings
 from rookfl.simulator.scenario import Scenario
+from rookfl.tensors import flatten_tensors
 
 (CASE,) = generate_cases(1, ["slow-text-2-*"])
 CASE = replace(CASE, scenario=replace(CASE.scenario, population_size=2000, available_count=2000))

@@ -5,9 +5,9 @@ from hypothesis import strategies as st
 
 from rookfl.cli.job.control import list_warnings
 from rookfl.core.config import AdamConfig, AdaptiveConfig, JobConfig, merge_config
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.protocol.config_files import ConfigError, read_config
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.job_config import change_job_config, convert_job_config
+from rookfl.system.serialization.config_files import ConfigError, read_config
 
 VALUES = st.recursive(
     st.integers() | st.floats() | st.booleans() | st.sampled_from(["", "adam", "plugin", "int8"]),

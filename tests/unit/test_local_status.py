@@ -1,6 +1,6 @@
-from rookfl.core.blocking import format_reason
-from rookfl.storage import records
-from rookfl.storage.local_status import LocalStatus
+from rookfl.core.rounds.blocking import format_reason
+from rookfl.storage.state import records
+from rookfl.storage.state.local_status import LocalStatus
 
 
 def test_heartbeats_are_bounded_and_list_every_job_in_turn():

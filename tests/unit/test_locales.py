@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.core.locales import DECLARED_LOCALE_PATTERN, get_language, normalize_locale
+from rookfl.core.devices.locales import DECLARED_LOCALE_PATTERN, get_language, normalize_locale
 from rookfl.protocol.device import CheckIn
 
 SPELLINGS = {

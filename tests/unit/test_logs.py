@@ -11,8 +11,8 @@ import uvloop
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.cluster.certificates import CertificateAuthority
-from rookfl.server import logs
+from rookfl.auth.certificates import CertificateAuthority
+from rookfl.node.monitoring import logs
 
 
 def create_record(message="text", line=1, name="rookfl.test", exc_info=None):

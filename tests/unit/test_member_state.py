@@ -9,12 +9,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.etcd_binary import resolve_etcd_binary
-from rookfl.cluster.etcd_process import ExitCause, classify_output_line
 from rookfl.cluster.local import LocalCluster
-from rookfl.cluster.member_state import MemberDirectory, MemberState, request_bootstrap
-from rookfl.cluster.witness import Witness
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState, request_bootstrap
+from rookfl.etcd_supervisor.process import ExitCause, classify_output_line
+from rookfl.etcd_supervisor.rollback_detection import Witness
+from rookfl.system.errors import ClusterError
 
 NAME = "coordinator-0"
 

@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from rookfl.aggregator.http.memory_files import get_memory_file
+from rookfl.http_server.memory_files import get_memory_file
 
 
 def test_file_is_shared_while_in_use_and_closed_afterward():

@@ -8,12 +8,12 @@ from msgspec import structs
 
 from rookfl.coordinator import transitions
 from rookfl.core.config import FORMAT_VERSION, AdamConfig, JobConfig
-from rookfl.core.manifest import VersionRecord
-from rookfl.core.migrations import downgrade_config
-from rookfl.core.privacy.config import PrivacyAccount, PrivacyConfig
-from rookfl.core.rounds import Phase, advance_round
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.migrations import downgrade_config
+from rookfl.core.records.rounds import Phase, advance_round
+from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 from rookfl.protocol.job_config import change_job_config, convert_job_config
-from rookfl.storage.records import decode_job, encode_record
+from rookfl.storage.state.records import decode_job, encode_record
 
 PRIVACY = PrivacyConfig(epsilon=5, delta=1e-8)
 CONFIGS = [

@@ -9,8 +9,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.client.model_files import read_model_file
-from rookfl.core.model_import import MAX_TENSOR_COUNT, import_model
-from rookfl.core.tensors import InvalidModelError, encode_tensors, get_metadata
+from rookfl.tensors import InvalidModelError, encode_tensors, get_metadata
+from rookfl.tensors.model_import import MAX_TENSOR_COUNT, import_model
 
 MODEL = {"a": np.arange(6, dtype=np.float32).reshape(2, 3), "b": np.array(7)}
 SHARDS = {"a": "model-00001-of-00002.safetensors", "b": "model-00002-of-00002.safetensors"}

@@ -6,9 +6,9 @@ from hypothesis import strategies as st
 from hypothesis.extra import numpy as numpy_strategies
 
 from rookfl.core.config import JobConfig
-from rookfl.core.model_import import import_model
 from rookfl.core.tensor_roles import check_roles
-from rookfl.core.tensors import InvalidModelError, encode_tensors
+from rookfl.tensors import InvalidModelError, encode_tensors
+from rookfl.tensors.model_import import import_model
 
 SHAPES = numpy_strategies.array_shapes(min_dims=0, max_side=3)
 FLOAT_TENSORS = numpy_strategies.arrays(

@@ -8,12 +8,16 @@ import tomllib
 import pytest
 import tomli_w
 
-from rookfl.cli.options import CommandError, resolve_device_connection, resolve_operator_connection
-from rookfl.cluster.config import AggregatorConfig, CoordinatorConfig
-from rookfl.cluster.errors import ClusterError
+from rookfl.cli.common.options import (
+    CommandError,
+    resolve_device_connection,
+    resolve_operator_connection,
+)
 from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.node_files import NodeAddress, write_cluster_files
-from rookfl.protocol.config_files import ConfigError, read_config
+from rookfl.node.config import AggregatorConfig, CoordinatorConfig
+from rookfl.system.errors import ClusterError
+from rookfl.system.serialization.config_files import ConfigError, read_config
 
 
 def edit_node_file(cluster, name, dotted_key, value):

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from rookfl.core import kernels
-from rookfl.server.compilation import compile_durably
+from rookfl.core.aggregation import kernels
+from rookfl.system.jit.compilation import compile_durably
 
 PROGRAM = """
 from rookfl.core import lazy_numba

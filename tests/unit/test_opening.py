@@ -2,10 +2,10 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.core import blocking, opening
 from rookfl.core.config import JobConfig
-from rookfl.core.migrations import downgrade_config
-from rookfl.core.rounds import Phase, Round
+from rookfl.core.records.migrations import downgrade_config
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.rounds import blocking, opening
 
 CONFIG = JobConfig(cohort_size=6, quorum=3, selection_window_seconds=1)
 

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from rookfl.core.config import AdaptiveConfig, JobConfig
-from rookfl.core.evaluation import MetricSummary
-from rookfl.core.manifest import decode_manifest
-from rookfl.core.migrations import downgrade_config, upgrade_config
-from rookfl.core.optimizers import compute_step
-from rookfl.core.publication import create_initial_version, derive_rollback
-from rookfl.core.tensors import decode_tensors, flatten_tensors
-from rookfl.core.verification import verify_version
+from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.records.evaluation import MetricSummary
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.versions.publication import create_initial_version, derive_rollback
+from rookfl.core.versions.verification import verify_version
+from rookfl.tensors import decode_tensors, flatten_tensors
 from tests.unit.builders import publish_updates
 
 WORD_COUNT = 24

@@ -5,10 +5,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from benchmarks.reference_optimizers import compute_reference_step
 from rookfl.core.config import AdamConfig, JobConfig, PluginConfig, YogiConfig
 from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.optimizers import compute_effective_update_count, compute_step, is_state_compatible
+from rookfl.core.optimizers.dispatch import (
+    compute_effective_update_count,
+    compute_step,
+    is_state_compatible,
+)
+from testkit.reference.optimizers import compute_reference_step
 
 
 @given(st.sampled_from([AdamConfig(), YogiConfig()]), st.integers(0, 2**32))

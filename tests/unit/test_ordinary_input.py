@@ -8,18 +8,18 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.cluster.inventory import Inventory
-from rookfl.protocol.config_files import (
+from rookfl.protocol.device import CheckIn
+from rookfl.protocol.errors import RefusalError
+from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.messages import decode_message
+from rookfl.simulator.scenario import Scenario
+from rookfl.system.serialization.config_files import (
     MAX_FILE_LENGTH,
     ConfigError,
     convert_config,
     read_config,
     read_table,
 )
-from rookfl.protocol.device import CheckIn
-from rookfl.protocol.errors import RefusalError
-from rookfl.protocol.job_config import convert_job_config
-from rookfl.protocol.json_input import decode_message
-from rookfl.simulator.scenario import Scenario
 
 JSON_VALUES = st.recursive(
     st.none() | st.booleans() | st.integers() | st.floats() | st.text(max_size=3),

@@ -6,27 +6,36 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import structs
 
-from rookfl.coordinator.outlier_metrics import LABEL_EXPIRY_SECONDS, MAX_LABEL_COUNT, OutlierMetrics
-from rookfl.core.accumulator import Accumulator
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.coordinator.monitoring.outlier_metrics import (
+    LABEL_EXPIRY_SECONDS,
+    MAX_LABEL_COUNT,
+    OutlierMetrics,
+)
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.kernels import wrap_vector
+from rookfl.core.aggregation.outliers import (
+    BaseVector,
+    choose_relaxation,
+    create_base_vector,
+    measure_update,
+)
+from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.config import AverageConfig, JobConfig
-from rookfl.core.kernels import wrap_vector
-from rookfl.core.manifest import decode_manifest, encode_manifest
-from rookfl.core.outlier_records import (
+from rookfl.core.records.manifest import decode_manifest, encode_manifest
+from rookfl.core.records.outliers import (
     MAX_APP_VERSION_COUNT,
     OutlierCount,
     count_outliers,
     merge_outlier_counts,
     sum_outlier_counts,
 )
-from rookfl.core.outliers import BaseVector, choose_relaxation, create_base_vector, measure_update
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.publication import create_initial_version, derive_rollback, derive_version
-from rookfl.core.rounds import Phase, Round
-from rookfl.core.tensors import compute_digest, decode_tensors, flatten_tensors, get_schema
-from rookfl.core.verification import VerificationError, verify_version
-from rookfl.core.weighting import create_plan
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.versions.publication import create_initial_version, derive_rollback, derive_version
+from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
-from rookfl.protocol.updates import UpdateParser
+from rookfl.tensors import compute_digest, decode_tensors, flatten_tensors, get_schema
 from tests.unit.builders import STRATUM
 
 VALUE_COUNT = 1000

@@ -7,9 +7,9 @@ from aiohttp import test_utils, web
 from hypothesis import given
 from hypothesis import strategies as st
 
+from rookfl.auth.key_rings import KeyRing
+from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
-from rookfl.protocol.key_rings import KeyRing
-from rookfl.storage import peers
 from rookfl.storage.blobs import BlobId
 
 

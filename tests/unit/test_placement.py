@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from rookfl.aggregator.checkpoints import CheckpointStore
-from rookfl.storage.events import SnapshotEvents
-from rookfl.storage.records import Heartbeat, Node, ShardHead
-from rookfl.storage.snapshot import Snapshot
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.storage.state.events import SnapshotEvents
+from rookfl.storage.state.records import Heartbeat, Node, ShardHead
+from rookfl.storage.state.snapshot import Snapshot
 
 
 def create_snapshot(domains, dead_names=()):

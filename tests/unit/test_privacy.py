@@ -10,24 +10,29 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from rookfl.core import tensors
-from rookfl.core.accumulator import Accumulator
-from rookfl.core.manifest import LearningState, StratumHistory, decode_manifest, encode_manifest
+from rookfl import tensors
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.privacy import accounting, correlation, mechanism, noise
-from rookfl.core.privacy.config import PrivacyConfig
 from rookfl.core.privacy.plan import compute_max_contribution
-from rookfl.core.publication import (
+from rookfl.core.records.manifest import (
+    LearningState,
+    StratumHistory,
+    decode_manifest,
+    encode_manifest,
+)
+from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.versions.publication import (
     InvalidRoundError,
     create_initial_version,
     derive_rollback,
     derive_version,
 )
-from rookfl.core.selection import compute_pseudonym
-from rookfl.core.verification import VerificationError, verify_version
-from rookfl.core.weighting import create_plan
-from rookfl.protocol.config_files import ConfigError
+from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.job_config import convert_job_config
-from rookfl.protocol.updates import UpdateParser
+from rookfl.system.serialization.config_files import ConfigError
 
 KEY = bytes(range(32))
 BUDGET = {"epsilon": 5, "delta": 1e-8}

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from rookfl.core import rounds
 from rookfl.core.config import JobConfig
+from rookfl.core.records import rounds
 from testkit.timeline import find_close_time
 from tests.unit.round_sequence import RoundSequence, spread_arrivals
 

@@ -7,13 +7,13 @@ import weakref
 
 import pytest
 
-from rookfl.server import memory
-from tests.unit.http_server import start_server
-from tests.waiting import wait_until
+from rookfl.system.process import memory
+from testkit.http_server import start_server
+from testkit.waiting import wait_until
 
 MEASURE_RETAINED_SIZE = """
 import psutil
-from rookfl.server.memory import configure_allocator
+from rookfl.system.process.memory import configure_allocator
 
 configure_allocator()
 model_size = 8 * 2**20

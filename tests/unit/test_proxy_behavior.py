@@ -6,12 +6,12 @@ import socket
 import pytest
 from aiohttp import test_utils, web
 
-from rookfl.aggregator.http import connections, stream
-from rookfl.aggregator.http import server as server_module
-from rookfl.server import http_protocol
-from tests.unit.http_server import HOST, read_response, start_server
+from rookfl.http_server import connections, stream
+from rookfl.http_server import server as server_module
+from rookfl.node import http_protocol
+from testkit.http_server import HOST, read_response, start_server
+from testkit.waiting import wait_until
 from tests.unit.test_device_http import LARGE_CONTENT, build_request, get_digest, handle_request
-from tests.waiting import wait_until
 
 
 def exchange_half_closed(server, request):

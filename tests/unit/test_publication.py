@@ -5,10 +5,14 @@ from hypothesis import strategies as st
 from msgspec import structs
 
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
-from rookfl.core.manifest import decode_manifest, encode_manifest
-from rookfl.core.publication import InvalidRoundError, create_initial_version, derive_rollback
-from rookfl.core.tensors import compute_digest, decode_tensors, encode_tensors
-from rookfl.core.verification import VerificationError, verify_version
+from rookfl.core.records.manifest import decode_manifest, encode_manifest
+from rookfl.core.versions.publication import (
+    InvalidRoundError,
+    create_initial_version,
+    derive_rollback,
+)
+from rookfl.core.versions.verification import VerificationError, verify_version
+from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from tests.unit.builders import publish_updates
 
 UPDATES = [([2.0, -1.0], 1), ([6.0, 0.5], 3), ([1.0, 0.25], 4)]

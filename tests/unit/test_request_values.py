@@ -10,9 +10,9 @@ from hypothesis import example, given
 from hypothesis import strategies as st
 
 from rookfl.aggregator.routes import _parse_metrics, _parse_range
+from rookfl.node.listener import parse_bearer_token, parse_integer
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import parse_job_id
-from rookfl.server.listener import parse_bearer_token, parse_integer
 
 ENTITY_TAG = '"digest"'
 OFFSETS = st.integers(0, 30)

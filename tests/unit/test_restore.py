@@ -5,14 +5,14 @@ import pytest
 
 from rookfl.cluster.backup import write_backup
 from rookfl.coordinator import transitions
-from rookfl.coordinator.administration import _create_restored_job
+from rookfl.coordinator.api.administration import _create_restored_job
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import decode_manifest
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.publication import create_initial_version, derive_rollback
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.protocol.administration import JobBackup, Restore
-from rookfl.storage.records import encode_record
-from rookfl.storage.tombstones import Tombstone
+from rookfl.storage.state.records import encode_record
+from rookfl.storage.state.tombstones import Tombstone
 
 NEW_SALT = "1" * 32
 

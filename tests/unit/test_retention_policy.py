@@ -7,14 +7,14 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.config import JobConfig
-from rookfl.core.forecast import JobUsage, VersionSizes, estimate_seconds_until_full
-from rookfl.core.retention import (
+from rookfl.core.settings.retention import (
     RetainedBlobs,
     RetentionConfig,
     apply_policy,
     list_thinned_versions,
     prune_models,
 )
+from rookfl.core.versions.forecast import JobUsage, VersionSizes, estimate_seconds_until_full
 
 POLICIES = st.builds(RetentionConfig, st.integers(4, 40), st.integers(0, 8))
 

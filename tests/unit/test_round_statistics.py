@@ -1,7 +1,7 @@
 import pytest
 
-from rookfl.core.manifest import RoundPlan, StratumPlan, UpdateEntry
-from rookfl.core.round_statistics import StratumStatistics, compute_round_statistics
+from rookfl.core.records.manifest import RoundPlan, StratumPlan, UpdateEntry
+from rookfl.core.weighting.round_statistics import StratumStatistics, compute_round_statistics
 
 
 def test_rates_and_effective_sample_size_follow_from_the_entries():

@@ -2,9 +2,9 @@ import itertools
 
 import pytest
 
-from rookfl.core import rounds
 from rookfl.core.config import JobConfig
-from rookfl.core.rounds import Phase, Progress, Round
+from rookfl.core.records import rounds
+from rookfl.core.records.rounds import Phase, Progress, Round
 
 CONFIG = JobConfig()
 OPEN_ROUND = Round(1, Phase.OPEN, 0.0, deadline=150.0, invited_count=6000, shard_count=3)

@@ -3,7 +3,7 @@ from collections import Counter
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.core import selection
+from rookfl.core.devices import selection
 
 KEY = b"k" * 32
 

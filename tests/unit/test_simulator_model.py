@@ -1,7 +1,6 @@
 import numpy as np
 import pytest
 
-from rookfl.core.tensors import count_parameters, flatten_tensors, get_schema
 from rookfl.simulator.language import Language
 from rookfl.simulator.model import (
     IncompatibleJobError,
@@ -14,6 +13,7 @@ from rookfl.simulator.model import (
     parse_sgd_settings,
     train_model,
 )
+from rookfl.tensors import count_parameters, flatten_tensors, get_schema
 
 LANGUAGE = Language(seed=1)
 

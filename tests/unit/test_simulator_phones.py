@@ -10,14 +10,14 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
-from rookfl.client.transport import HttpTransport
-from rookfl.core.tensors import compute_digest, encode_tensors
+from rookfl.auth.tokens import verify_device_token
+from rookfl.client.http.transport import HttpTransport
 from rookfl.protocol import device as wire
-from rookfl.protocol.tokens import verify_device_token
-from rookfl.simulator.participation import Target
+from rookfl.simulator.devices.participation import Target
+from rookfl.simulator.devices.scheduler import Scheduler
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.scheduler import Scheduler
+from rookfl.tensors import compute_digest, encode_tensors
 
 DEVICE_KEY = "k" * 32
 MODEL_CONTENT = encode_tensors({"weight": np.zeros(25_000, np.float32)})

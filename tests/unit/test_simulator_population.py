@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.core.tensors import flatten_tensors, get_schema
+from rookfl.simulator.devices.synthetic_deltas import SyntheticDeltas
 from rookfl.simulator.language import DIALECT_COUNT, Language
 from rookfl.simulator.population import DropoutPhase, Population
 from rookfl.simulator.scenario import (
@@ -18,7 +18,7 @@ from rookfl.simulator.scenario import (
     LocaleVariant,
     Scenario,
 )
-from rookfl.simulator.synthetic_deltas import SyntheticDeltas
+from rookfl.tensors import flatten_tensors, get_schema
 
 POPULATION, EQUAL_POPULATION = Population(Scenario()), Population(Scenario())
 property_settings = settings(max_examples=50)

@@ -7,9 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.config import JobConfig
-from rookfl.protocol.config_files import ConfigError, read_config
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
+from rookfl.system.serialization.config_files import ConfigError, read_config
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "scenarios"
 

@@ -2,7 +2,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.protocol.device import ModelVersion
-from rookfl.simulator.shared_model import SharedModel
+from rookfl.simulator.devices.shared_model import SharedModel
 
 
 def create_shared_model(size):

@@ -8,12 +8,12 @@ import msgspec
 import numpy as np
 import pytest
 
-from rookfl.core.manifest import decode_manifest
-from rookfl.core.publication import Publication
-from rookfl.core.tensors import count_parameters, decode_tensors, get_schema
-from rookfl.core.verification import verify_version
-from rookfl.storage import records
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.versions.publication import Publication
+from rookfl.core.versions.verification import verify_version
 from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.state import records
+from rookfl.tensors import count_parameters, decode_tensors, get_schema
 from tests.unit.builders import publish_updates
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "format_1"

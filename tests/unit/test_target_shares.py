@@ -1,7 +1,7 @@
 import pytest
 
-from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.job_config import convert_job_config
+from rookfl.system.serialization.config_files import ConfigError
 from tests.unit.round_sequence import RoundSequence
 
 

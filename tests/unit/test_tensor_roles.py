@@ -6,19 +6,19 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import structs
 
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation.kernels import compute_norm
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
-from rookfl.core.kernels import compute_norm
-from rookfl.core.manifest import decode_manifest, encode_manifest
-from rookfl.core.migrations import downgrade_config, upgrade_config
-from rookfl.core.privacy.config import PrivacyConfig
-from rookfl.core.publication import create_initial_version
-from rookfl.core.role_inference import ROLES_KEY, encode_roles
+from rookfl.core.records.manifest import decode_manifest, encode_manifest
+from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.tensor_roles import list_role_warnings, resolve_roles
-from rookfl.core.tensors import InvalidModelError, compute_digest, decode_tensors, get_schema
-from rookfl.core.verification import VerificationError, verify_version
+from rookfl.core.versions.publication import create_initial_version
+from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
-from rookfl.protocol.updates import UpdateParser
-from rookfl.simulator.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.simulator.devices.synthetic_deltas import SyntheticBodies, SyntheticDeltas
+from rookfl.tensors import InvalidModelError, compute_digest, decode_tensors, get_schema
+from rookfl.tensors.role_inference import ROLES_KEY, encode_roles
 from tests.unit.builders import publish_updates
 
 MASK = [[0, -np.inf], [-0.25, 0]]

@@ -5,11 +5,11 @@ import pytest
 import torch
 from torch.nn import functional
 
-from rookfl.core.tensors import flatten_tensors, split_vector
 from rookfl.simulator.model import IncompatibleJobError, SgdSettings, create_model
 from rookfl.simulator.text.corpus import BOUNDARY, PADDING, UNKNOWN, create_windows
 from rookfl.simulator.text.models import ARCHITECTURES, draw_batches, find_architecture
 from rookfl.simulator.text.transformer import HEAD_SIZE
+from rookfl.tensors import flatten_tensors, split_vector
 
 
 def apply_linear(model, name, inputs):

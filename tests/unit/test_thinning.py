@@ -3,8 +3,8 @@ from collections import Counter
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.core.selection import get_adjacent_slots
-from rookfl.core.thinning import SLOT_STRIDE, get_retained_slots
+from rookfl.core.devices.load_shedding import SLOT_STRIDE, get_retained_slots
+from rookfl.core.devices.selection import get_adjacent_slots
 
 KEY = b"k" * 32
 PERIOD = 300.0

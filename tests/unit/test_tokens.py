@@ -11,9 +11,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from rookfl.auth.key_rings import KeyRing
+from rookfl.auth.tokens import issue_device_token, verify_device_token
 from rookfl.protocol.errors import RefusalError
-from rookfl.protocol.key_rings import KeyRing
-from rookfl.protocol.tokens import issue_device_token, verify_device_token
 
 KEY = "0123456789abcdef" * 4
 OTHER_KEY = "fedcba9876543210" * 4

@@ -6,10 +6,10 @@ from pathlib import Path
 
 import pytest
 
-from rookfl.aggregator.buffers import UploadBuffers
-from rookfl.aggregator.transfers import Transfer
+from rookfl.aggregator.uploads.buffers import UploadBuffers
+from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.protocol.errors import RetryableError, UnavailableError
-from tests.waiting import wait_until
+from testkit.waiting import wait_until
 
 CAPACITY = 3 * 2**20
 CONTENT = random.Random(0).randbytes(CAPACITY - 1000)
@@ -155,7 +155,7 @@ async def test_disk_failure_is_retryable(tmp_path):
 
 
 async def test_fast_uploads_queue_for_memory_instead_of_spilling(tmp_path, monkeypatch):
-    monkeypatch.setattr("rookfl.aggregator.buffers._TURNOVER_SECONDS", 600)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._TURNOVER_SECONDS", 600)
     buffers = UploadBuffers(2000, tmp_path / "missing")
     contents = [bytes([index]) * 900 for index in range(30)]
     uploads = [receive_body(Transfer(buffers), SourceBody(c), capacity=1000) for c in contents]
@@ -183,8 +183,8 @@ async def test_default_pool_grows_for_large_uploads(tmp_path, mebibytes, expecte
 
 
 async def test_silent_upload_moves_to_disk_and_resumes_intact(tmp_path, monkeypatch):
-    monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 0)
-    monkeypatch.setattr("rookfl.aggregator.buffers._TURNOVER_SECONDS", 600)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._SILENCE_SECONDS", 0)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._TURNOVER_SECONDS", 600)
     buffers = UploadBuffers(CAPACITY, tmp_path)
     silent = Transfer(buffers)
     silent_task = await start_silent_upload(silent)
@@ -199,7 +199,7 @@ async def test_silent_upload_moves_to_disk_and_resumes_intact(tmp_path, monkeypa
 async def test_upload_that_is_cut_during_its_move_keeps_its_bytes(
     tmp_path, monkeypatch, iteration_count, directory_name
 ):
-    monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 0)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._SILENCE_SECONDS", 0)
     buffers = UploadBuffers(CAPACITY, tmp_path / directory_name)
     silent = Transfer(buffers)
     await start_silent_upload(silent)
@@ -248,9 +248,9 @@ async def test_corrupt_spill_file_is_detected(tmp_path):
 
 
 async def test_slow_upload_moves_to_disk_only_after_another_has_spilled(tmp_path, monkeypatch):
-    monkeypatch.setattr("rookfl.aggregator.buffers._SILENCE_SECONDS", 600)
-    monkeypatch.setattr("rookfl.aggregator.buffers._STALL_SECONDS", 0)
-    monkeypatch.setattr("rookfl.aggregator.buffers._STALL_CHECK_INTERVAL_SECONDS", 0.001)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._SILENCE_SECONDS", 600)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._STALL_SECONDS", 0)
+    monkeypatch.setattr("rookfl.aggregator.uploads.buffers._STALL_CHECK_INTERVAL_SECONDS", 0.001)
     buffers = UploadBuffers(CAPACITY, tmp_path)
     spill_task = asyncio.create_task(buffers.spill_stalled_bodies())
     slow = Transfer(buffers)

@@ -8,10 +8,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 from hypothesis.extra.numpy import array_shapes, arrays
 
-from rookfl.core.tensors import encode_tensors, flatten_tensors, get_schema
+from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.protocol.encodings import encode_quantized
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.protocol.updates import UpdateParser
+from rookfl.tensors import encode_tensors, flatten_tensors, get_schema
 from tests.unit.decoding import decode_update
 
 TENSORS = st.dictionaries(

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from rookfl.core.config import AverageConfig, JobConfig
-from rookfl.core.tensors import flatten_tensors
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
+from rookfl.tensors import flatten_tensors
 from testkit.virtual_job import LocalUpdate, VirtualJob
 
 POPULATION = Population(Scenario())

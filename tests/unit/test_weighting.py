@@ -3,10 +3,14 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from rookfl.core.aggregation.planning import (
+    advance_learning_state,
+    create_learning_state,
+    create_plan,
+)
 from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig, WhitenedConfig
-from rookfl.core.manifest import LearningState, UpdateEntry
-from rookfl.core.selection import MAX_STRATUM_COUNT
-from rookfl.core.weighting import advance_learning_state, create_learning_state, create_plan
+from rookfl.core.devices.selection import MAX_STRATUM_COUNT
+from rookfl.core.records.manifest import LearningState, UpdateEntry
 
 CONFIG = JobConfig()
 

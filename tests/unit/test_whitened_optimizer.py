@@ -5,11 +5,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from benchmarks.reference_optimizers import compute_reference_step
 from rookfl.core.config import WhitenedConfig
-from rookfl.core.optimizers import compute_step
-from rookfl.core.tensors import flatten_tensors, get_schema
-from rookfl.core.whitened_optimizer import get_learning_rate, is_model_trained
+from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.optimizers.whitened import get_learning_rate, is_model_trained
+from rookfl.tensors import flatten_tensors, get_schema
+from testkit.reference.optimizers import compute_reference_step
 
 CONFIG = WhitenedConfig(
     learning_rate=0.5,

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from rookfl.core import whitening
+from rookfl.core.optimizers import whitening
 
 
 def multiply_in_order(left, right):

@@ -6,12 +6,10 @@ from http import HTTPStatus
 from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
-from rookfl.aggregator.http.messages import Request, Response, create_json_response
 from rookfl.aggregator.request_counters import RequestCounters
-from rookfl.protocol.device import Assignment, Pending, Rejection
-from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.server.listener import READY_PATH, parse_bearer_token
-from rookfl.server.metrics import (
+from rookfl.http_server.messages import Request, Response, create_json_response
+from rookfl.node.listener import READY_PATH, parse_bearer_token
+from rookfl.node.monitoring.metrics import (
     LIVE_PATH,
     LIVE_REPLY,
     METRICS_PATH,
@@ -19,7 +17,9 @@ from rookfl.server.metrics import (
     NodeMetrics,
     create_metric,
 )
-from rookfl.server.runtime import NodeRuntime
+from rookfl.node.runtime import NodeRuntime
+from rookfl.protocol.device import Assignment, Pending, Rejection
+from rookfl.protocol.errors import ErrorCode, RefusalError
 
 
 class Monitoring(Collector):

@@ -6,8 +6,7 @@ They are plain integers, because a Prometheus counter takes a lock and a label l
 import re
 from collections import defaultdict
 
-from rookfl.protocol import device
-from rookfl.server.activity import (
+from rookfl.node.monitoring.activity import (
     MAX_ATTEMPT_COUNT,
     Activity,
     Attempt,
@@ -16,8 +15,9 @@ from rookfl.server.activity import (
     is_recent_attempt,
     list_expired_attempts,
 )
-from rookfl.storage.records import Job
-from rookfl.storage.view import ClusterView
+from rookfl.protocol import device
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.view import ClusterView
 
 _UPDATE_PATH_PATTERN = re.compile(
     device.UPDATE_PATH.format(job_id="([^/]+)", round_id="([0-9]{1,16})")

@@ -10,20 +10,20 @@ from urllib.parse import parse_qsl, urljoin
 
 import msgspec
 
-from rookfl.aggregator.http.bodies import read_body
-from rookfl.aggregator.http.messages import ReceivedBody, Request, Response, create_json_response
 from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.timeouts import create_hold_limit
-from rookfl.aggregator.updates import Upload, check_round
+from rookfl.aggregator.uploads.handler import Upload, check_round
 from rookfl.aggregator.urls import get_outages
-from rookfl.core.outlier_records import UNKNOWN_APP_VERSION
+from rookfl.auth.key_rings import KeyRing
+from rookfl.auth.tickets import Ticket
+from rookfl.auth.tokens import verify_device_token
+from rookfl.core.records.outliers import UNKNOWN_APP_VERSION
+from rookfl.http_server.bodies import read_body
+from rookfl.http_server.messages import ReceivedBody, Request, Response, create_json_response
+from rookfl.node.listener import READY_PATH, parse_bearer_token, parse_integer
 from rookfl.protocol import device
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
-from rookfl.protocol.json_input import decode_message
-from rookfl.protocol.key_rings import KeyRing
-from rookfl.protocol.tickets import Ticket
-from rookfl.protocol.tokens import verify_device_token
-from rookfl.server.listener import READY_PATH, parse_bearer_token, parse_integer
+from rookfl.protocol.messages import decode_message
 
 _MAX_CHECK_IN_SIZE = 4096
 _CHECK_IN_DECODER = msgspec.json.Decoder(device.CheckIn)

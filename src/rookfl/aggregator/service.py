@@ -4,21 +4,21 @@ import asyncio
 
 import msgspec
 
-from rookfl.aggregator.buffers import UploadBuffers
-from rookfl.aggregator.check_in import CheckInService
-from rookfl.aggregator.checkpoints import CheckpointStore
-from rookfl.aggregator.models import ModelService
-from rookfl.aggregator.prefetch import ModelPrefetcher
-from rookfl.aggregator.reduction import SliceReducer
+from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.checkin.handler import CheckInService
+from rookfl.aggregator.downloads.models import ModelService
+from rookfl.aggregator.downloads.prefetch import ModelPrefetcher
 from rookfl.aggregator.request_counters import RequestCounters
-from rookfl.aggregator.resources import JobResources
-from rookfl.aggregator.shard_manager import ShardManager
-from rookfl.aggregator.updates import UpdateService
-from rookfl.core.tensors import Buffer
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.shards.manager import ShardManager
+from rookfl.aggregator.shards.reduction import SliceReducer
+from rookfl.aggregator.uploads.buffers import UploadBuffers
+from rookfl.aggregator.uploads.handler import UpdateService
+from rookfl.auth.key_rings import KeyRing
+from rookfl.node import peers
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.protocol.key_rings import KeyRing
-from rookfl.storage import peers
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import Buffer
 
 
 class Aggregator:
@@ -33,7 +33,7 @@ class Aggregator:
         buffers: UploadBuffers,
         task_group: asyncio.TaskGroup,
     ) -> None:
-        resources = JobResources(view, transport, cluster_key, ticket_keys)
+        resources = JobCaches(view, transport, cluster_key, ticket_keys)
         self.view = view
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays)
         self._reducer = SliceReducer(view, transport, self._checkpoints)

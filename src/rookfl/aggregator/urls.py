@@ -1,10 +1,10 @@
 """The URLs that devices should use for an update, and those that they should avoid."""
 
+from rookfl.auth.tickets import Ticket
 from rookfl.protocol import device
-from rookfl.protocol.tickets import Ticket
-from rookfl.storage.records import get_node_name
-from rookfl.storage.snapshot import Snapshot
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state.records import get_node_name
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
 
 
 def get_outages(view: ClusterView) -> device.Outages:

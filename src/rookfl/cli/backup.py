@@ -7,13 +7,13 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from rookfl.cli.common.operator_session import NamedJobArgument, operator_command
+from rookfl.cli.common.options import CommandError
+from rookfl.cli.common.output import format_size
 from rookfl.cli.job.versions import remove_controls
 from rookfl.cli.node import ConfigArgument
-from rookfl.cli.operator_session import NamedJobArgument, operator_command
-from rookfl.cli.options import CommandError
-from rookfl.cli.output import format_size
-from rookfl.protocol.config_files import read_config
 from rookfl.protocol.errors import RefusalError
+from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -32,7 +32,7 @@ ExistingDirectoryArgument = Annotated[
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
     """Copy every job of a running cluster. A later run copies only what is new."""
     from rookfl.cluster.backup import back_up_job
-    from rookfl.cluster.errors import ClusterError
+    from rookfl.system.errors import ClusterError
 
     backup_files, errors = [], []
     for job in await client.list_jobs():
@@ -97,8 +97,8 @@ def fetch_saved_model(
 @app.command("salvage")
 def salvage_backup(config_file: ConfigArgument, directory: DirectoryArgument) -> None:
     """Copy every job from the disk of a stopped coordinator, on its host."""
-    from rookfl.cluster.config import CoordinatorConfig
     from rookfl.cluster.salvage import salvage_jobs
+    from rookfl.node.config import CoordinatorConfig
 
     config = read_config(config_file, CoordinatorConfig)
     _report_backups(asyncio.run(salvage_jobs(config, directory)))

@@ -5,13 +5,13 @@ from typing import Annotated
 
 import typer
 
-from rookfl.cli.options import (
+from rookfl.cli.common.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     ClusterOption,
     JsonOption,
     open_cluster,
 )
-from rookfl.cli.output import print_table
+from rookfl.cli.common.output import print_table
 
 cluster_app = typer.Typer(help="Manage a cluster on this machine.", no_args_is_help=True)
 

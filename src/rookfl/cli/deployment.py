@@ -5,8 +5,8 @@ from typing import Annotated
 
 import typer
 
-from rookfl.cli.options import DEFAULT_CLUSTER_DIRECTORY, ClusterOption, open_cluster
-from rookfl.protocol.config_files import read_config
+from rookfl.cli.common.options import DEFAULT_CLUSTER_DIRECTORY, ClusterOption, open_cluster
+from rookfl.system.serialization.config_files import read_config
 
 app = typer.Typer(help="Prepare a cluster on several hosts.", no_args_is_help=True)
 
@@ -19,8 +19,8 @@ def generate_deployment(
     directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
 ) -> None:
     """Write each node's file, secrets and certificate. Existing secrets are kept."""
-    from rookfl.cluster.config import AggregatorConfig
     from rookfl.cluster.inventory import Inventory, write_deployment
+    from rookfl.node.config import AggregatorConfig
 
     write_deployment(read_config(inventory_file, Inventory), directory)
     cluster = open_cluster(directory)

@@ -7,8 +7,8 @@ from typing import Annotated
 import msgspec
 import typer
 
-from rookfl.cli.options import CommandError, JsonOption
-from rookfl.cli.text_options import CorpusOption, print_suggestions
+from rookfl.cli.common.options import CommandError, JsonOption
+from rookfl.cli.common.text_options import CorpusOption, print_suggestions
 
 
 def evaluate_model(
@@ -21,11 +21,11 @@ def evaluate_model(
     as_json: JsonOption = False,
 ) -> None:
     """Print a keyboard model's accuracy on test authors, and its next-word suggestions."""
-    from rookfl.core.control_variates import split_controls
-    from rookfl.core.model_import import import_model
     from rookfl.simulator.model import IncompatibleJobError
     from rookfl.simulator.text.models import find_architecture
     from rookfl.simulator.workloads import TextWorkload
+    from rookfl.tensors.control_variates import split_controls
+    from rookfl.tensors.model_import import import_model
 
     assert corpus_name is not None
     try:

@@ -20,12 +20,12 @@ from rookfl.cli import (
     verify,
 )
 from rookfl.cli.cluster import cluster_app
+from rookfl.cli.common.options import CommandError
 from rookfl.cli.node import node_app, start_aggregator, start_coordinator
-from rookfl.cli.options import CommandError
-from rookfl.cluster.errors import ClusterError
-from rookfl.protocol.config_files import ConfigError
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.text.records import CorpusError
+from rookfl.system.errors import ClusterError
+from rookfl.system.serialization.config_files import ConfigError
 
 app = typer.Typer(
     help="Fault-tolerant coordinator for synchronous cross-device federated training.",

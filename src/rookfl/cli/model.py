@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from rookfl.cli.text_options import ArchitectureOption
+from rookfl.cli.common.text_options import ArchitectureOption
 
 
 def write_model(
@@ -17,9 +17,9 @@ def write_model(
     seed: Annotated[int, typer.Option(min=0, help="Seed of the initial values.")] = 1,
 ) -> None:
     """Write an untrained next-word model, which simulated phones can train."""
-    from rookfl.core.tensors import encode_tensors
     from rookfl.simulator.model import Preset, create_model
     from rookfl.simulator.text.models import ARCHITECTURES
+    from rookfl.tensors import encode_tensors
 
     preset: Preset = "large" if is_large else "small"
     if architecture:

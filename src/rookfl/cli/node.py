@@ -9,21 +9,21 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rookfl.cli.imports import freeze_imports
-from rookfl.cli.operator_session import operator_command
-from rookfl.cli.options import (
+from rookfl.cli.common.imports import freeze_imports
+from rookfl.cli.common.operator_session import operator_command
+from rookfl.cli.common.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     ClusterOption,
     CommandError,
     JsonOption,
     open_cluster,
 )
-from rookfl.cli.output import print_json, print_table
-from rookfl.protocol.config_files import read_config
+from rookfl.cli.common.output import print_json, print_table
+from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
-    from rookfl.cluster.config import NodeConfig
+    from rookfl.node.config import NodeConfig
 
 node_app = typer.Typer(
     help="List, await and remove the nodes of a running cluster.", no_args_is_help=True
@@ -52,15 +52,15 @@ def start_coordinator(
 ) -> None:
     """Run a coordinator and its etcd member until SIGTERM or SIGINT."""
     with freeze_imports():
-        from rookfl.cluster.config import CoordinatorConfig
-        from rookfl.cluster.member_state import request_bootstrap
+        from rookfl.etcd_supervisor.member_state import request_bootstrap
+        from rookfl.node.config import CoordinatorConfig
 
         config = read_config(config_file, CoordinatorConfig)
         config.check_tls_files()
         if bootstrap:
             request_bootstrap(config)
 
-        from rookfl.coordinator.node import run_coordinator
+        from rookfl.coordinator.main import run_coordinator
 
     _run_node(config, config_file, run_coordinator(config), log_file)
 
@@ -68,12 +68,12 @@ def start_coordinator(
 def start_aggregator(config_file: ConfigArgument, log_file: LogFileOption = None) -> None:
     """Run an aggregator until SIGTERM or SIGINT."""
     with freeze_imports():
-        from rookfl.cluster.config import AggregatorConfig
+        from rookfl.node.config import AggregatorConfig
 
         config = read_config(config_file, AggregatorConfig)
         config.check_tls_files()
 
-        from rookfl.aggregator.node import run_aggregator
+        from rookfl.aggregator.main import run_aggregator
 
     _run_node(config, config_file, run_aggregator(config), log_file)
 
@@ -135,11 +135,11 @@ def _run_node(
 
     import uvloop
 
-    from rookfl.cluster.reload import reload_addresses
-    from rookfl.server.descriptors import prepare_descriptors
-    from rookfl.server.log_file import redirect_stderr
-    from rookfl.server.logs import configure_logging, log_loop_error
-    from rookfl.server.memory import configure_allocator
+    from rookfl.node.monitoring.log_file import redirect_stderr
+    from rookfl.node.monitoring.logs import configure_logging, log_loop_error
+    from rookfl.node.reload import reload_addresses
+    from rookfl.system.process.descriptors import prepare_descriptors
+    from rookfl.system.process.memory import configure_allocator
 
     async def run_until_signal() -> None:
         loop = asyncio.get_running_loop()

@@ -9,8 +9,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rookfl.cli.operator_session import operator_command, run_operation
-from rookfl.cli.options import (
+from rookfl.auth.secret_files import Secret
+from rookfl.auth.tokens import DEFAULT_LIFETIME_SECONDS
+from rookfl.cli.common.operator_session import operator_command, run_operation
+from rookfl.cli.common.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     ClusterOption,
     CommandError,
@@ -18,10 +20,8 @@ from rookfl.cli.options import (
     open_cluster,
     resolve_operator_connection,
 )
-from rookfl.cli.output import print_json, print_table
-from rookfl.cluster.secret_files import Secret
+from rookfl.cli.common.output import print_json, print_table
 from rookfl.protocol.administration import NodeCredentials
-from rookfl.protocol.tokens import DEFAULT_LIFETIME_SECONDS
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient

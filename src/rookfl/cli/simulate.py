@@ -10,8 +10,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from rookfl.cli.child_processes import manage_child_processes
-from rookfl.cli.options import (
+from rookfl.cli.common.child_processes import manage_child_processes
+from rookfl.cli.common.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     CaFileOption,
     ClusterOption,
@@ -21,8 +21,8 @@ from rookfl.cli.options import (
     JsonOption,
     resolve_device_connection,
 )
-from rookfl.cli.text_options import CorpusOption
-from rookfl.protocol.config_files import read_config
+from rookfl.cli.common.text_options import CorpusOption
+from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
     from rookfl.simulator.simulation import Simulation
@@ -71,7 +71,7 @@ def simulate_phones(
     """Run simulated phones against a cluster, and print counters at the end."""
     import asyncio
 
-    from rookfl.simulator.participation import Target
+    from rookfl.simulator.devices.participation import Target
     from rookfl.simulator.scenario import Scenario
     from rookfl.simulator.simulation import Simulation, SimulationError
 

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from rookfl.cli.options import (
+from rookfl.cli.common.options import (
     DEFAULT_CLUSTER_DIRECTORY,
     ClusterOption,
     DeviceKeyFileOption,
@@ -26,7 +26,7 @@ def print_token(
     as_json: JsonOption = False,
 ) -> None:
     """Print a token with which one device authenticates."""
-    from rookfl.protocol.tokens import issue_device_token
+    from rookfl.auth.tokens import issue_device_token
 
     if not device_id or device_id.encode(errors="replace").decode() != device_id:
         raise typer.BadParameter("the device ID is empty or not UTF-8", param_hint="DEVICE_ID")

@@ -10,17 +10,17 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 from msgspec import Struct
 
-from rookfl.cli.operator_session import (
+from rookfl.cli.common.operator_session import (
     JobIdArgument,
     operator_command,
     resolve_job_id,
 )
-from rookfl.cli.options import CommandError, JsonOption
-from rookfl.cli.output import create_progress, print_json
+from rookfl.cli.common.options import CommandError, JsonOption
+from rookfl.cli.common.output import create_progress, print_json
 
 if TYPE_CHECKING:
     from rookfl.client.operator import Archive, OperatorClient
-    from rookfl.core.verification import VerificationResult
+    from rookfl.core.versions.verification import VerificationResult
 
 
 class VerificationReport(Struct):
@@ -101,8 +101,8 @@ async def _verify_versions(
     archive: "Archive | None",
     is_quiet: bool,
 ) -> VerificationReport:
-    from rookfl.client.transport import TransportError
-    from rookfl.core.verification import VerificationError
+    from rookfl.client.http.transport import TransportError
+    from rookfl.core.versions.verification import VerificationError
     from rookfl.protocol.errors import ProtocolError
 
     report = VerificationReport(job_id)

@@ -3,10 +3,10 @@
 from importlib import import_module
 from typing import TYPE_CHECKING
 
+from rookfl.auth.tokens import issue_device_token
+from rookfl.client.http.transport import HttpTransport, Request, Response, Transport, TransportError
 from rookfl.client.operator import OperatorClient
-from rookfl.client.transport import HttpTransport, Request, Response, Transport, TransportError
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
-from rookfl.protocol.tokens import issue_device_token
 
 if TYPE_CHECKING:
     from rookfl.client.blocking import DeviceClient

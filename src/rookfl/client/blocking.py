@@ -10,13 +10,13 @@ from queue import SimpleQueue
 from typing import Any, Self, TypeVar
 
 from rookfl.client.device import AsyncDeviceClient, RoundResult
-from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
+from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
+from rookfl.client.http.transport import HttpTransport
 from rookfl.client.training import TrainingFunction, TrainingResult
-from rookfl.client.transport import HttpTransport
 from rookfl.core.config import TrainingSettings
-from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import ModelVersion
 from rookfl.protocol.encodings import decode_quantized
+from rookfl.tensors import Tensors
 
 T = TypeVar("T")
 

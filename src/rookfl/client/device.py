@@ -16,14 +16,15 @@ from typing import cast
 
 import msgspec
 
-from rookfl.client.failover import (
+from rookfl.client.http.failover import (
     DEFAULT_RETRY_TIMEOUT_SECONDS,
     Content,
     FailoverClient,
     format_job_path,
 )
-from rookfl.client.outages import DeadNodeError
-from rookfl.client.responses import ThrottledError, get_retry_time
+from rookfl.client.http.outages import DeadNodeError
+from rookfl.client.http.responses import ThrottledError, get_retry_time
+from rookfl.client.http.transport import Transport, TransportError
 from rookfl.client.training import (
     Metrics,
     TrainingFunction,
@@ -31,8 +32,6 @@ from rookfl.client.training import (
     compute_update,
     select_metrics,
 )
-from rookfl.client.transport import Transport, TransportError
-from rookfl.core.quantization import CODE_BITS
 from rookfl.protocol import device as wire
 from rookfl.protocol.device import (
     Aborted,
@@ -54,6 +53,7 @@ from rookfl.protocol.errors import (
     RetryableError,
     UnavailableError,
 )
+from rookfl.tensors.quantization import CODE_BITS
 
 # An update that arrived in time can be committed after the deadline, while the round drains.
 _OUTCOME_GRACE_SECONDS = 15.0

@@ -7,7 +7,7 @@ from numpy.typing import ArrayLike
 
 from rookfl.client.training import AssignedTraining, Metrics, TrainingResult
 from rookfl.core.config import TrainingSettings
-from rookfl.core.tensors import Tensors
+from rookfl.tensors import Tensors
 
 Gradients = Mapping[str, ArrayLike]
 

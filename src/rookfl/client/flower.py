@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from rookfl.client.training import TrainingFunction, TrainingResult
 from rookfl.core.config import TrainingSettings
-from rookfl.core.role_inference import TensorRole, encode_roles
-from rookfl.core.tensors import Tensors, encode_tensors
+from rookfl.tensors import Tensors, encode_tensors
+from rookfl.tensors.role_inference import TensorRole, encode_roles
 
 Arrays = list[NDArray[Any]]
 

@@ -8,8 +8,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from rookfl.core import model_import
-from rookfl.core.tensors import (
+from rookfl.tensors import (
     LENGTH_SIZE,
     MAX_MODEL_BYTES,
     InvalidModelError,
@@ -17,6 +16,7 @@ from rookfl.core.tensors import (
     Tensors,
     encode_tensors,
     get_metadata,
+    model_import,
 )
 
 # A float64 model is twice the size of its float32 copy.

@@ -10,20 +10,24 @@ from urllib.parse import quote, urlencode
 import aiohttp
 import msgspec
 
-from rookfl.client.failover import DEFAULT_RETRY_TIMEOUT_SECONDS, FailoverClient, format_job_path
-from rookfl.client.transport import Transport
+from rookfl.client.http.failover import (
+    DEFAULT_RETRY_TIMEOUT_SECONDS,
+    FailoverClient,
+    format_job_path,
+)
+from rookfl.client.http.transport import Transport
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import Manifest, VersionRecord, decode_manifest
-from rookfl.core.migrations import import_record
-from rookfl.core.rounds import Phase, Round
-from rookfl.core.unknown_fields import Fields
+from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifest
+from rookfl.core.records.migrations import import_record
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import administration
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import ClusterStatus, JobStatus
+from rookfl.system.serialization.unknown_fields import Fields
 
 if TYPE_CHECKING:
-    from rookfl.core.verification import VerificationResult
+    from rookfl.core.versions.verification import VerificationResult
 
 T = TypeVar("T")
 
@@ -252,7 +256,7 @@ class OperatorClient:
         `archive` supplies the blobs that the cluster no longer has.
         """
         # The import loads numba, which devices do not need.
-        from rookfl.core.verification import verify_version
+        from rookfl.core.versions.verification import verify_version
 
         record = await self.get_version(job_id, version)
         parent = await self.get_version(job_id, version - 1) if version else None

@@ -12,12 +12,12 @@ from typing import Any, SupportsFloat, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from rookfl.client.failover import Content
+from rookfl.client.http.failover import Content
 from rookfl.core.config import TrainingSettings
-from rookfl.core.control_variates import CONTROL_PREFIX, split_controls
-from rookfl.core.tensors import Tensors
 from rookfl.protocol.device import Assignment
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
+from rookfl.tensors import Tensors
+from rookfl.tensors.control_variates import CONTROL_PREFIX, split_controls
 
 T = TypeVar("T")
 Metrics = Mapping[str, SupportsFloat]

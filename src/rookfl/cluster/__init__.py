@@ -1,1 +1,1 @@
-"""Node configuration, certificates, and supervision of processes and etcd."""
+"""Local clusters, deployments, rotation and backups."""

@@ -5,20 +5,20 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
-from rookfl.cluster.certificates import CertificateAuthority
-from rookfl.cluster.config import AggregatorConfig, CoordinatorConfig, NodeConfig, NodeName
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.private_files import write_private_file
-from rookfl.cluster.secret_files import (
+from rookfl.auth.certificates import CertificateAuthority
+from rookfl.auth.key_rings import get_accepted_path, read_accepted_keys
+from rookfl.auth.secret_files import (
     CLUSTER_KEY_FILE,
     ROLE_SECRETS,
     Secret,
     load_key_ring,
 )
-from rookfl.core.settings import Settings
-from rookfl.protocol.config_files import read_config, read_secret
-from rookfl.protocol.key_rings import get_accepted_path, read_accepted_keys
+from rookfl.core.settings.base import Settings
+from rookfl.node.config import AggregatorConfig, CoordinatorConfig, NodeConfig, NodeName
 from rookfl.protocol.operator import Role
+from rookfl.system.errors import ClusterError
+from rookfl.system.private_files import write_private_file
+from rookfl.system.serialization.config_files import read_config, read_secret
 
 CLUSTER_FILE = "cluster.toml"
 NODE_FILE = "node.toml"

@@ -7,11 +7,11 @@ from typing import Annotated, Any
 
 from msgspec import Meta
 
-from rookfl.cluster.config import NodeName
 from rookfl.cluster.node_files import NodeAddress, update_cluster_files
 from rookfl.core.config import merge_tables
 from rookfl.core.privacy.floor import DEPLOYMENT_MIN_QUORUM
-from rookfl.core.settings import PositiveInt, Settings
+from rookfl.core.settings.base import PositiveInt, Settings
+from rookfl.node.config import NodeName
 
 Port = Annotated[int, Meta(ge=1, le=65_532)]
 

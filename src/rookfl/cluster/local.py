@@ -17,19 +17,19 @@ from typing import Self
 import msgspec
 import psutil
 
-from rookfl.cluster.config import (
-    CoordinatorConfig,
-)
 from rookfl.cluster.directory import NODE_FILE, ClusterDirectory
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.etcd_binary import resolve_etcd_binary
-from rookfl.cluster.file_lock import lock_file
 from rookfl.cluster.node_files import (
     PORTS_PER_NODE,
     NodeAddress,
     write_cluster_files,
 )
-from rookfl.cluster.processes import ProcessIdentity, identify_process, start_process
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.node.config import (
+    CoordinatorConfig,
+)
+from rookfl.system.errors import ClusterError
+from rookfl.system.file_lock import lock_file
+from rookfl.system.process.identity import ProcessIdentity, identify_process, start_process
 
 LOG_FILE = "node.log"
 

@@ -12,14 +12,8 @@ from urllib.parse import urlsplit
 
 import tomli_w
 
-from rookfl.cluster.certificates import CertificateAuthority, read_hosts
-from rookfl.cluster.config import (
-    AggregatorConfig,
-    CoordinatorConfig,
-    ListenerConfig,
-    NodeConfig,
-    format_url,
-)
+from rookfl.auth.certificates import CertificateAuthority, read_hosts
+from rookfl.auth.secret_files import CLUSTER_KEY_FILE, Secret
 from rookfl.cluster.directory import (
     AUTHORITY_KEY_FILE,
     CA_FILE,
@@ -32,13 +26,19 @@ from rookfl.cluster.directory import (
     read_authority,
     write_certificate,
 )
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.member_state import request_bootstrap
-from rookfl.cluster.private_files import write_private_file
-from rookfl.cluster.secret_files import CLUSTER_KEY_FILE, Secret
 from rookfl.core.config import merge_tables
-from rookfl.protocol.config_files import convert_config, read_config, read_table
-from rookfl.storage.durable_files import sync_directory
+from rookfl.etcd_supervisor.member_state import request_bootstrap
+from rookfl.node.config import (
+    AggregatorConfig,
+    CoordinatorConfig,
+    ListenerConfig,
+    NodeConfig,
+    format_url,
+)
+from rookfl.system.durable_files import sync_directory
+from rookfl.system.errors import ClusterError
+from rookfl.system.private_files import write_private_file
+from rookfl.system.serialization.config_files import convert_config, read_config, read_table
 
 # Offsets from `NodeAddress.first_port`. An aggregator uses the first two.
 PORTS_PER_NODE = 4

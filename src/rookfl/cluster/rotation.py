@@ -7,7 +7,9 @@ is safe only once every node has loaded the previous one, which its `is_..._safe
 import json
 import secrets
 
-from rookfl.cluster.certificates import CertificateAuthority, read_authorities, read_hosts
+from rookfl.auth.certificates import CertificateAuthority, read_authorities, read_hosts
+from rookfl.auth.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
+from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import (
     AUTHORITY_KEY_FILE,
     CERTIFICATE_FILE,
@@ -16,11 +18,9 @@ from rookfl.cluster.directory import (
     read_authority,
     write_certificate,
 )
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.private_files import write_private_file
-from rookfl.cluster.secret_files import Secret
 from rookfl.protocol.administration import NodeCredentials
-from rookfl.protocol.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
+from rookfl.system.errors import ClusterError
+from rookfl.system.private_files import write_private_file
 
 
 class SecretRotation:

@@ -10,21 +10,21 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from rookfl.cluster.backup import BackupFile, write_backup
-from rookfl.cluster.config import CoordinatorConfig, EtcdMemberConfig, format_url
-from rookfl.cluster.errors import ClusterError
-from rookfl.cluster.etcd_binary import resolve_etcd_binary
-from rookfl.cluster.etcd_process import run_etcd
 from rookfl.cluster.local import choose_loopback_address, find_free_ports
-from rookfl.cluster.member_state import MemberDirectory
-from rookfl.cluster.sessions import create_session
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.etcd_supervisor.process import run_etcd
+from rookfl.node.config import CoordinatorConfig, EtcdMemberConfig, format_url
+from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage import records
 from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.etcd import EtcdStore
-from rookfl.storage.snapshot import Snapshot, update_snapshot
-from rookfl.storage.transactions import Transaction
-from rookfl.storage.versions import VersionIndex
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import records
+from rookfl.storage.state.snapshot import Snapshot, update_snapshot
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.system.errors import ClusterError
 
 _START_TIMEOUT_SECONDS = 120.0
 _REQUEST_TIMEOUT_SECONDS = 10.0

@@ -9,9 +9,9 @@ import sys
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
-from rookfl.cluster.parent_death import bind_to_parent
-from rookfl.core.optimizer_config import OptimizerConfig, PluginConfig
 from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.settings.optimizer import OptimizerConfig, PluginConfig
+from rookfl.system.process.parent_death import bind_to_parent
 
 Result = TypeVar("Result")
 

@@ -6,20 +6,21 @@ import logging
 from collections.abc import Mapping
 from functools import partial
 
-from rookfl.cluster.config import PLUGIN_TIMEOUT_SECONDS
-from rookfl.coordinator.commands import JobCommands
-from rookfl.coordinator.driver import JobDriver
-from rookfl.coordinator.forecast import DiskForecaster
-from rookfl.coordinator.leadership import LeaderTerm
-from rookfl.coordinator.maintenance import JobMaintenance
-from rookfl.coordinator.recovery import BlobRecovery
-from rookfl.coordinator.replication import BlobReplicator
-from rookfl.coordinator.retention_commands import RetentionCommands
+from rookfl.coordinator.api.commands import JobCommands
+from rookfl.coordinator.api.retention_commands import RetentionCommands
+from rookfl.coordinator.leader.driver import JobDriver
+from rookfl.coordinator.leader.maintenance import JobMaintenance
+from rookfl.coordinator.leader.term import LeaderTerm
+from rookfl.coordinator.replication.forecast import DiskForecaster
+from rookfl.coordinator.replication.recovery import BlobRecovery
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.node import peers
+from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.storage import peers, records
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.records import Leader
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Leader
+from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
 

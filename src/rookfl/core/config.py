@@ -7,23 +7,28 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, structs
 
+from rookfl.core.settings.base import Fraction as Fraction
+from rookfl.core.settings.base import LearningRate as LearningRate
+from rookfl.core.settings.base import PositiveInt as PositiveInt
+from rookfl.core.settings.base import Seconds as Seconds
+from rookfl.core.settings.base import Settings as Settings
+
 # Programs build a `JobConfig` from the names in this module.
-from rookfl.core.optimizer_config import AdamConfig as AdamConfig
-from rookfl.core.optimizer_config import AdaptiveConfig as AdaptiveConfig
-from rookfl.core.optimizer_config import AverageConfig as AverageConfig
-from rookfl.core.optimizer_config import OptimizerConfig as OptimizerConfig
-from rookfl.core.optimizer_config import PluginConfig as PluginConfig
-from rookfl.core.optimizer_config import WhitenedConfig as WhitenedConfig
-from rookfl.core.optimizer_config import YogiConfig as YogiConfig
-from rookfl.core.privacy.config import PrivacyConfig, create_private_whitened_config
-from rookfl.core.retention import RetentionConfig as RetentionConfig
-from rookfl.core.settings import Fraction as Fraction
-from rookfl.core.settings import LearningRate as LearningRate
-from rookfl.core.settings import PositiveInt as PositiveInt
-from rookfl.core.settings import Seconds as Seconds
-from rookfl.core.settings import Settings as Settings
-from rookfl.core.strata_config import PopulationShares, StratumAttributes, resolve_population_shares
-from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY, ExtensibleRecord
+from rookfl.core.settings.optimizer import AdamConfig as AdamConfig
+from rookfl.core.settings.optimizer import AdaptiveConfig as AdaptiveConfig
+from rookfl.core.settings.optimizer import AverageConfig as AverageConfig
+from rookfl.core.settings.optimizer import OptimizerConfig as OptimizerConfig
+from rookfl.core.settings.optimizer import PluginConfig as PluginConfig
+from rookfl.core.settings.optimizer import WhitenedConfig as WhitenedConfig
+from rookfl.core.settings.optimizer import YogiConfig as YogiConfig
+from rookfl.core.settings.privacy import PrivacyConfig, create_private_whitened_config
+from rookfl.core.settings.retention import RetentionConfig as RetentionConfig
+from rookfl.core.settings.strata import (
+    PopulationShares,
+    StratumAttributes,
+    resolve_population_shares,
+)
+from rookfl.system.serialization.unknown_fields import UNKNOWN_FIELDS_KEY, ExtensibleRecord
 
 # The version of manifests and job records, and of the rules by which a round is computed.
 FORMAT_VERSION = 3

@@ -8,7 +8,7 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.tensors import Tensors
+from rookfl.tensors import Tensors
 
 Vector = NDArray[np.float64]
 

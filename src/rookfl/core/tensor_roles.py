@@ -10,9 +10,7 @@ from fnmatch import fnmatchcase
 import numpy as np
 
 from rookfl.core.config import JobConfig
-from rookfl.core.control_variates import CONTROL_PREFIX, is_control
-from rookfl.core.role_inference import ROLES_KEY, Roles, TensorRole, decode_roles, infer_role
-from rookfl.core.tensors import (
+from rookfl.tensors import (
     InvalidModelError,
     Metadata,
     Tensors,
@@ -21,6 +19,8 @@ from rookfl.core.tensors import (
     is_float_tensor,
     matches_any_pattern,
 )
+from rookfl.tensors.control_variates import CONTROL_PREFIX, is_control
+from rookfl.tensors.role_inference import ROLES_KEY, Roles, TensorRole, decode_roles, infer_role
 
 ROLE_SETTINGS = ("trained_tensors", "averaged_tensors", "frozen_tensors")
 

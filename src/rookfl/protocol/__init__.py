@@ -1,1 +1,1 @@
-"""Messages, error codes, credentials and encodings that clients and servers share."""
+"""Messages, error codes and encodings that clients and servers share."""

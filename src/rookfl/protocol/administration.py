@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from rookfl.core.manifest import VersionRecord
+from rookfl.core.records.manifest import VersionRecord
 
 NODE_PATH = "/v1/cluster/nodes/{name}"
 CREDENTIALS_PATH = "/v1/cluster/credentials"

@@ -5,8 +5,8 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from rookfl.core.config import Encoding, TrainingSettings
-from rookfl.core.locales import DECLARED_LOCALE_PATTERN
-from rookfl.core.selection import LINK_CLASS_COUNT, AttributeName, AttributeValue
+from rookfl.core.devices.locales import DECLARED_LOCALE_PATTERN
+from rookfl.core.devices.selection import LINK_CLASS_COUNT, AttributeName, AttributeValue
 from rookfl.protocol.errors import ErrorCode, ErrorReply, RefusalError
 
 CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"

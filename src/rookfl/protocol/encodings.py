@@ -8,11 +8,8 @@ import numpy as np
 from msgspec import Struct
 
 from rookfl.core.config import Encoding, JobConfig
-from rookfl.core.control_variates import is_control
-from rookfl.core.quantization import Blocks, dequantize_values, quantize_values
-from rookfl.core.role_inference import Roles
 from rookfl.core.tensor_roles import decode_model
-from rookfl.core.tensors import (
+from rookfl.tensors import (
     METADATA_FIELD,
     QUANTIZATION_KEY,
     Schema,
@@ -24,6 +21,9 @@ from rookfl.core.tensors import (
     is_float_tensor,
     matches_any_pattern,
 )
+from rookfl.tensors.control_variates import is_control
+from rookfl.tensors.quantization import Blocks, dequantize_values, quantize_values
+from rookfl.tensors.role_inference import Roles
 
 # A smaller tensor, such as a bias or a normalization gain, would save too few bytes.
 _MIN_QUANTIZED_SIZE = 1024

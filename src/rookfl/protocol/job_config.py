@@ -6,9 +6,9 @@ from typing import Any
 import msgspec
 
 from rookfl.core.config import MANAGED_KEYS, JobConfig, merge_config
-from rookfl.core.optimizer_config import OptimizerConfig, WhitenedConfig
-from rookfl.core.privacy.config import create_private_whitened_config
-from rookfl.protocol.config_files import ConfigError, convert_config
+from rookfl.core.settings.optimizer import OptimizerConfig, WhitenedConfig
+from rookfl.core.settings.privacy import create_private_whitened_config
+from rookfl.system.serialization.config_files import ConfigError, convert_config
 
 
 def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConfig:

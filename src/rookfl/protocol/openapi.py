@@ -8,13 +8,13 @@ from typing import Any
 import msgspec
 
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import Manifest, VersionRecord
-from rookfl.core.rounds import Phase, Round
-from rookfl.core.unknown_fields import UNKNOWN_FIELDS_KEY
+from rookfl.core.records.manifest import Manifest, VersionRecord
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import administration as admin
 from rookfl.protocol import device, operator
 from rookfl.protocol.errors import ErrorCode, ErrorReply
 from rookfl.protocol.operator import ClusterStatus, JobStatus
+from rookfl.system.serialization.unknown_fields import UNKNOWN_FIELDS_KEY
 
 Json = dict[str, Any]
 

@@ -7,10 +7,10 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import VersionRecord
-from rookfl.core.migrations import MIN_NODE_FORMAT_VERSION
-from rookfl.core.rounds import Phase, Progress, Round
-from rookfl.core.settings import PositiveInt, Settings
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
+from rookfl.core.records.rounds import Phase, Progress, Round
+from rookfl.core.settings.base import PositiveInt, Settings
 from rookfl.protocol.device import NonNegativeInt
 from rookfl.protocol.errors import ErrorCode, RefusalError
 

@@ -11,8 +11,8 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from rookfl.core.config import LearningRate, PositiveInt, TrainingSettings
-from rookfl.core.tensors import Schema, Tensors, get_schema
 from rookfl.simulator.language import VOCABULARY_SIZE, Examples
+from rookfl.tensors import Schema, Tensors, get_schema
 
 Preset = Literal["small", "large"]
 # Embedding size and hidden size: 43,584 and 2,084,864 parameters.

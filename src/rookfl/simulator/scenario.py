@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from rookfl.core.config import Fraction, PositiveInt, Seconds, Settings
-from rookfl.core.selection import AttributeName, AttributeValue
+from rookfl.core.devices.selection import AttributeName, AttributeValue
 from rookfl.protocol.device import CheckIn
 
 MAX_EXAMPLE_COUNT = 100_000

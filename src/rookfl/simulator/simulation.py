@@ -8,18 +8,18 @@ from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
-from rookfl.client.transport import HttpTransport
-from rookfl.core.control_variates import split_controls
-from rookfl.core.tensors import decode_tensors
-from rookfl.protocol.file_limit import raise_file_limit
+from rookfl.client.http.transport import HttpTransport
 from rookfl.simulator import worker
 from rookfl.simulator.counters import Counters, sum_counters
+from rookfl.simulator.devices.participation import Target
 from rookfl.simulator.model import IncompatibleJobError
-from rookfl.simulator.participation import Target
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import Corpus, load_corpus
 from rookfl.simulator.text.models import find_architecture
+from rookfl.system.process.file_limit import raise_file_limit
+from rookfl.tensors import decode_tensors
+from rookfl.tensors.control_variates import split_controls
 
 _STOP_TIMEOUT_SECONDS = 20.0
 

@@ -8,17 +8,17 @@ from multiprocessing.connection import Connection
 
 import uvloop
 
-from rookfl.client.transport import HttpTransport
+from rookfl.client.http.transport import HttpTransport
 from rookfl.protocol.errors import RefusalError
-from rookfl.protocol.file_limit import raise_file_limit
 from rookfl.simulator.counters import Counters
-from rookfl.simulator.delta_sources import TrainingFunctionError
+from rookfl.simulator.devices.delta_sources import TrainingFunctionError
+from rookfl.simulator.devices.participation import Target
+from rookfl.simulator.devices.scheduler import Scheduler
 from rookfl.simulator.model import IncompatibleJobError
-from rookfl.simulator.participation import Target
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
-from rookfl.simulator.scheduler import Scheduler
 from rookfl.simulator.text.corpus import Corpus
+from rookfl.system.process.file_limit import raise_file_limit
 
 _REPORT_INTERVAL_SECONDS = 0.5
 # Without it, receipts that are in transit at the stop would be missing from the counters.

@@ -1,11 +1,11 @@
 """An initial model together with the text that trains and scores it."""
 
-from rookfl.core.tensors import Tensors, flatten_tensors
 from rookfl.simulator import model as next_word
 from rookfl.simulator.language import Language
 from rookfl.simulator.scenario import Scenario
 from rookfl.simulator.text.corpus import load_corpus
 from rookfl.simulator.text.models import Architecture
+from rookfl.tensors import Tensors, flatten_tensors
 
 
 class SyntheticWorkload:

@@ -1,1 +1,1 @@
-"""The etcd metadata store, the blob store and the messages between nodes."""
+"""Blobs, and the cluster's state in etcd."""

@@ -11,9 +11,9 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from rookfl.core.tensors import Buffer, compute_digest
-from rookfl.storage.disk_space import DiskSpace
-from rookfl.storage.durable_files import replace_file, sync_directory
+from rookfl.system.disk_space import DiskSpace
+from rookfl.system.durable_files import replace_file, sync_directory
+from rookfl.tensors import Buffer, compute_digest
 
 logger = logging.getLogger(__name__)
 

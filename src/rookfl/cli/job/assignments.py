@@ -8,7 +8,7 @@ from typing import Any
 
 import typer
 
-from rookfl.cli.options import CommandError
+from rookfl.cli.common.options import CommandError
 
 # Text that starts like a number, an array, a table or a quoted string, or that names no value.
 _AMBIGUOUS_PATTERN = re.compile(r"""[-+.,\d\[{"'\u2212\u201c].*|none|null|""", re.I | re.S)

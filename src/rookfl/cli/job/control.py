@@ -8,17 +8,17 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from rookfl.cli.job.assignments import parse_assignment, set_value
-from rookfl.cli.job.status import print_job, warn_of_full_disk
-from rookfl.cli.operator_session import (
+from rookfl.cli.common.operator_session import (
     JobIdArgument,
     NamedJobArgument,
     operator_command,
     resolve_job_id,
 )
-from rookfl.cli.options import CommandError, JsonOption
+from rookfl.cli.common.options import CommandError, JsonOption
+from rookfl.cli.job.assignments import parse_assignment, set_value
+from rookfl.cli.job.status import print_job, warn_of_full_disk
 from rookfl.core.config import JobConfig
-from rookfl.protocol.config_files import read_table
+from rookfl.system.serialization.config_files import read_table
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -49,10 +49,10 @@ async def create_job(
 ) -> None:
     """Start training a model. Repeating the command has no further effect."""
     from rookfl.client.model_files import read_model_file
-    from rookfl.core.model_import import import_model
     from rookfl.core.tensor_roles import check_roles, list_role_warnings
-    from rookfl.core.tensors import InvalidModelError, count_parameters, get_metadata, get_schema
     from rookfl.protocol.job_config import convert_job_config
+    from rookfl.tensors import InvalidModelError, count_parameters, get_metadata, get_schema
+    from rookfl.tensors.model_import import import_model
 
     config = convert_job_config(read_table(config_file) if config_file else {}, str(config_file))
     try:

@@ -4,10 +4,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rookfl.cli.operator_session import JobIdArgument, operator_command, resolve_job_id
-from rookfl.cli.options import CommandError, JsonOption
-from rookfl.cli.output import print_json, print_table
-from rookfl.core.rounds import Phase
+from rookfl.cli.common.operator_session import JobIdArgument, operator_command, resolve_job_id
+from rookfl.cli.common.options import CommandError, JsonOption
+from rookfl.cli.common.output import print_json, print_table
+from rookfl.core.records.rounds import Phase
 from rookfl.protocol.operator import DEFAULT_LIST_COUNT, MAX_LIST_COUNT, format_unix_time
 
 if TYPE_CHECKING:

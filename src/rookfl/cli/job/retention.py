@@ -5,10 +5,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from rookfl.cli.common.operator_session import NamedJobArgument, operator_command
+from rookfl.cli.common.options import JsonOption
+from rookfl.cli.common.output import create_progress, print_json
 from rookfl.cli.job.status import print_job
-from rookfl.cli.operator_session import NamedJobArgument, operator_command
-from rookfl.cli.options import JsonOption
-from rookfl.cli.output import create_progress, print_json
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient

@@ -6,16 +6,16 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from rookfl.cli.operator_session import (
+from rookfl.cli.common.operator_session import (
     JobIdArgument,
     operator_command,
     resolve_job_id,
 )
-from rookfl.cli.options import CommandError, JsonOption
-from rookfl.cli.output import create_progress, format_size, print_json
-from rookfl.core.evaluation import format_invalid_values
-from rookfl.core.outlier_records import OutlierCount
-from rookfl.core.privacy.config import format_budget
+from rookfl.cli.common.options import CommandError, JsonOption
+from rookfl.cli.common.output import create_progress, format_size, print_json
+from rookfl.core.records.evaluation import format_invalid_values
+from rookfl.core.records.outliers import OutlierCount
+from rookfl.core.settings.privacy import format_budget
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, DiskForecast, JobStatus, format_unix_time
 
 if TYPE_CHECKING:

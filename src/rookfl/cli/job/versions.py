@@ -5,15 +5,15 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rookfl.cli.operator_session import (
+from rookfl.cli.common.operator_session import (
     JobIdArgument,
     operator_command,
     resolve_job_id,
 )
-from rookfl.cli.options import CommandError, JsonOption
-from rookfl.cli.output import create_progress, print_json
-from rookfl.core.evaluation import format_invalid_values
-from rookfl.core.round_statistics import compute_round_statistics
+from rookfl.cli.common.options import CommandError, JsonOption
+from rookfl.cli.common.output import create_progress, print_json
+from rookfl.core.records.evaluation import format_invalid_values
+from rookfl.core.weighting.round_statistics import compute_round_statistics
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -41,7 +41,7 @@ async def fetch_version(
     as_json: JsonOption = False,
 ) -> None:
     """Write the model or the manifest of a published version to a file."""
-    from rookfl.core.tensors import compute_digest
+    from rookfl.tensors import compute_digest
 
     job = await client.get_job(await resolve_job_id(client, job_id))
     record = job.latest if version is None else await client.get_version(job.job_id, version)
@@ -67,8 +67,8 @@ async def fetch_version(
 
 
 def remove_controls(content: bytes) -> bytes:
-    from rookfl.core.control_variates import split_controls
-    from rookfl.core.tensors import decode_tensors, encode_tensors, get_metadata
+    from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
+    from rookfl.tensors.control_variates import split_controls
 
     return encode_tensors(split_controls(decode_tensors(content))[0], get_metadata(content))
 

@@ -1,6 +1,6 @@
 """A coordinator's copy of the monitoring records. No I/O and no clock."""
 
-from rookfl.server.activity import (
+from rookfl.node.monitoring.activity import (
     MAX_ATTEMPT_COUNT,
     Activity,
     Attempt,
@@ -9,7 +9,7 @@ from rookfl.server.activity import (
     list_expired_attempts,
     merge_attempts,
 )
-from rookfl.storage.records import Job
+from rookfl.storage.state.records import Job
 
 MAX_EVENT_COUNT = 200
 

@@ -12,10 +12,10 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from rookfl.core.rounds import Phase, Round
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.node.monitoring.activity import Attempt, Event, merge_attempts
+from rookfl.node.peers import GetAttempts
 from rookfl.protocol.errors import UnavailableError
-from rookfl.server.activity import Attempt, Event, merge_attempts
-from rookfl.storage.peers import GetAttempts
 
 logger = logging.getLogger(__name__)
 

@@ -16,14 +16,14 @@ from rookfl.coordinator.dashboard.archive import (
     RecordBatch,
     merge_records,
 )
-from rookfl.core.rounds import NEXT_PHASES, Phase, Round
+from rookfl.core.records.rounds import NEXT_PHASES, Phase, Round
+from rookfl.node.monitoring.activity import Attempt, AttemptKey, Event
+from rookfl.node.peers import GetAttempts, PeerTransport
 from rookfl.protocol.errors import UnavailableError
-from rookfl.server.activity import Attempt, AttemptKey, Event
-from rookfl.storage.disk_space import DiskSpace
-from rookfl.storage.peers import GetAttempts, PeerTransport
-from rookfl.storage.records import Job, Node
-from rookfl.storage.tombstones import read_tombstone
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state.records import Job, Node
+from rookfl.storage.state.tombstones import read_tombstone
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.disk_space import DiskSpace
 
 logger = logging.getLogger(__name__)
 

@@ -4,10 +4,10 @@ from dataclasses import dataclass
 from http import HTTPStatus
 
 from rookfl.coordinator.dashboard.archive import AttemptRecord
-from rookfl.core.outlier_records import OutlierCount, sum_outlier_counts
-from rookfl.core.rounds import NEXT_PHASES, Progress, Round
+from rookfl.core.records.outliers import OutlierCount, sum_outlier_counts
+from rookfl.core.records.rounds import NEXT_PHASES, Progress, Round
+from rookfl.node.monitoring.activity import Attempt, Event
 from rookfl.protocol.errors import HTTP_STATUSES
-from rookfl.server.activity import Attempt, Event
 
 STAGE_NAMES = ("Selecting", "Until the quorum", "After the quorum", "Draining", "Publishing")
 

@@ -3,9 +3,9 @@
 from collections.abc import Container, Iterator
 from typing import NamedTuple
 
-from rookfl.server.activity import EventKind
-from rookfl.storage.records import get_node_name
-from rookfl.storage.snapshot import Snapshot
+from rookfl.node.monitoring.activity import EventKind
+from rookfl.storage.state.records import get_node_name
+from rookfl.storage.state.snapshot import Snapshot
 
 
 class Change(NamedTuple):

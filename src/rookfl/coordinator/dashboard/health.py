@@ -2,8 +2,8 @@
 
 from typing import NamedTuple
 
-from rookfl.storage.records import Job
-from rookfl.storage.snapshot import Snapshot
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.snapshot import Snapshot
 
 # The most urgent status is first.
 _STATUSES = ("blocked", "failing", "waiting", "running", "paused", "finished", "stopped")

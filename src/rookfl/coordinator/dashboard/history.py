@@ -11,14 +11,14 @@ from async_lru import alru_cache
 from msgspec import Raw, Struct
 
 from rookfl.coordinator.dashboard.series import summarize_version
-from rookfl.core.evaluation import Evaluation
-from rookfl.core.manifest import VersionRecord, decode_manifest
-from rookfl.core.round_statistics import RoundStatistics, compute_round_statistics
+from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.manifest import VersionRecord, decode_manifest
+from rookfl.core.weighting.round_statistics import RoundStatistics, compute_round_statistics
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.records import Job
-from rookfl.storage.versions import VersionIndex
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
 

@@ -11,13 +11,13 @@ import msgspec
 
 from rookfl.coordinator.dashboard.activity_store import ActivityStore
 from rookfl.coordinator.dashboard.events import Change, find_changes
+from rookfl.node import peers
+from rookfl.node.monitoring.activity import Activity, Attempt, Event, EventKind, StratumCounts
 from rookfl.protocol.errors import UnavailableError
-from rookfl.server.activity import Activity, Attempt, Event, EventKind, StratumCounts
-from rookfl.storage import peers
-from rookfl.storage.invitations import read_invitation
-from rookfl.storage.records import Node
-from rookfl.storage.snapshot import Snapshot
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state.invitations import read_invitation
+from rookfl.storage.state.records import Node
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
 

@@ -16,14 +16,14 @@ from rookfl.coordinator.dashboard.history import SeriesPage, VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
 from rookfl.coordinator.dashboard.series import compute_group_means
 from rookfl.coordinator.dashboard.strata import list_strata
-from rookfl.coordinator.forecast import DiskForecaster
-from rookfl.core.privacy.config import format_budget
-from rookfl.core.rounds import Phase
-from rookfl.core.selection import BUILT_IN_ATTRIBUTES
+from rookfl.coordinator.replication.forecast import DiskForecaster
+from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
+from rookfl.core.records.rounds import Phase
+from rookfl.core.settings.privacy import format_budget
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, format_unix_time
-from rookfl.storage.records import Job
-from rookfl.storage.view import ClusterView
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.view import ClusterView
 
 _ATTEMPTS_PER_PAGE = 20
 

@@ -7,9 +7,9 @@ import msgspec
 from aiohttp import web
 
 from rookfl.coordinator.dashboard.page import DashboardPage, PageQuery
+from rookfl.node.http import create_json_response
+from rookfl.node.listener import parse_integer
 from rookfl.protocol.errors import ErrorCode, RefusalError
-from rookfl.server.http import create_json_response
-from rookfl.server.listener import parse_integer
 
 DASHBOARD_PATH = "/dashboard/"
 CONTENT_PATH = "/dashboard/content"

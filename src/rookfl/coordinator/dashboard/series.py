@@ -8,8 +8,8 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.coordinator.dashboard.strata import get_group_name
-from rookfl.core.evaluation import Evaluation, MetricMean, MetricSummary
-from rookfl.core.manifest import VersionRecord
+from rookfl.core.records.evaluation import Evaluation, MetricMean, MetricSummary
+from rookfl.core.records.manifest import VersionRecord
 
 _LOCALE_INDEX = 0
 

@@ -3,9 +3,9 @@
 from collections import defaultdict
 from dataclasses import dataclass
 
-from rookfl.core.round_statistics import RoundStatistics
-from rookfl.core.selection import split_stratum
-from rookfl.server.activity import Attempt
+from rookfl.core.devices.selection import split_stratum
+from rookfl.core.weighting.round_statistics import RoundStatistics
+from rookfl.node.monitoring.activity import Attempt
 
 
 @dataclass(frozen=True)

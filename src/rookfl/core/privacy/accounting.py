@@ -4,8 +4,8 @@ import math
 
 from msgspec import structs
 
-from rookfl.core.privacy.config import PrivacyAccount, PrivacyConfig
 from rookfl.core.privacy.correlation import compute_squared_sensitivity
+from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 
 _MULTIPLIER_RESOLUTION = 10_000
 

@@ -5,7 +5,7 @@ Publishing x + n for the sums x reveals as much as publishing C x + z, where the
 Toeplitz matrix C has the coefficients 1, 1/2, 1/2 * 7/8, 1/2 * (7/8)**2, ...
 """
 
-from rookfl.core.tensors import IntVector
+from rookfl.tensors import IntVector
 
 _OUTPUT_SHIFT = 1
 _DECAY_SHIFT = 3

@@ -8,17 +8,18 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec import structs
 
-from rookfl.core import optimizers, tensors
+from rookfl import tensors
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import RoundPlan, UpdateEntry
 from rookfl.core.optimizer_interface import Vector
+from rookfl.core.optimizers import dispatch
 from rookfl.core.privacy.accounting import charge_rounds
-from rookfl.core.privacy.config import PrivacyAccount
 from rookfl.core.privacy.correlation import MAX_ROUNDING_ERROR, PERSISTENT_FRACTION, correlate_noise
 from rookfl.core.privacy.noise import sample_discrete_gaussian
 from rookfl.core.privacy.participation import RecentParticipants
 from rookfl.core.privacy.plan import compute_max_contribution, get_max_weight
-from rookfl.core.tensors import IntVector
+from rookfl.core.records.manifest import RoundPlan, UpdateEntry
+from rookfl.core.settings.privacy import PrivacyAccount
+from rookfl.tensors import IntVector
 
 
 class PrivacyViolationError(ValueError):
@@ -106,7 +107,7 @@ def release_sum(
     digest = tensors.compute_digest(content)
     return Release(
         mean_delta=(total + noise) / denominator,
-        effective_update_count=optimizers.compute_effective_update_count(
+        effective_update_count=dispatch.compute_effective_update_count(
             [1] * config.quorum, noise_power
         ),
         account=structs.replace(charge_rounds(config.privacy, account, 1), state_digest=digest),

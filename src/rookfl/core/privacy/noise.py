@@ -9,8 +9,8 @@ import numpy as np
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms
 from numpy.typing import NDArray
 
-from rookfl.core import lazy_numba as numba
-from rookfl.core.tensors import IntVector
+from rookfl.system.jit import lazy_numba as numba
+from rookfl.tensors import IntVector
 
 # A trial multiplies the standard deviation by 256 in int64.
 MAX_STANDARD_DEVIATION = 2**54

@@ -7,7 +7,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.selection import DEVICE_TAG_SIZE
+from rookfl.core.devices.selection import DEVICE_TAG_SIZE
 
 
 @dataclass(frozen=True)

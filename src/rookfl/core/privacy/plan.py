@@ -6,7 +6,7 @@ import statistics
 from msgspec import structs
 
 from rookfl.core.config import JobConfig
-from rookfl.core.manifest import RoundPlan, StratumPlan
+from rookfl.core.records.manifest import RoundPlan, StratumPlan
 
 _MAX_CORRECTION_WEIGHT = 256
 # The fixed-point norm of a clipped update. It leaves room for the noise in the int64 sum.

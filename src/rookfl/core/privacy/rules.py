@@ -1,8 +1,8 @@
 """The models and changes that a private job refuses."""
 
-from rookfl.core import tensors
+from rookfl import tensors
 from rookfl.core.config import JobConfig
-from rookfl.core.tensors import InvalidModelError, Tensors
+from rookfl.tensors import InvalidModelError, Tensors
 
 # The state holds 8 bytes per value, and must fit in one request between coordinators.
 _MAX_PARAMETER_COUNT = 48_000_000

@@ -6,7 +6,6 @@ An error is the gradient of the scaled loss with respect to a layer's output.
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.tensors import FloatVector
 from rookfl.simulator.text.corpus import PADDING, WINDOW_SIZE, Tokens
 from rookfl.simulator.text.matrices import (
     Matrix,
@@ -16,6 +15,7 @@ from rookfl.simulator.text.matrices import (
     multiply_matrices,
     multiply_transposed,
 )
+from rookfl.tensors import FloatVector
 
 # One row per tensor: its start in the flat vector, its row count and its column count.
 Layout = NDArray[np.int64]

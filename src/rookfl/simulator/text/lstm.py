@@ -5,7 +5,6 @@ The output is projected to the embedding size, and the embedding is also the out
 
 import numpy as np
 
-from rookfl.core.tensors import Schema
 from rookfl.simulator.text import layers
 from rookfl.simulator.text.corpus import WINDOW_SIZE, Tokens
 from rookfl.simulator.text.layers import Parameters, compute_exp, get_tensor
@@ -17,6 +16,7 @@ from rookfl.simulator.text.matrices import (
     create_zeros,
     transpose_matrix,
 )
+from rookfl.tensors import Schema
 
 # Indices in `create_schema`. Numba would compile a callee once for each Python integer.
 _EMBEDDING, _INPUT, _RECURRENT, _PROJECTION = np.array([0, 2, 4, 5])

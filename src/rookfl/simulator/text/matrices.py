@@ -11,7 +11,7 @@ from numba import types
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
-from rookfl.core.lazy_numba import njit
+from rookfl.system.jit.lazy_numba import njit
 
 LANE_COUNT = 16
 # Two multiply-add units with a latency of 4 cycles need 8 independent sums.

@@ -6,15 +6,6 @@ from types import ModuleType
 import numpy as np
 from msgspec import structs
 
-from rookfl.core.tensors import (
-    FloatVector,
-    Schema,
-    Tensors,
-    flatten_tensors,
-    get_schema,
-    iterate_slices,
-    split_vector,
-)
 from rookfl.simulator.model import IncompatibleJobError, SgdSettings, iterate_batches
 from rookfl.simulator.text import lstm, transformer
 from rookfl.simulator.text.corpus import (
@@ -29,6 +20,15 @@ from rookfl.simulator.text.corpus import (
     split_words,
 )
 from rookfl.simulator.text.matrices import Matrix, compile_kernel, create_zeros
+from rookfl.tensors import (
+    FloatVector,
+    Schema,
+    Tensors,
+    flatten_tensors,
+    get_schema,
+    iterate_slices,
+    split_vector,
+)
 
 
 class Architecture:

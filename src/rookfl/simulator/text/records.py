@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple, TextIO
 
-from rookfl.protocol.json_input import convert_whole_floats
+from rookfl.system.serialization.json_input import convert_whole_floats
 
 MAX_FILE_BYTES = 256 * 2**20
 DEFAULT_SOURCE = "text"

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from rookfl.core.tensors import Schema
 from rookfl.simulator.text import layers
 from rookfl.simulator.text.corpus import WINDOW_SIZE, Tokens
 from rookfl.simulator.text.layers import (
@@ -22,6 +21,7 @@ from rookfl.simulator.text.matrices import (
     multiply_matrices,
     transpose_matrix,
 )
+from rookfl.tensors import Schema
 
 HEAD_SIZE = 16
 

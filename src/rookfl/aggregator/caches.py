@@ -1,0 +1,207 @@
+"""An aggregator's caches of immutable data: job keys, models, cohorts and manifests."""
+
+import asyncio
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+from async_lru import alru_cache
+
+from rookfl import tensors
+from rookfl.aggregator.uploads.parser import get_max_update_size
+from rookfl.auth.key_rings import KeyRing, derive_key
+from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules
+from rookfl.core.config import JobConfig
+from rookfl.core.records.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model
+from rookfl.node.peers import GetBlob, PeerTransport, fetch_content
+from rookfl.protocol.encodings import encode_model_copy, find_exact_tensors
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.state.invitations import read_invitation
+from rookfl.storage.state.records import Invitation, Job
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.view import ClusterView
+
+# For each kind of data: of one job that has rounds, or of all other jobs together.
+_CACHE_SIZE = 8
+# Frees the memory of a job whose devices have left.
+_CACHE_TTL_SECONDS = 600
+# Few devices ask for an older version, which is then fetched again.
+_RETAINED_VERSION_COUNT = 2
+
+
+@dataclass(frozen=True)
+class RoundContext:
+    config: JobConfig
+    base: VersionRecord
+    plan: RoundPlan
+    # Each invited pseudonym's stratum.
+    members: dict[bytes, str]
+    schema: tensors.Schema
+    max_update_size: int
+    exact_tensors: tuple[str, ...]
+    base_vector: BaseVector | None
+    finite_frozen_tensors: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class QuantizedModel:
+    """A published model in the job's `download_encoding`. Every aggregator derives equal bytes."""
+
+    digest: str
+    content: bytes
+
+
+@dataclass(frozen=True)
+class _CopySettings:
+    """A cache key: the `values` of the settings in `config` that determine a quantized copy."""
+
+    values: tuple[object, ...]
+    config: JobConfig = field(compare=False)
+
+
+class JobCaches:
+    """Concurrent callers of a `load_` method share one fetch.
+
+    A job has its own cache from its first round on, so that no other job evicts its data.
+    """
+
+    def __init__(
+        self, view: ClusterView, transport: PeerTransport, cluster_key: bytes, ticket_keys: KeyRing
+    ) -> None:
+        self._view = view
+        self._transport = transport
+        self._cluster_key = cluster_key
+        view.status.cluster_key_id = derive_key(cluster_key, "key ID")[:8].hex()
+        self.versions = VersionIndex(view.store, partial(_fetch_blob, view, transport))
+        self._ticket_keys = ticket_keys
+        self._job_caches: dict[str, _Cache] = {}
+        self._shared_cache = _Cache(view, transport)
+        view.events.job_listeners.append(self._update_cache)
+
+    def get_job_key(self, job: Job) -> bytes:
+        return _derive_job_key(self._cluster_key, job.job_id, job.pseudonym_salt or job.salt)
+
+    def get_ticket_keys(self, job: Job) -> list[bytes]:
+        """Unlike the job key, these rotate."""
+        keys = self._ticket_keys.get_keys()
+        return [derive_key(_derive_job_key(key, job.job_id, job.salt), "ticket") for key in keys]
+
+    async def load_model(self, job_id: str, record: VersionRecord) -> bytes:
+        return await self._get_cache(job_id).load_model(job_id, record)
+
+    async def load_quantized_model(
+        self, job_id: str, record: VersionRecord
+    ) -> QuantizedModel | None:
+        """Return None if the copy would equal the model."""
+        config = self._view.snapshot.get_job(job_id).config
+        if config.download_encoding == "float32":
+            return None
+        return await self._get_cache(job_id).load_copy(job_id, record, _get_copy_settings(config))
+
+    async def load_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
+        return await self._get_cache(job_id).load_entries(job_id, record)
+
+    async def load_round(self, job_id: str, round_id: int) -> RoundContext:
+        return await self._get_cache(job_id).load_round(job_id, round_id)
+
+    def _get_cache(self, job_id: str) -> "_Cache":
+        return self._job_caches.get(job_id, self._shared_cache)
+
+    def _update_cache(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if before and job:
+            self._get_cache(job_id).evict_old_data(before, job)
+        if job and job.active_round:
+            if job_id not in self._job_caches:
+                self._job_caches[job_id] = _Cache(self._view, self._transport)
+        elif not (job and job.is_running) and job_id in self._job_caches:
+            self._job_caches.pop(job_id).clear()
+
+
+class _Cache:
+    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+        self._view = view
+        self._transport = transport
+        self.load_model = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_model)
+        self.load_copy = alru_cache(2 * _CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(
+            self._derive_quantized_model
+        )
+        self.load_entries = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_entries)
+        self.load_round = alru_cache(_CACHE_SIZE)(self._fetch_round)
+
+    def clear(self) -> None:
+        for load in (self.load_model, self.load_copy, self.load_entries, self.load_round):
+            load.cache_clear()
+
+    def evict_old_data(self, previous: Job, job: Job) -> None:
+        for round_ in job.ended_rounds:
+            self.load_round.cache_invalidate(job.job_id, round_.round_id)
+        copy_settings = _get_copy_settings(previous.config)
+        for record in previous.recent_versions:
+            if record.version <= job.latest.version - _RETAINED_VERSION_COUNT:
+                self.load_model.cache_invalidate(job.job_id, record)
+                self.load_entries.cache_invalidate(job.job_id, record)
+                self.load_copy.cache_invalidate(job.job_id, record, copy_settings)
+
+    async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
+        sources = self._view.snapshot.get_model_sources(self._view.node)
+        request = GetBlob(BlobId(job_id, record.version, record.model_digest))
+        return await fetch_content(self._transport, sources, request, record.model_size)
+
+    async def _derive_quantized_model(
+        self, job_id: str, record: VersionRecord, settings: _CopySettings
+    ) -> QuantizedModel | None:
+        model = await self.load_model(job_id, record)
+
+        def quantize_model() -> QuantizedModel | None:
+            content = encode_model_copy(settings.config, model)
+            return QuantizedModel(tensors.compute_digest(content), content) if content else None
+
+        return await asyncio.to_thread(quantize_model)
+
+    async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
+        content = await _fetch_blob(
+            self._view, self._transport, BlobId(job_id, record.version, record.manifest_digest)
+        )
+        return {entry.pseudonym: entry for entry in decode_manifest(content).updates}
+
+    async def _fetch_round(self, job_id: str, round_id: int) -> RoundContext:
+        job = self._view.snapshot.get_job(job_id)
+        # The invitation exists only while the round is active, so `job.latest` is its base.
+        invitation = await read_invitation(self._view.store, job_id, round_id)
+        content = await self.load_model(job_id, job.latest)
+        return await asyncio.to_thread(_create_context, job, invitation, content)
+
+
+async def _fetch_blob(view: ClusterView, transport: PeerTransport, blob_id: BlobId) -> bytes:
+    return await fetch_content(transport, view.snapshot.get_coordinators(), GetBlob(blob_id))
+
+
+def _create_context(job: Job, invitation: Invitation, content: bytes) -> RoundContext:
+    model, roles = decode_model(job.config, content)
+    # The delta of a narrow integer tensor is larger than the tensor.
+    extra_size = sum(tensor.size * max(0, 4 - tensor.itemsize) for tensor in model.values())
+    plan = add_tensor_rules(invitation.plan, job.config, model, roles)
+    return RoundContext(
+        config=job.config,
+        base=job.latest,
+        plan=plan,
+        members=invitation.cohort.decode_members(),
+        schema=tensors.get_schema(model),
+        max_update_size=get_max_update_size(content) + extra_size,
+        exact_tensors=find_exact_tensors(job.config, model, roles, is_download=False),
+        base_vector=create_base_vector(plan, model),
+        finite_frozen_tensors=tuple(
+            name for name in plan.frozen_tensors or () if np.isfinite(model[name]).all()
+        ),
+    )
+
+
+def _get_copy_settings(config: JobConfig) -> _CopySettings:
+    keys = "format_version", "download_encoding", *ROLE_SETTINGS
+    return _CopySettings(tuple(getattr(config, key) for key in keys), config)
+
+
+def _derive_job_key(key: bytes, job_id: str, salt: str) -> bytes:
+    return derive_key(key, f"job {job_id} {salt}")

@@ -1,0 +1,1 @@
+"""Check-ins, candidates and assignments."""

@@ -1,0 +1,74 @@
+"""The published versions that devices may read."""
+
+from rookfl.aggregator.caches import JobCaches
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.protocol import device
+from rookfl.protocol.device import ModelVersion
+from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.view import ClusterView
+
+
+class ModelService:
+    def __init__(self, view: ClusterView, resources: JobCaches) -> None:
+        self._view = view
+        self._resources = resources
+
+    async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
+        job = await self.read_job(job_id, highest_version)
+        return self.describe_model(job_id, job.latest)
+
+    async def load_published_model(self, job_id: str, digest: str) -> bytes:
+        """Return a recent version's model, or its quantized copy."""
+        content = await self._find_model(await self._view.get_job(job_id), digest)
+        content = content or await self._find_model(await self._view.read_job(job_id), digest)
+        if content is None:
+            message = f"no recent version of job {job_id!r} has this digest"
+            raise RefusalError(ErrorCode.NOT_FOUND, message)
+        return content
+
+    async def relay_model(self, blob_id: BlobId) -> bytes:
+        """Return no bytes unless the blob is a recent version's model."""
+        job = await self._view.get_job(blob_id.job_id)
+        if job.latest.version < blob_id.version:
+            job = await self._view.read_job(job.job_id)
+        for record in job.recent_versions:
+            if blob_id == BlobId(job.job_id, record.version, record.model_digest):
+                return await self._resources.load_model(job.job_id, record)
+        return b""
+
+    async def read_job(self, job_id: str, highest_version: int) -> Job:
+        job = await self._view.read_job(job_id)
+        if highest_version > job.latest.version:
+            raise RetryableError(
+                ErrorCode.VERSION_BEHIND,
+                f"highest_version is {highest_version}; the latest is {job.latest.version}",
+            )
+        return job
+
+    def describe_model(self, job_id: str, record: VersionRecord) -> ModelVersion:
+        url = self._format_model_url(job_id, record.model_digest)
+        return ModelVersion(record.version, record.model_digest, record.model_size, url)
+
+    async def describe_quantized_model(
+        self, job_id: str, record: VersionRecord
+    ) -> ModelVersion | None:
+        quantized = await self._resources.load_quantized_model(job_id, record)
+        if quantized is None:
+            return None
+        url = self._format_model_url(job_id, quantized.digest)
+        return ModelVersion(record.version, quantized.digest, len(quantized.content), url)
+
+    def _format_model_url(self, job_id: str, digest: str) -> str:
+        return self._view.node.url + device.MODEL_PATH.format(job_id=job_id, digest=digest)
+
+    async def _find_model(self, job: Job, digest: str) -> bytes | None:
+        for record in reversed(job.recent_versions):
+            if record.model_digest == digest:
+                return await self._resources.load_model(job.job_id, record)
+        for record in reversed(job.recent_versions):
+            quantized = await self._resources.load_quantized_model(job.job_id, record)
+            if quantized and quantized.digest == digest:
+                return quantized.content
+        return None

@@ -1,0 +1,28 @@
+"""Loads a new version's model while the leader opens the round that needs it."""
+
+import asyncio
+import contextlib
+
+from rookfl.aggregator.caches import JobCaches
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.events import isolate_errors
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.view import ClusterView
+
+
+class ModelPrefetcher:
+    def __init__(
+        self, view: ClusterView, resources: JobCaches, task_group: asyncio.TaskGroup
+    ) -> None:
+        self._resources = resources
+        self._task_group = task_group
+        view.events.job_listeners.append(self._start_fetch)
+
+    def _start_fetch(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if before and job and job.selecting_round and job.latest.version > before.latest.version:
+            self._task_group.create_task(self._load_model(job))
+
+    async def _load_model(self, job: Job) -> None:
+        with isolate_errors(f"prefetching job {job.job_id}"), contextlib.suppress(UnavailableError):
+            await self._resources.load_model(job.job_id, job.latest)
+            await self._resources.load_quantized_model(job.job_id, job.latest)

@@ -1,0 +1,64 @@
+"""The aggregator process."""
+
+import asyncio
+import gc
+import signal
+
+from rookfl.aggregator.monitoring import Monitoring
+from rookfl.aggregator.routes import DeviceRoutes
+from rookfl.aggregator.service import Aggregator
+from rookfl.aggregator.uploads.buffers import UploadBuffers
+from rookfl.auth.secret_files import Secret
+from rookfl.core.aggregation.kernels import compile_kernels
+from rookfl.http_server.server import Handler, serve_requests
+from rookfl.node.config import AggregatorConfig, ListenerConfig
+from rookfl.node.runtime import create_runtime
+from rookfl.system.jit.compilation import compile_durably
+from rookfl.system.process.memory import collect_garbage
+
+
+async def run_aggregator(config: AggregatorConfig) -> None:
+    """Serve until cancelled, or drain after SIGTERM. An error in a task ends the process."""
+    async with create_runtime(config, "aggregator", config.failure_domain) as runtime:
+        disk_limit = config.upload_disk_bytes
+        if disk_limit is None:
+            disk_limit = runtime.disk_space.measure_total_bytes() // 2
+        buffers = UploadBuffers(config.upload_memory_bytes, config.data_directory, disk_limit)
+        device_key = runtime.key_rings[Secret.DEVICE_KEY]
+        ticket_keys = runtime.key_rings[Secret.TICKET_KEY]
+        task_group = asyncio.TaskGroup()
+        aggregator = Aggregator(
+            runtime.view, runtime.transport, runtime.cluster_key, ticket_keys, buffers, task_group
+        )
+        monitoring = Monitoring(runtime, aggregator.counters)
+        routes = DeviceRoutes(aggregator, device_key, monitoring.routes)
+
+        handlers: dict[ListenerConfig, Handler] = {config.listener: routes.handle_request}
+        if config.upload_listener:
+            handlers[config.upload_listener] = routes.handle_update_request
+            runtime.view.status.upload_url = config.upload_listener.url
+
+        def report_overload() -> None:
+            monitoring.overload_seconds += 1
+            aggregator.check_ins.record_overload()
+
+        compile_durably(compile_kernels)
+        # A full collection would scan the compiler's objects too, and stall every request.
+        gc.freeze()
+        async with (
+            runtime.serve_peers(aggregator.handle_peer_request, (), buffers.arrays.lease_buffer),
+            serve_requests(handlers, config.tls, report_overload) as table,
+            task_group,
+        ):
+            monitoring.connections = table.connections
+            task_group.create_task(monitoring.metrics.run())
+            task_group.create_task(runtime.monitor_disk())
+            task_group.create_task(runtime.view.run())
+            task_group.create_task(buffers.spill_stalled_bodies())
+            task_group.create_task(buffers.arrays.release_memory())
+            task_group.create_task(collect_garbage())
+            is_terminated = asyncio.Event()
+            asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
+            await is_terminated.wait()
+            await aggregator.shards.hand_over_shards()
+            raise asyncio.CancelledError

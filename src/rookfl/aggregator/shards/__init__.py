@@ -1,0 +1,1 @@
+"""Running sums, their checkpoints and their commits."""

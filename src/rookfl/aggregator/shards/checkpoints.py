@@ -1,0 +1,120 @@
+"""Shard checkpoints in memory, and their replication to other failure domains."""
+
+import asyncio
+from collections import Counter
+
+import numpy as np
+from msgspec import structs
+
+from rookfl.aggregator.array_pool import ArrayPool
+from rookfl.node.peers import (
+    HEDGE_SECONDS,
+    GetCheckpoint,
+    PeerTransport,
+    PutCheckpoint,
+    fetch_content,
+)
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.hedging import call_hedged
+from rookfl.storage.state.records import Node, ShardHead, get_domain_ranks
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import Buffer
+
+# A second copy of a checkpoint that is merely slow adds to the load that made it slow.
+_HEDGE_BYTES_PER_SECOND = 4 * 2**20
+
+
+class CheckpointStore:
+    def __init__(self, view: ClusterView, transport: PeerTransport, arrays: ArrayPool) -> None:
+        self._view = view
+        self._transport = transport
+        self._arrays = arrays
+        self._checkpoints: dict[tuple[object, ...], PutCheckpoint] = {}
+        view.events.listeners.append(self._drop_obsolete)
+
+    async def copy_checkpoint(self, parts: list[memoryview]) -> memoryview:
+        """Join `parts` in a thread. Unlike `bytes.join`, NumPy releases the GIL."""
+        content = self._arrays.lease_buffer(sum(map(len, parts)))
+        await asyncio.to_thread(np.concatenate, parts, out=np.asarray(content))
+        return content
+
+    def put_checkpoint(self, checkpoint: PutCheckpoint) -> None:
+        # Equal keys mean equal contents, and comparing those would take milliseconds.
+        self._checkpoints[structs.astuple(checkpoint)[:-1]] = checkpoint
+
+    def get_checkpoint(self, digest: str) -> Buffer:
+        """Return the content, or no bytes if this node has no copy."""
+        matches = (item.content for item in self._checkpoints.values() if item.digest == digest)
+        return next(matches, b"")
+
+    async def fetch_checkpoint(self, head: ShardHead, digest: str) -> Buffer:
+        holders = self._view.snapshot.get_holders(head)
+        content = self.get_checkpoint(digest)
+        return content or await fetch_content(self._transport, holders, GetCheckpoint(digest))
+
+    def get_replica_targets(self, head: ShardHead) -> list[Node]:
+        """Return one live aggregator of each other failure domain: ready ones, holders first."""
+        snapshot, own_domain = self._view.snapshot, self._view.node.failure_domain
+        nodes = [node for node in snapshot.live_nodes.values() if node.role == "aggregator"]
+        sizes = Counter(node.failure_domain for node in nodes)
+        ranks = get_domain_ranks(nodes)
+        own_rank = ranks.get(self._view.node.instance, 0)
+        # The node of equal rank in the next domain comes first, which spreads replicas evenly.
+        nodes.sort(key=lambda node: (node.failure_domain < own_domain, node.failure_domain))
+        nodes.sort(key=lambda node: (own_rank - ranks[node.instance]) % sizes[node.failure_domain])
+        nodes.sort(key=lambda n: (n.instance not in head.holders, ranks[n.instance] != own_rank))
+        nodes.sort(key=lambda node: not snapshot.heartbeats[node.name].is_ready)
+        targets: dict[str, Node] = {}
+        for node in nodes:
+            targets.setdefault(node.failure_domain, node)
+        return [node for domain, node in targets.items() if domain != own_domain]
+
+    async def replicate_checkpoint(
+        self, checkpoint: PutCheckpoint, targets: list[Node], replica_count: int
+    ) -> list[str]:
+        """Store `checkpoint` here and on `replica_count` targets. Return the holders' instances."""
+
+        async def put_on(node: Node) -> str:
+            if (await self._call_while_live(node, checkpoint)).decode() != node.instance:
+                raise UnavailableError(f"{node.name} has restarted")
+            return node.instance
+
+        self.put_checkpoint(checkpoint)
+        hedge_seconds = HEDGE_SECONDS + len(checkpoint.content) / _HEDGE_BYTES_PER_SECOND
+        replicas = await call_hedged(
+            put_on, targets, hedge_seconds=hedge_seconds, success_count=replica_count
+        )
+        return [self._view.node.instance, *replicas]
+
+    async def _call_while_live(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
+        def check_liveness(snapshot: Snapshot) -> None:
+            if node.instance not in snapshot.live_nodes and not interruption.expired():
+                interruption.reschedule(0)
+
+        try:
+            async with asyncio.timeout(None) as interruption:
+                self._view.events.listeners.append(check_liveness)
+                try:
+                    return await self._transport.call(node.peer_url, checkpoint)
+                finally:
+                    self._view.events.listeners.remove(check_liveness)
+        except TimeoutError:
+            raise UnavailableError(f"{node.name} is not live") from None
+
+    def _drop_obsolete(self, snapshot: Snapshot) -> None:
+        self._checkpoints = {
+            key: item for key, item in self._checkpoints.items() if not _is_obsolete(item, snapshot)
+        }
+
+
+def _is_obsolete(checkpoint: PutCheckpoint, snapshot: Snapshot) -> bool:
+    """Each condition stays true once it is true, so a stale snapshot never drops too much."""
+    job = snapshot.jobs.get(checkpoint.job_id)
+    if job is None:
+        return False
+    if job.active_round is None or job.active_round.round_id != checkpoint.round_id:
+        return job.has_round_ended(checkpoint.round_id)
+    head = snapshot.shard_heads[checkpoint.job_id][checkpoint.index]
+    is_fenced = checkpoint.epoch < head.epoch and checkpoint.digest != head.digest
+    return is_fenced or checkpoint.sequence < head.sequence

@@ -1,0 +1,158 @@
+"""Starts and stops this node's shards to match the owners recorded in etcd."""
+
+import asyncio
+import contextlib
+import logging
+
+from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.shards.shard import Shard
+from rookfl.auth.tickets import Ticket
+from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.blocking import format_reason
+from rookfl.node.peers import PeerTransport
+from rookfl.node.reachability import find_unreachable_peers, is_aggregator_partitioned
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.records import ShardHead
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+# In multiples of node_timeout_seconds.
+_MAX_FAILURE_FACTOR = 2
+_SUSPENSION_FACTOR = 5
+_HANDOVER_TIMEOUT_FACTOR = 2
+
+# A job ID, a round ID and a shard index.
+ShardKey = tuple[str, int, int]
+
+
+class ShardManager:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: PeerTransport,
+        resources: JobCaches,
+        checkpoints: CheckpointStore,
+        task_group: asyncio.TaskGroup,
+    ) -> None:
+        self._view = view
+        self._transport = transport
+        self._resources = resources
+        self._checkpoints = checkpoints
+        self._task_group = task_group
+        self._loop = asyncio.get_running_loop()
+        self._shards: dict[ShardKey, tuple[Shard, asyncio.Task[None]]] = {}
+        # By job: the local time until which this node takes none of its shards, and the reason.
+        self._suspended_jobs: dict[str, tuple[float, str]] = {}
+        self._suspended_until = 0.0
+        self._probe_task: asyncio.Task[None] | None = None
+        self._is_leaving = False
+        view.events.listeners.append(self._reconcile_shards)
+        view.events.listeners.append(self._update_readiness)
+        view.events.disconnection_listeners.append(self._wake_requests)
+
+    def get_shard(self, ticket: Ticket) -> Shard | None:
+        owned = self._shards.get((ticket.job_id, ticket.round_id, ticket.shard_index))
+        return owned[0] if owned else None
+
+    async def hand_over_shards(self) -> None:
+        """Return once this node can exit at no cost to a round, or once it cannot reach etcd.
+
+        A partial upload does not move with its shard, and a slow device has no time to repeat it.
+        The node therefore serves until no upload is under way, at the latest until the rounds
+        that are open now have closed.
+        """
+        view = self._view
+        logger.info("draining: waiting for the uploads in progress; SIGINT stops at once")
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            # The overlapping rounds of several jobs would otherwise keep this node busy forever.
+            initial_keys = set(self._shards)
+            while initial_keys & self._shards.keys() and not all(
+                shard.is_idle for shard, _ in self._shards.values()
+            ):
+                view.check_connection()
+                await view.events.changed.wait()
+            self._is_leaving, view.status.accepts_work = True, False
+            async with asyncio.timeout(_HANDOVER_TIMEOUT_FACTOR * view.timeout_seconds):
+                await view.read()
+                while self._is_needed(view.snapshot):
+                    view.check_connection()
+                    await view.events.changed.wait()
+
+    def _is_needed(self, snapshot: Snapshot) -> bool:
+        """Return whether this node has a shard or a checkpoint that another node could take."""
+        instance = self._view.node.instance
+        return bool(snapshot.get_ready_nodes("aggregator")) and any(
+            head.owner == instance or (head.digest is not None and instance in head.holders)
+            for heads in snapshot.shard_heads.values()
+            for head in heads
+        )
+
+    def _wake_requests(self) -> None:
+        for shard, _ in self._shards.values():
+            shard.changed.notify()
+
+    def _reconcile_shards(self, snapshot: Snapshot) -> None:
+        owned: dict[ShardKey, tuple[ShardHead, Phase]] = {
+            (job_id, head.round_id, head.index): (head, round_.phase)
+            for job_id, heads in snapshot.shard_heads.items()
+            if (round_ := snapshot.get_job(job_id).active_round)
+            and round_.phase is not Phase.SEALED
+            for head in heads
+            if head.owner == self._view.node.instance
+        }
+        for key, (shard, task) in list(self._shards.items()):
+            if key not in owned or owned[key][0].epoch != shard.head.epoch:
+                shard.stop()
+                task.cancel()
+                del self._shards[key]
+        for key, (head, phase) in owned.items():
+            if key not in self._shards:
+                shard = Shard(self._view, self._resources, self._checkpoints, head)
+                self._shards[key] = shard, self._task_group.create_task(self._run_shard(key, shard))
+            self._shards[key][0].observe_phase(phase)
+
+    async def _run_shard(self, key: ShardKey, shard: Shard) -> None:
+        try:
+            await shard.run()
+        except Exception as error:
+            logger.exception("shard %s failed", shard.head.key)
+            self._suspend_job(shard, repr(error))
+            shard.stop()
+        # Unless the shard moves meanwhile, the next snapshot restarts it from its checkpoint.
+        await asyncio.sleep(self._view.timeout_seconds)
+        del self._shards[key]
+        shard.changed.notify()
+
+    def _suspend_job(self, shard: Shard, cause: str) -> None:
+        until = self._loop.time() + _SUSPENSION_FACTOR * self._view.timeout_seconds
+        self._suspended_jobs[shard.head.job_id] = until, format_reason(f"a shard failed: {cause}")
+
+    async def _suspend_if_partitioned(self) -> None:
+        """Give up the shards of every job if etcd is reachable but the peers are not."""
+        view = self._view
+        unreachable = await find_unreachable_peers(view, self._transport)
+        if is_aggregator_partitioned(view.snapshot, unreachable, view.node.failure_domain):
+            logger.warning("giving up all shards: peers are unreachable")
+            self._suspended_until = self._loop.time() + _SUSPENSION_FACTOR * view.timeout_seconds
+
+    def _update_readiness(self, snapshot: Snapshot) -> None:
+        """The heartbeat alone would keep this node the owner of shards that it cannot commit."""
+        now, timeout_seconds = self._loop.time(), self._view.timeout_seconds
+        for shard, _ in self._shards.values():
+            failing_since = shard.failing_since
+            if failing_since and now - failing_since > _MAX_FAILURE_FACTOR * timeout_seconds:
+                logger.warning("giving up shard %s: %s", shard.head.key, shard.last_error)
+                shard.failing_since = None
+                self._suspend_job(shard, shard.last_error)
+                if self._probe_task is None or self._probe_task.done():
+                    self._probe_task = self._task_group.create_task(self._suspend_if_partitioned())
+        self._suspended_jobs = {
+            k: item for k, item in self._suspended_jobs.items() if now < item[0]
+        }
+        self._view.status.job_failures = {
+            key: item[1] for key, item in self._suspended_jobs.items()
+        }
+        self._view.status.accepts_work = now >= self._suspended_until and not self._is_leaving

@@ -1,0 +1,325 @@
+"""One shard at its owner, for one epoch: the running sum and its group commit."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from typing import TypeVar
+
+from msgspec import structs
+
+from rookfl.aggregator.caches import JobCaches, RoundContext
+from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.auth.tickets import Ticket
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.tensor_scales import get_sum_schema
+from rookfl.core.devices.selection import get_shard_index
+from rookfl.core.records.manifest import UpdateEntry
+from rookfl.core.records.outliers import OutlierEntry, count_outliers
+from rookfl.core.records.rounds import Phase, is_accepting_updates
+from rookfl.core.rounds.blocking import get_retry_seconds
+from rookfl.node.peers import PutCheckpoint
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.records import ShardHead, decode_record, encode_record, format_gate_key
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.notifications import Signal, wait_for_event
+from rookfl.tensors import compute_digest, count_parameters
+
+logger = logging.getLogger(__name__)
+
+Result = TypeVar("Result")
+
+# A checkpoint is twice the size of a float32 update. It is sent at this average rate, or sooner
+# once a full batch waits or uploads have paused (journal/checkpoints.md).
+_CHECKPOINT_BYTES_PER_SECOND = 8 * 2**20
+_MAX_COMMIT_INTERVAL_SECONDS = 4.0
+_REPLACEMENT_INTERVAL_SECONDS = 1.0
+_BATCH_SIZE_PER_REPLICA = 128
+# The length of such a pause, as a fraction of the interval.
+_PAUSE_FRACTION = 1 / 16
+_MAX_PAUSE_SECONDS = 0.5
+# While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
+_MAX_TRAFFIC_SHARE = 0.1
+_BACKOFF_FACTOR = 4
+# A checkpoint lists every update, so a small model's frequent commits would have a quadratic cost.
+_SPACING_SECONDS_PER_UPDATE = 0.0005
+_MAX_SPACING_SECONDS = 0.25
+
+
+class Shard:
+    """Each method that changes the sum is synchronous, so a cancelled request leaves no trace."""
+
+    context: RoundContext
+    _accumulator: Accumulator
+    _parser: UpdateParser
+    _invited_count: int
+
+    def __init__(
+        self,
+        view: ClusterView,
+        resources: JobCaches,
+        checkpoints: CheckpointStore,
+        head: ShardHead,
+    ) -> None:
+        self.head = head
+        self.is_loaded = False
+        # The local time since which requests to live peers have failed.
+        self.failing_since: float | None = None
+        self.last_error = ""
+        # Fires when the shard loads, commits or stops, and when etcd becomes unreachable.
+        self.changed = Signal()
+        self._view = view
+        self._resources = resources
+        self._checkpoints = checkpoints
+        self._loop = asyncio.get_running_loop()
+        self._uncommitted: set[str] = set()
+        self._batch_started_at = math.inf
+        self._uploaded_size = 0
+        self._replicated_size = 0
+        self._transfer_count = 0
+        self._last_transfer_at = 0.0
+        self._last_commit_at = 0.0
+        self._work_added = asyncio.Event()
+        self._is_draining = False
+        self._is_stopped = False
+
+    @property
+    def is_accepting(self) -> bool:
+        if self._is_stopped:
+            return False
+        round_ = self._view.snapshot.get_job(self.head.job_id).active_round
+        return round_ is not None and is_accepting_updates(round_, self._view.clock.get_time())
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether another owner could take over without any device sending a byte again."""
+        return not (self._transfer_count or self._uncommitted)
+
+    def has_report(self, pseudonym: str) -> bool:
+        return self._accumulator.has_report(pseudonym)
+
+    def is_committed(self, pseudonym: str) -> bool:
+        return self.has_report(pseudonym) and pseudonym not in self._uncommitted
+
+    def get_entry(self, pseudonym: str) -> UpdateEntry | None:
+        return self._accumulator.entries.get(pseudonym)
+
+    def get_outlier(self, pseudonym: str) -> OutlierEntry | None:
+        return self._accumulator.outliers.get(pseudonym)
+
+    def add_update(
+        self,
+        ticket: Ticket,
+        update_id: str,
+        example_count: int,
+        metrics: Mapping[str, float],
+        app_version: str,
+        body: memoryview,
+    ) -> None:
+        """`body` must not change while this shard holds a view of it."""
+        round_ = self._view.snapshot.jobs[self.head.job_id].active_round
+        assert round_ is not None
+        self._accumulator.queue_update(
+            self._parser.parse_update(body),
+            self.context.config,
+            self.context.plan,
+            pseudonym=ticket.pseudonym,
+            update_id=update_id,
+            stratum=ticket.stratum,
+            example_count=example_count,
+            metrics=metrics,
+            app_version=app_version,
+            arrival_seconds=round(max(0.0, self._view.clock.get_time() - round_.opened_at), 3),
+        )
+        self._uploaded_size += len(body)
+        self._mark_uncommitted(ticket.pseudonym)
+
+    @contextlib.contextmanager
+    def expect_update(self) -> Iterator[None]:
+        """Mark an upload as under way, so that a commit can wait for it."""
+        self._transfer_count += 1
+        try:
+            yield
+        finally:
+            self._transfer_count -= 1
+            self._last_transfer_at = self._loop.time()
+            self._work_added.set()
+
+    def add_abort(self, ticket: Ticket) -> None:
+        self._accumulator.add_abort(ticket.pseudonym)
+        self._mark_uncommitted(ticket.pseudonym)
+
+    def observe_phase(self, phase: Phase) -> None:
+        """Call with every snapshot, which may also show that a replica has died."""
+        self._is_draining = phase is Phase.DRAINING
+        self._work_added.set()
+
+    def stop(self) -> None:
+        self._is_stopped = True
+        self.changed.notify()
+
+    async def run(self) -> None:
+        """Resume from the committed checkpoint, then commit until the epoch or the round ends."""
+        await self._retry_operation(self._load_state)
+        while not self._is_stopped:
+            self._work_added.clear()
+            delay_seconds = self._get_commit_delay()
+            if delay_seconds is None or delay_seconds > 0:
+                await wait_for_event(self._work_added, delay_seconds)
+            else:
+                await self._commit_batch()
+
+    def _mark_uncommitted(self, pseudonym: str) -> None:
+        self._batch_started_at = min(self._batch_started_at, self._loop.time())
+        self._uncommitted.add(pseudonym)
+        self._work_added.set()
+
+    async def _load_state(self) -> None:
+        head = self.head
+        self.context = await self._resources.load_round(head.job_id, head.round_id)
+        schema, plan = self.context.schema, self.context.plan
+        self._parser = UpdateParser(
+            schema,
+            plan.tensor_scales,
+            plan.frozen_tensors or (),
+            self.context.finite_frozen_tensors,
+        )
+        self._value_count = count_parameters(get_sum_schema(plan, schema))
+        shard_count = len(self._view.snapshot.shard_heads[head.job_id])
+        self._invited_count = sum(
+            get_shard_index(member, shard_count) == head.index for member in self.context.members
+        )
+        content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
+
+        def create_accumulator() -> Accumulator:
+            accumulator = Accumulator(self._value_count, self.context.base_vector)
+            # For a large model, these page faults would stall the event loop's heartbeats.
+            accumulator.total.fill(0)
+            if content:
+                accumulator.add_checkpoint(content)
+            return accumulator
+
+        self._accumulator = await asyncio.to_thread(create_accumulator)
+        self.is_loaded = True
+        self.changed.notify()
+
+    def _lacks_replica(self) -> bool:
+        if self.head.digest is None:
+            return False
+        holders, live_instances = set(self.head.holders), self._view.snapshot.live_nodes.keys()
+        if self._view.node.instance not in holders or not holders <= live_instances:
+            return True
+        # The checkpoint may be from a time when fewer failure domains were live.
+        replica_count = len(holders) - 1
+        is_degraded = replica_count < self.context.config.checkpoint_replica_count
+        return is_degraded and replica_count < len(self._checkpoints.get_replica_targets(self.head))
+
+    def _has_leaving_replica(self) -> bool:
+        """Return whether a holder takes no more work, and a ready node could replace it."""
+        ready_instances = self._view.snapshot.get_ready_nodes("aggregator").keys()
+        replicas = set(self.head.holders) - {self._view.node.instance}
+        if self.head.digest is None or replicas <= ready_instances:
+            return False
+        targets = self._checkpoints.get_replica_targets(self.head)
+        return sum(node.instance in ready_instances for node in targets) >= len(replicas)
+
+    def _get_commit_delay(self) -> float | None:
+        replica_count = self.context.config.checkpoint_replica_count
+        is_batch_full = len(self._uncommitted) >= _BATCH_SIZE_PER_REPLICA * replica_count
+        if is_batch_full or self._is_draining != self.head.is_drained or self._lacks_replica():
+            return 0.0
+        if not self._uncommitted:
+            # Without a delay, an unreachable replacement would cause checkpoints back to back.
+            due_at = self._last_commit_at + _REPLACEMENT_INTERVAL_SECONDS
+            return due_at - self._loop.time() if self._has_leaving_replica() else None
+        if self._accumulator.report_count == self._invited_count:
+            return 0.0
+        byte_count = 8 * self._value_count * replica_count
+        interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
+        if self._replicated_size > _MAX_TRAFFIC_SHARE * self._uploaded_size:
+            interval *= _BACKOFF_FACTOR
+        due_at = self._batch_started_at + min(interval, _MAX_COMMIT_INTERVAL_SECONDS)
+        # An abort alone does not justify an early checkpoint.
+        if self._transfer_count == 0 and self._accumulator.update_count > self.head.update_count:
+            pause_seconds = min(_PAUSE_FRACTION * interval, _MAX_PAUSE_SECONDS)
+            due_at = min(due_at, self._last_transfer_at + pause_seconds)
+        spacing = min(_SPACING_SECONDS_PER_UPDATE * self.head.update_count, _MAX_SPACING_SECONDS)
+        return max(due_at, self._last_commit_at + spacing) - self._loop.time()
+
+    async def _commit_batch(self) -> None:
+        self._last_commit_at, self._batch_started_at = self._loop.time(), math.inf
+        batch = set(self._uncommitted)
+        head = structs.replace(self.head, is_drained=self._is_draining)
+        if batch or self._lacks_replica() or self._has_leaving_replica():
+            head = await self._create_checkpoint(head)
+
+        # Another release may encode an equal head differently, so etcd compares the stored bytes.
+        content = self._view.snapshot.values.get(head.key)
+        if content is None or decode_record(content, ShardHead) != self.head:
+            self.stop()
+            return
+        # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
+        expected = {
+            head.key: content,
+            format_gate_key(head.job_id): encode_record(head.round_id),
+        }
+        # Repeating the same transaction until etcd answers resolves an unknown outcome.
+        snapshot = await self._retry_operation(
+            lambda: self._view.commit(expected, {head.key: head})
+        )
+        if snapshot.values.get(head.key) != encode_record(head):
+            self.stop()
+            return
+        self.head = head
+        self._uncommitted -= batch
+        self.changed.notify()
+
+    async def _create_checkpoint(self, head: ShardHead) -> ShardHead:
+        """Replicate the present sum, and return the head that would commit it."""
+        with self._accumulator.freeze_checkpoint() as parts:
+            entries = self._accumulator.entries.values()
+            head = structs.replace(
+                head,
+                sequence=head.sequence + 1,
+                update_count=len(entries),
+                stratum_update_counts=dict(Counter(entry.stratum for entry in entries)),
+                abort_count=len(self._accumulator.aborted),
+                outlier_counts=count_outliers(self._accumulator.outliers.values()),
+            )
+            content = await self._checkpoints.copy_checkpoint(parts)
+        digest = await asyncio.to_thread(compute_digest, content)
+        checkpoint = PutCheckpoint(
+            head.job_id, head.round_id, head.index, head.epoch, head.sequence, digest, content
+        )
+        replica_count = self.context.config.checkpoint_replica_count
+        self._replicated_size += replica_count * len(content)
+
+        async def replicate() -> list[str]:
+            # A domain that is down is one of the failures that the replicas exist to tolerate.
+            targets = self._checkpoints.get_replica_targets(head)
+            count = min(replica_count, len(targets))
+            return await self._checkpoints.replicate_checkpoint(checkpoint, targets, count)
+
+        return structs.replace(head, digest=digest, holders=await self._retry_operation(replicate))
+
+    async def _retry_operation(self, operation: Callable[[], Awaitable[Result]]) -> Result:
+        while True:
+            started_at = self._loop.time()
+            try:
+                result = await operation()
+            except UnavailableError as error:
+                if not self._view.is_ready:
+                    # Without etcd this node cannot tell a dead peer from its own isolation.
+                    self.failing_since = None
+                elif self.failing_since is None:
+                    logger.warning("shard %s: %s", self.head.key, error)
+                    self.failing_since = started_at
+                self.last_error = error.detail or error.message
+                failing_seconds = started_at - (self.failing_since or started_at)
+                await asyncio.sleep(get_retry_seconds(failing_seconds))
+            else:
+                self.failing_since = None
+                return result

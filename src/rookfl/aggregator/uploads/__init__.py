@@ -1,0 +1,1 @@
+"""The reception and validation of updates."""

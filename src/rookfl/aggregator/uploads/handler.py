@@ -1,0 +1,277 @@
+"""Upload, status and abort. Every final answer comes from committed state."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.shards.manager import ShardManager
+from rookfl.aggregator.shards.shard import Shard
+from rookfl.aggregator.timeouts import create_hold_limit
+from rookfl.aggregator.uploads.buffers import UploadBuffers
+from rookfl.aggregator.uploads.transfers import Transfer
+from rookfl.aggregator.urls import format_update_url
+from rookfl.auth.tickets import Ticket, verify_ticket
+from rookfl.core.aggregation.accumulator import NonFiniteUpdateError
+from rookfl.core.aggregation.outliers import format_outlier
+from rookfl.core.records.manifest import UpdateEntry
+from rookfl.core.records.outliers import UNKNOWN_APP_VERSION
+from rookfl.core.records.rounds import is_accepting_updates
+from rookfl.http_server.bodies import Body
+from rookfl.protocol.device import Aborted, Missing, Receipt, UpdateStatus
+from rookfl.protocol.errors import (
+    CONCLUSIVE_CODES,
+    ErrorCode,
+    ErrorReply,
+    RefusalError,
+    RetryableError,
+    UnavailableError,
+)
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+# Deleting spill files stalls other fsyncs on the disk, so it waits until the next round has opened.
+_DISCARD_DELAY_SECONDS = 3.0
+
+
+@dataclass(frozen=True)
+class Upload:
+    update_id: str
+    base_version: int
+    base_digest: str
+    example_count: int
+    # The position in the update at which `body` starts.
+    offset: int
+    body: Body
+    metrics: Mapping[str, float] = field(default_factory=dict)
+    app_version: str = UNKNOWN_APP_VERSION
+
+
+class UpdateService:
+    def __init__(
+        self,
+        view: ClusterView,
+        resources: JobCaches,
+        shards: ShardManager,
+        buffers: UploadBuffers,
+    ) -> None:
+        self._view = view
+        self._resources = resources
+        self._shards = shards
+        self._buffers = buffers
+        self._transfers: dict[Shard, dict[str, Transfer]] = {}
+        self._hold_limit = create_hold_limit()
+        view.events.listeners.append(self._close_late_transfers)
+
+    async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
+        ticket = await self.verify_device_ticket(job_id, device_id, text)
+        check_round(ticket, round_id)
+        return ticket
+
+    async def verify_device_ticket(self, job_id: str, device_id: str, text: str) -> Ticket:
+        job = await self._view.get_job(job_id)
+        job_key = self._resources.get_job_key(job)
+        ticket = verify_ticket(self._resources.get_ticket_keys(job), text)
+        pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
+        if ticket.pseudonym != pseudonym.hex():
+            raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
+        return ticket
+
+    async def upload_update(self, ticket: Ticket, upload: Upload) -> Receipt:
+        _check_base(ticket, upload)
+        outcome = await self._resolve_ticket(ticket)
+        if isinstance(outcome, Shard):
+            await self._receive_update(outcome, ticket, upload)
+            outcome = await self._resolve_ticket(ticket, waits_for_transfer=True)
+        if isinstance(outcome, Shard):
+            raise UnavailableError("another upload with this ticket replaced this one")
+        if isinstance(outcome, Aborted):
+            raise outcome.create_error()
+        if outcome.update_id != upload.update_id:
+            message = f"the round already counts update {outcome.update_id} for this ticket"
+            raise RefusalError(ErrorCode.ALREADY_SUBMITTED, message)
+        return outcome
+
+    async def confirm_refusal(self, ticket: Ticket, update_id: str, error: RefusalError) -> Receipt:
+        """Raise `error` once no earlier request for `update_id` can be counted.
+
+        Return the receipt instead if one is counted.
+        """
+        if error.code in CONCLUSIVE_CODES:
+            if not self._view.snapshot.get_job(ticket.job_id).has_round_ended(ticket.round_id):
+                # This node may have lost the shard since its last read.
+                await self._view.read()
+            with contextlib.suppress(RefusalError):
+                outcome = await self._resolve_ticket(ticket)
+                if isinstance(outcome, Receipt) and outcome.update_id == update_id:
+                    return outcome
+                if isinstance(outcome, Shard) and (transfer := self._get_transfer(outcome, ticket)):
+                    transfer.discard_update(update_id)
+        raise error
+
+    async def get_status(self, ticket: Ticket) -> UpdateStatus:
+        # A deposed owner would otherwise miss an update that its successor accepted.
+        await self._view.read()
+        outcome = await self._resolve_ticket(ticket)
+        if not isinstance(outcome, Shard):
+            return outcome
+        round_ = self._view.snapshot.get_job(ticket.job_id).active_round
+        assert round_ is not None
+        remaining_seconds = max(0.0, round_.deadline - self._view.clock.get_time())
+        if transfer := self._get_transfer(outcome, ticket):
+            return Missing(remaining_seconds, transfer.update_id, transfer.received_size)
+        return Missing(remaining_seconds)
+
+    async def abort_update(self, ticket: Ticket) -> Receipt | Aborted:
+        while isinstance(outcome := await self._resolve_ticket(ticket), Shard):
+            self._close_transfer(outcome, ticket.pseudonym)
+            outcome.add_abort(ticket)
+        return outcome
+
+    async def _resolve_ticket(
+        self, ticket: Ticket, waits_for_transfer: bool = False
+    ) -> Shard | Receipt | Aborted:
+        """Return the ticket's committed report, or else a local shard that accepts one now."""
+        with self._hold_limit:
+            has_read = False
+            while True:
+                job = self._view.snapshot.get_job(ticket.job_id)
+                if job.has_round_ended(ticket.round_id):
+                    return await self._find_published_update(job, ticket)
+                shard = self._shards.get_shard(ticket)
+                if shard is not None and shard.is_loaded:
+                    if shard.is_committed(ticket.pseudonym):
+                        return _get_committed_report(shard, ticket)
+                    # A node that cannot commit would keep the device from the shard's next owner.
+                    self._view.check_connection()
+                    if shard.has_report(ticket.pseudonym):
+                        await shard.changed.wait()
+                        continue
+                    transfer = self._get_transfer(shard, ticket)
+                    is_waiting = waits_for_transfer and transfer is not None and transfer.is_active
+                    if shard.is_accepting and not is_waiting:
+                        return shard
+                if not has_read:
+                    await self._view.read()
+                    has_read = True
+                    continue
+                if shard is None:
+                    self._redirect_to_owner(job, ticket)
+                # The shard is loading, or the round is closing. Until the round ends, only the
+                # owner knows whether it counts the update, so no refusal would be certain.
+                self._view.check_connection()
+                await self._view.events.changed.wait()
+
+    def _redirect_to_owner(self, job: Job, ticket: Ticket) -> None:
+        round_ = job.active_round
+        if round_ is None or round_.round_id != ticket.round_id:
+            raise UnavailableError(f"round {ticket.round_id} has not opened")
+        snapshot = self._view.snapshot
+        owner = snapshot.shard_heads[job.job_id][ticket.shard_index].owner
+        # A device that was sent to a silent owner would learn of its successor seconds later.
+        if owner in snapshot.live_nodes and is_accepting_updates(
+            round_, self._view.clock.get_time()
+        ):
+            url = format_update_url(snapshot, ticket)
+            raise RetryableError(ErrorCode.WRONG_NODE, "another aggregator owns the shard", url)
+
+    async def _find_published_update(self, job: Job, ticket: Ticket) -> Receipt:
+        if job.latest.version > ticket.base_version:
+            record = await self._resources.versions.read_version(job, ticket.base_version + 1)
+            if record.round_id == ticket.round_id:
+                entries = await self._resources.load_entries(job.job_id, record)
+                if entry := entries.get(ticket.pseudonym):
+                    return _create_receipt(ticket, entry)
+                raise RefusalError(
+                    ErrorCode.STALE_BASE,
+                    f"base version {ticket.base_version} is stale: round {ticket.round_id} "
+                    f"published version {record.version} without this update",
+                )
+        raise RefusalError(ErrorCode.ROUND_ABANDONED, f"round {ticket.round_id} was abandoned")
+
+    async def _receive_update(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
+        """Add the update to `shard`, unless the transfer is interrupted."""
+        context = shard.context
+
+        def check_size(size: int) -> None:
+            if size > context.max_update_size:
+                raise RefusalError(
+                    ErrorCode.OVERSIZED_BODY,
+                    f"the body exceeds {context.max_update_size} bytes; "
+                    f"expected {context.base.model_size}",
+                )
+
+        def add_update(content: memoryview) -> None:
+            check_size(len(content))
+            if shard.is_accepting and not shard.has_report(ticket.pseudonym):
+                shard.add_update(
+                    ticket,
+                    upload.update_id,
+                    upload.example_count,
+                    upload.metrics,
+                    upload.app_version,
+                    content,
+                )
+
+        declared_size = None if upload.body.size is None else upload.offset + upload.body.size
+        check_size(declared_size or 0)
+        # One byte beyond the limit tells an oversized body from one that just fits.
+        capacity = (declared_size or context.max_update_size) + 1
+        transfers = self._transfers.setdefault(shard, {})
+        if ticket.pseudonym not in transfers:
+            transfers[ticket.pseudonym] = Transfer(self._buffers)
+        try:
+            with shard.expect_update():
+                await transfers[ticket.pseudonym].receive_body(
+                    upload.update_id, upload.offset, upload.body, capacity, add_update
+                )
+        except NonFiniteUpdateError as error:
+            raise RefusalError(ErrorCode.NON_FINITE_UPDATE, str(error)) from error
+        if shard.has_report(ticket.pseudonym):
+            self._close_transfer(shard, ticket.pseudonym)
+
+    def _get_transfer(self, shard: Shard, ticket: Ticket) -> Transfer | None:
+        return self._transfers.get(shard, {}).get(ticket.pseudonym)
+
+    def _close_transfer(self, shard: Shard, pseudonym: str) -> None:
+        if transfer := self._transfers.get(shard, {}).pop(pseudonym, None):
+            transfer.close()
+
+    def _close_late_transfers(self, snapshot: Snapshot) -> None:
+        for shard in [shard for shard in self._transfers if not shard.is_accepting]:
+            for transfer in self._transfers.pop(shard).values():
+                transfer.interrupt_requests()
+                asyncio.get_running_loop().call_later(_DISCARD_DELAY_SECONDS, transfer.close)
+
+
+def check_round(ticket: Ticket, round_id: int) -> None:
+    if ticket.round_id != round_id:
+        message = f"the ticket is for round {ticket.round_id}; the URL is for round {round_id}"
+        raise RefusalError(ErrorCode.WRONG_ROUND, message)
+
+
+def _check_base(ticket: Ticket, upload: Upload) -> None:
+    if upload.base_version != ticket.base_version:
+        is_stale = upload.base_version < ticket.base_version
+        raise RefusalError(
+            ErrorCode.STALE_BASE if is_stale else ErrorCode.FUTURE_BASE,
+            f"the update has base version {upload.base_version}; expected {ticket.base_version}",
+        )
+    if upload.base_digest != ticket.base_digest:
+        message = f"the update has another base digest; expected {ticket.base_digest}"
+        raise RefusalError(ErrorCode.WRONG_BASE, message)
+
+
+def _get_committed_report(shard: Shard, ticket: Ticket) -> Receipt | Aborted:
+    if entry := shard.get_entry(ticket.pseudonym):
+        return _create_receipt(ticket, entry)
+    if outlier := shard.get_outlier(ticket.pseudonym):
+        message = format_outlier(shard.context.plan.outlier_rule, outlier)
+        return Aborted(ErrorReply(ErrorCode.OUTLIER_UPDATE, message, retryable=False))
+    return Aborted()
+
+
+def _create_receipt(ticket: Ticket, entry: UpdateEntry) -> Receipt:
+    return Receipt(ticket.job_id, ticket.round_id, entry.pseudonym, entry.update_id, entry.weight)

@@ -1,0 +1,1 @@
+"""Tokens, tickets, key rings and certificates."""

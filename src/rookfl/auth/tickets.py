@@ -1,0 +1,48 @@
+"""Tickets: signed permission for one device to report in one round. Opaque to devices.
+
+A ticket is a JWS because release 0.1.0 verifies it as one during a rolling upgrade.
+"""
+
+from collections.abc import Sequence
+from functools import lru_cache
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.auth import jws
+from rookfl.auth.key_rings import compute_key_id
+from rookfl.protocol.errors import ErrorCode, RefusalError
+
+
+class Ticket(Struct, frozen=True):
+    job_id: str
+    round_id: int
+    base_version: int
+    base_digest: str
+    pseudonym: str
+    shard_index: int
+    stratum: str
+    correction_weight: int
+
+
+_TICKET_DECODER = msgspec.json.Decoder(Ticket)
+
+
+def sign_ticket(ticket_keys: Sequence[bytes], ticket: Ticket) -> str:
+    """`ticket_keys` are those of the ticket's job, the active one first."""
+    return jws.sign_claims(ticket_keys[0], _create_header(ticket_keys[0]), ticket)
+
+
+def verify_ticket(ticket_keys: Sequence[bytes], text: str) -> Ticket:
+    named_keys = [key for key in ticket_keys if text.startswith(_create_header(key).decode())]
+    try:
+        # A ticket of release 0.1.0 has no key ID.
+        return jws.verify_claims(named_keys or ticket_keys, text, _TICKET_DECODER)
+    except jws.InvalidSignatureError as error:
+        message = f"the ticket was not issued for this job: {error}"
+        raise RefusalError(ErrorCode.INVALID_TICKET, message) from error
+
+
+@lru_cache(maxsize=256)
+def _create_header(key: bytes) -> bytes:
+    return jws.create_header(kid=compute_key_id(key))

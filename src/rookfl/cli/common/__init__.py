@@ -1,0 +1,1 @@
+"""The options, output and sessions that commands share."""

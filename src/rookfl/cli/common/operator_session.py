@@ -1,0 +1,97 @@
+"""What the commands that call the operator API share."""
+
+import inspect
+from collections.abc import Awaitable, Callable
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+
+import typer
+
+from rookfl.cli.common.imports import freeze_imports
+from rookfl.cli.common.options import (
+    DEFAULT_CLUSTER_DIRECTORY,
+    CaFileOption,
+    ClusterOption,
+    CommandError,
+    Connection,
+    OperatorTokenFileOption,
+    OperatorUrlsOption,
+    resolve_operator_connection,
+)
+
+if TYPE_CHECKING:
+    from rookfl.client.operator import OperatorClient
+
+T = TypeVar("T")
+
+JobIdArgument = Annotated[
+    str | None, typer.Argument(help="The job. Optional if the cluster has exactly one.")
+]
+# A command that cannot be undone never implies its job.
+NamedJobArgument = Annotated[str, typer.Argument(help="The job.")]
+
+# Longer than a leader election, and short enough to report a stopped cluster promptly.
+_RETRY_TIMEOUT_SECONDS = 10.0
+
+
+def operator_command(command: Callable[..., Awaitable[None]]) -> Callable[..., None]:
+    """Make a Typer command that has the connection options in place of the first parameter."""
+
+    def run_command(
+        *,
+        cluster_directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY,
+        urls: OperatorUrlsOption = None,
+        token_file: OperatorTokenFileOption = None,
+        ca_file: CaFileOption = None,
+        **arguments: Any,
+    ) -> None:
+        connection = resolve_operator_connection(cluster_directory, urls, token_file, ca_file)
+        run_operation(connection, lambda client: command(client, **arguments))
+
+    _, *own_parameters = inspect.signature(command).parameters.values()
+    *connection_parameters, _ = inspect.signature(run_command).parameters.values()
+    parameters = [*own_parameters, *connection_parameters]
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {item.name: item.annotation for item in parameters}
+    run_command.__doc__ = command.__doc__
+    return run_command
+
+
+def run_operation(
+    connection: Connection, operation: Callable[["OperatorClient"], Awaitable[T]]
+) -> T:
+    with freeze_imports():
+        import asyncio
+
+        from rookfl.client import HttpTransport, OperatorClient, TransportError
+
+    async def run_with_client() -> T:
+        async with HttpTransport(connection.ca_file) as transport:
+            try:
+                client = OperatorClient(
+                    connection.urls,
+                    connection.secret,
+                    transport,
+                    retry_timeout_seconds=_RETRY_TIMEOUT_SECONDS,
+                )
+            except ValueError as error:
+                raise CommandError(str(error)) from error
+            return await operation(client)
+
+    try:
+        return asyncio.run(run_with_client())
+    except TransportError as error:
+        raise CommandError(
+            f"no coordinator answered within {_RETRY_TIMEOUT_SECONDS:g} s; "
+            f"check that the cluster is running. Last error: {error.message}"
+        ) from error
+
+
+async def resolve_job_id(client: "OperatorClient", job_id: str | None) -> str:
+    if job_id is not None:
+        return job_id
+    job_ids = [job.job_id for job in await client.list_jobs()]
+    if not job_ids:
+        raise CommandError("the cluster has no job; create one with `rookfl job create`")
+    if len(job_ids) > 1:
+        raise CommandError(f"JOB_ID is required; the cluster has the jobs {', '.join(job_ids)}")
+    return job_ids[0]

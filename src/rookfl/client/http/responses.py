@@ -1,0 +1,66 @@
+"""Conversion of an HTTP response to a message or an error."""
+
+import http.client
+import random
+import re
+import time
+from http import HTTPStatus
+from typing import TypeVar
+
+import msgspec
+
+from rookfl.client.http.transport import Response
+from rookfl.protocol.errors import (
+    ErrorReply,
+    ProtocolError,
+    RetryableError,
+    UnavailableError,
+    parse_error_reply,
+)
+
+T = TypeVar("T")
+
+_MAX_RETRY_AFTER_SECONDS = 3600
+
+
+class ThrottledError(RetryableError):
+    """The cluster is overloaded. No node should get a retry before the monotonic `retry_time`."""
+
+    def __init__(self, error: RetryableError, delay_seconds: float) -> None:
+        super().__init__(error.code, error.message, error.url)
+        self.retry_time = time.monotonic() + delay_seconds
+
+
+def get_retry_time(error: RetryableError) -> float:
+    """Return the earliest monotonic time for a retry."""
+    return error.retry_time if isinstance(error, ThrottledError) else 0.0
+
+
+def parse_error_response(url: str, status: int, content: bytes) -> ProtocolError:
+    """Convert an error response, which may come from a proxy instead of a node."""
+    try:
+        return parse_error_reply(msgspec.json.decode(content, type=ErrorReply))
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        # Only a node's refusal is final. Another entry URL may have a working proxy.
+        status_text = f"{status} {http.client.responses.get(status, '')}".strip()
+        return UnavailableError(f"{url}: HTTP status {status_text} without a rookfl error body")
+
+
+async def check_status(url: str, response: Response) -> None:
+    if response.status < HTTPStatus.MULTIPLE_CHOICES:
+        return
+    error = parse_error_response(url, response.status, await response.read_body())
+    headers = {name.lower(): value for name, value in response.headers.items()}
+    # The header's other form is a date, and a device's clock may be wrong.
+    retry_after = re.fullmatch(r"[0-9]{1,9}", headers.get("retry-after", ""))
+    if isinstance(error, RetryableError) and retry_after:
+        seconds = min(int(retry_after[0]), _MAX_RETRY_AFTER_SECONDS)
+        raise ThrottledError(error, random.uniform(1, 2) * seconds)
+    raise error
+
+
+async def read_message(url: str, response: Response, reply_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(await response.read_body(), type=reply_type)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise UnavailableError(f"{url}: the reply is invalid: {error}") from error

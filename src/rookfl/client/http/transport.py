@@ -1,0 +1,247 @@
+"""One HTTP exchange, behind an interface that a wrapper can pace, cut, repeat or record."""
+
+import asyncio
+import functools
+import socket
+import ssl
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Protocol, Self
+from urllib.parse import urlsplit
+
+import aiohttp
+from aiohttp.abc import AbstractStreamWriter
+
+from rookfl.protocol.device import MAX_HOLD_SECONDS
+from rookfl.protocol.errors import UnavailableError
+from rookfl.system.proxies import find_proxy
+from rookfl.system.retransmission import TCP_NOTSENT_LOWAT, limit_retransmission_timeout
+
+DEFAULT_READ_TIMEOUT_SECONDS = MAX_HOLD_SECONDS + 4
+
+_CHUNK_BYTES = 128 * 2**10
+# A busy aggregator closes a connection that has been idle for 10 s.
+_KEEPALIVE_SECONDS = 8.0
+_TIMEOUT_STEP_COUNT = 25
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    """An iterable `body` is sent with chunked encoding unless `headers` has a Content-Length."""
+
+    method: str
+    url: str
+    headers: Mapping[str, str] = field(default_factory=dict, repr=False)
+    body: bytes | AsyncIterable[bytes | memoryview] | None = field(default=None, repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    status: int
+    headers: Mapping[str, str]
+    chunks: AsyncIterable[bytes]
+
+    async def read_body(self) -> bytes:
+        return b"".join([chunk async for chunk in self.chunks])
+
+
+class TransportError(UnavailableError):
+    """The connection failed or timed out. The request may have taken effect."""
+
+
+class Transport(Protocol):
+    def send_request(self, request: Request) -> AbstractAsyncContextManager[Response]:
+        """Send `request` once. Entering the context returns when the response headers arrive.
+
+        Entering, and iterating over `Response.chunks`, raise `TransportError`. Leaving the
+        context before the response body ends closes the connection.
+
+        Time spent in the iterator of `request.body` is exempt from timeouts, so an iterator that
+        sleeps paces the upload and one that blocks leaves the socket silent. An exception in the
+        iterator closes the connection and propagates unchanged.
+        """
+
+
+class HttpTransport:
+    """A connection pool without a size limit, which any number of clients can share.
+
+    `read_timeout_seconds` limits each period in which the server neither sends nor accepts
+    data. It does not limit the duration of a transfer.
+    """
+
+    def __init__(
+        self,
+        ca_file: Path | None = None,
+        *,
+        connect_timeout_seconds: float = 5.0,
+        read_timeout_seconds: float = DEFAULT_READ_TIMEOUT_SECONDS,
+    ) -> None:
+        self._ssl_context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        self._connect_timeout_seconds = connect_timeout_seconds
+        self._read_timeout_seconds = read_timeout_seconds
+        self._find_proxy = functools.lru_cache(find_proxy)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    @functools.cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        # A session needs a running event loop, which the constructor's caller may not have.
+        return aiohttp.ClientSession(
+            connector=_Connector(self._ssl_context, self._connect_timeout_seconds),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            middlewares=[_prevent_implicit_retry],
+            timeout=aiohttp.ClientTimeout(sock_read=self._read_timeout_seconds),
+        )
+
+    @asynccontextmanager
+    async def send_request(self, request: Request) -> AsyncIterator[Response]:
+        body = None if request.body is None else _Body(request.body, self._read_timeout_seconds)
+        try:
+            async with self._session.request(
+                request.method,
+                request.url,
+                headers=request.headers,
+                data=body,
+                allow_redirects=False,
+                proxy=self._find_proxy(*urlsplit(request.url)[:2]),
+            ) as response:
+                yield Response(response.status, response.headers, _iterate_response(response))
+        except (aiohttp.ClientError, TransportError) as error:
+            if body is not None and body.source_error is not None:
+                raise body.source_error from None
+            if isinstance(error, TransportError):
+                raise
+            raise _convert_error(request.url, error) from error
+
+
+class _Connector(aiohttp.TCPConnector):
+    def __init__(self, ssl_context: ssl.SSLContext | None, timeout_seconds: float) -> None:
+        super().__init__(
+            limit=0,
+            keepalive_timeout=_KEEPALIVE_SECONDS,
+            ssl=ssl_context or True,
+            socket_factory=_create_socket,
+        )
+        self._connect_timeout_seconds = timeout_seconds
+
+    async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
+        async with _limit_wait(self._connect_timeout_seconds):
+            return await super().connect(*arguments, **options)
+
+
+class _Body(aiohttp.Payload):
+    """A request body with a timeout on each write; aiohttp has timeouts only for reads."""
+
+    def __init__(
+        self, source: bytes | AsyncIterable[bytes | memoryview], timeout_seconds: float
+    ) -> None:
+        super().__init__(source)
+        self._size = len(source) if isinstance(source, bytes) else None
+        self._timeout_seconds = timeout_seconds
+        self.source_error: Exception | None = None
+
+    def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
+        raise TypeError("a streamed request body cannot be decoded")
+
+    async def write(self, writer: AbstractStreamWriter) -> None:
+        async for chunk in self._iterate_source():
+            view = memoryview(chunk).cast("B")
+            async with _limit_wait(self._timeout_seconds) as restart_timeout:
+                for start in range(0, len(view), _CHUNK_BYTES):
+                    await writer.write(view[start : start + _CHUNK_BYTES])
+                    await writer.drain()
+                    restart_timeout()
+
+    async def _iterate_source(self) -> AsyncIterator[bytes | memoryview]:
+        if isinstance(self._value, bytes):
+            yield self._value
+            return
+        try:
+            async for chunk in self._value:
+                yield chunk
+        except Exception as error:
+            self.source_error = error
+            raise
+
+
+@asynccontextmanager
+async def _limit_wait(timeout_seconds: float) -> AsyncIterator[Callable[[], None]]:
+    """Like `asyncio.timeout`, but a delay of this process's event loop counts as one step.
+
+    Connecting takes several loop iterations. With a plain timeout, a process that runs thousands
+    of devices would time out on healthy servers, and its retries would sustain the overload.
+    The context's value restarts the timeout.
+    """
+    loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
+    remaining_count = _TIMEOUT_STEP_COUNT
+
+    def restart_timeout() -> None:
+        nonlocal remaining_count
+        # The present step has partly elapsed.
+        remaining_count = _TIMEOUT_STEP_COUNT + 1
+
+    def count_step() -> None:
+        nonlocal timer, remaining_count
+        remaining_count -= 1
+        if remaining_count == 0:
+            timeout.reschedule(0)
+        else:
+            timer = loop.call_later(step_seconds, count_step)
+
+    step_seconds = timeout_seconds / _TIMEOUT_STEP_COUNT
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(step_seconds, count_step)
+        try:
+            yield restart_timeout
+        finally:
+            timer.cancel()
+
+
+async def _iterate_response(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
+    try:
+        async for chunk, _ in response.content.iter_chunks():
+            if chunk:
+                yield chunk
+            elif response.content.at_eof():
+                # All empty bodies share one reader in aiohttp, whose iterator ends only once.
+                return
+    except aiohttp.ClientError as error:
+        raise _convert_error(str(response.url), error) from error
+
+
+async def _prevent_implicit_retry(
+    request: aiohttp.ClientRequest, handler: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    # aiohttp repeats a PUT after one of its own connection errors, with a partly consumed body.
+    try:
+        return await handler(request)
+    except (aiohttp.ClientError, OSError) as error:
+        raise _convert_error(str(request.url), error) from error
+
+
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*address_info[:3])
+    # Otherwise the kernel queues megabytes of an upload, and the read timeout expires while a
+    # slow link is still sending them.
+    # Some kernels lack the option.
+    with suppress(OSError):
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _CHUNK_BYTES)
+    limit_retransmission_timeout(connection)
+    return connection
+
+
+def _convert_error(url: str, error: Exception) -> TransportError:
+    if isinstance(error, aiohttp.ClientHttpProxyError):
+        # Its text has the proxy's URL, which may contain a password.
+        return TransportError(f"{url}: the proxy refused the tunnel with status {error.status}")
+    return TransportError(f"{url}: {str(error) or type(error).__name__}")

@@ -1,0 +1,172 @@
+"""Conversion between a PyTorch module and a job's tensors. `rookfl.client` does not import it."""
+
+import reprlib
+import weakref
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from rookfl.client.pytorch.names import match_names
+from rookfl.client.pytorch.proximal import add_gradient_term
+from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
+from rookfl.tensors import Tensors, encode_tensors
+from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
+
+_PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
+
+# The `names` argument of each module's last `load_module`.
+_renamings = weakref.WeakKeyDictionary[torch.nn.Module, Mapping[str, str]]()
+_formatter = reprlib.Repr()
+_formatter.maxstring = 200
+
+
+def get_roles(module: torch.nn.Module) -> Roles:
+    """Return the role of each tensor of `module.state_dict()`."""
+    roles: Roles = {}
+    for name, tensor in _get_state(module).items():
+        if tensor.requires_grad:
+            roles[name] = "trained"
+        elif isinstance(tensor, torch.nn.Parameter):
+            roles[name] = "frozen"
+        else:
+            roles[name] = infer_buffer_role(name, _convert_to_array(tensor))
+    return roles
+
+
+def save_module(module: torch.nn.Module, path: str | Path, *, include_frozen: bool = True) -> None:
+    """Write the parameters and buffers, and their roles. Tied weights are stored once.
+
+    Without `include_frozen`, every device must have its own copy of the frozen tensors.
+    """
+    while isinstance(module, _PARALLEL_WRAPPERS) or hasattr(module, "_orig_mod"):
+        module = next(module.children())
+    if include_frozen and (quantized_names := _list_quantized_names(module)):
+        raise ValueError(
+            f"the module has the quantized weights {_formatter.repr(quantized_names)}, which "
+            "cannot be trained or stored; save it before quantization, or pass include_frozen=False"
+        )
+    state, roles = _get_state(module), get_roles(module)
+    first_names = {id(tensor): name for name, tensor in reversed(state.items())}
+    names = [name for name in first_names.values() if include_frozen or roles[name] != "frozen"]
+    arrays = {name: _convert_to_array(state[name]) for name in names}
+    metadata = {"format": "pt", **encode_roles({name: roles[name] for name in names})}
+    Path(path).write_bytes(encode_tensors(arrays, metadata))
+
+
+def load_module(
+    module: torch.nn.Module,
+    model: Tensors,
+    *,
+    names: Mapping[str, str] | None = None,
+    ignore_unknown: bool = False,
+    ignore_missing: bool = False,
+) -> None:
+    """Copy `model` into `module`, which keeps its dtypes, device and ties.
+
+    `names` maps the job's tensor names to the module's, where `match_names` does not.
+    With `ignore_unknown`, tensors that the module lacks are allowed, and get a delta of zero.
+    With `ignore_missing`, tensors that the job lacks are allowed, and stay on the device.
+    """
+    _renamings[module] = dict(names or {})
+    targets = _match_tensors(module, model)
+    problems = []
+    if not ignore_missing and (missing_names := _list_missing_names(module, targets)):
+        problems.append(
+            f"lacks the module's tensors {_formatter.repr(missing_names)} "
+            "(pass ignore_missing=True to keep them on the device)"
+        )
+    # Older checkpoints store masks and other constants that a module now computes.
+    unknown_names = [
+        name
+        for name in sorted(model.keys() - targets.keys())
+        if infer_buffer_role(name, model[name]) != "frozen"
+    ]
+    if unknown_names and not ignore_unknown:
+        problems.append(
+            f"has the unknown tensors {_formatter.repr(unknown_names)} "
+            "(pass ignore_unknown=True to leave them untrained, or names= to rename them)"
+        )
+    if problems:
+        raise ValueError(f"the job's model {' and '.join(problems)}")
+    for name, target in targets.items():
+        # `copy_` would broadcast a wrong shape.
+        if model[name].shape != target.shape:
+            raise ValueError(
+                f"tensor {name!r} has shape {model[name].shape} in the job's model "
+                f"and {tuple(target.shape)} in the module"
+            )
+        target.detach().copy_(torch.tensor(model[name]))
+
+
+def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: float) -> None:
+    """Add the gradient of `proximal_mu / 2 * |module - model|^2`. Call it after `backward`."""
+    targets = _match_tensors(module, model)
+    # A file that stores both names of a tied weight must not double its term.
+    for name in {id(target): name for name, target in targets.items()}.values():
+        parameter = targets[name]
+        if parameter.requires_grad:
+            difference = parameter.detach() - torch.tensor(model[name]).to(parameter)
+            add_gradient_term(parameter, proximal_mu * difference)
+
+
+def create_result(
+    module: torch.nn.Module, model: Tensors, example_count: int, metrics: Metrics | None = None
+) -> TrainingResult:
+    """Return the change of `module` since `load_module(module, model)`."""
+    targets = _match_tensors(module, model)
+    # The base is rounded to the module's dtype here, because NumPy has no bfloat16.
+    delta = {
+        name: subtract_tensor(
+            _convert_to_array(targets[name]),
+            _convert_to_array(torch.tensor(array).to(targets[name].dtype)),
+        )
+        if name in targets
+        else np.zeros(array.shape, np.float32)
+        for name, array in model.items()
+    }
+    return TrainingResult(delta, example_count, is_delta=True, metrics=metrics or {})
+
+
+def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.Tensor]:
+    """Return the module's tensors under the names that they have in `model`."""
+    state, renamings = _get_state(module), _renamings.get(module, {})
+    model_names = {renamings.get(name, name): name for name in model}
+    matches = match_names(model_names, state)
+    return {model_names[name]: state[module_name] for name, module_name in matches.items()}
+
+
+def _list_missing_names(module: torch.nn.Module, targets: dict[str, torch.Tensor]) -> list[str]:
+    loaded_ids = set(map(id, targets.values()))
+    missing = {name: t for name, t in _get_state(module).items() if id(t) not in loaded_ids}
+    parameters = [tensor for tensor in missing.values() if isinstance(tensor, torch.nn.Parameter)]
+    if not all(tensor.requires_grad for tensor in parameters) or _list_quantized_names(module):
+        # The job holds adapters, and the device supplies the base model with its buffers.
+        return [name for name, tensor in missing.items() if tensor.requires_grad]
+    roles = get_roles(module) if missing else {}
+    return [name for name in missing if roles[name] != "frozen"]
+
+
+def _get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:
+    # With `keep_vars`, the names of a tied weight map to one object.
+    return {
+        name: value
+        for name, value in module.state_dict(keep_vars=True).items()
+        if isinstance(value, torch.Tensor) and not value.is_quantized
+    }
+
+
+def _list_quantized_names(module: torch.nn.Module) -> list[str]:
+    def is_quantized(value: object) -> bool:
+        if isinstance(value, tuple):
+            return any(map(is_quantized, value))
+        return isinstance(value, torch.ScriptObject) or getattr(value, "is_quantized", False)
+
+    return [name for name, value in module.state_dict().items() if is_quantized(value)]
+
+
+def _convert_to_array(tensor: torch.Tensor) -> NDArray[Any]:
+    return (tensor.float() if tensor.dtype == torch.bfloat16 else tensor).numpy(force=True)

@@ -1,0 +1,261 @@
+"""The operator API for nodes, credentials, backups and restores (docs/runbook.md)."""
+
+import asyncio
+import logging
+
+import msgspec
+from aiohttp import web
+from msgspec import structs
+
+from rookfl.coordinator import transitions
+from rookfl.coordinator.api.commands import check_job_capacity
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
+from rookfl.node.config import CoordinatorConfig
+from rookfl.node.http import create_json_response
+from rookfl.node.listener import parse_integer
+from rookfl.node.runtime import NodeRuntime
+from rookfl.protocol import administration
+from rookfl.protocol.administration import JobBackup, Restore
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.protocol.operator import parse_job_id
+from rookfl.storage.blobs import PAGES_VERSION, BlobId
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, read_tombstone
+from rookfl.storage.state.versions import PAGE_SIZE, format_page_key
+from rookfl.tensors import compute_digest
+
+logger = logging.getLogger(__name__)
+
+# etcd allows 128 operations in a transaction by default.
+_KEYS_PER_TRANSACTION = 100
+_VERSIONS_PER_REPLY = 300
+
+
+class AdministrationRoutes:
+    def __init__(self, runtime: NodeRuntime, replicator: BlobReplicator) -> None:
+        self._runtime = runtime
+        self._view = runtime.view
+        self._replicator = replicator
+
+    def create_routes(self) -> list[web.RouteDef]:
+        return [
+            web.delete(administration.NODE_PATH, self._delete_node),
+            web.get(administration.CREDENTIALS_PATH, self._get_credentials),
+            web.get(administration.BACKUP_PATH, self._get_backup),
+            web.put(administration.RESTORE_BLOB_PATH, self._put_restored_blob),
+            web.post(administration.RESTORE_PAGES_PATH, self._post_restored_page),
+            web.post(administration.RESTORE_PATH, self._post_restore),
+        ]
+
+    async def _delete_node(self, request: web.Request) -> web.Response:
+        """Succeeds for a name that is not registered, so that a retry succeeds."""
+        name = request.match_info["name"]
+        snapshot = await self._read_snapshot()
+        if (node := snapshot.nodes.get(name)) is None:
+            return create_json_response({})
+        config = self._runtime.config
+        assert isinstance(config, CoordinatorConfig)
+        if name in config.coordinators:
+            message = (
+                f"{name} is in [coordinators] of {config.name}; take it out of the inventory, "
+                "and generate and copy the node files first"
+            )
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        if node.instance in snapshot.live_nodes:
+            raise UnavailableError(f"{name} is running; stop it first")
+        # Devices get the URL of their shard's owner from its registration.
+        heads = [head for job_heads in snapshot.shard_heads.values() for head in job_heads]
+        if any(records.get_node_name(head.owner) == name for head in heads):
+            raise UnavailableError(f"{name} still owns a shard; wait until its round ends")
+        if node.role == "coordinator":
+            await self._remove_coordinator(config, name)
+        keys = [records.NODE_PREFIX + name, records.HEARTBEAT_PREFIX + name]
+        if name in (await self._view.commit(snapshot.get_expected(*keys), {}, (), keys)).nodes:
+            raise UnavailableError(f"{name} is running; stop it first")
+        logger.info("removed the registration of %s", name)
+        return create_json_response({})
+
+    async def _remove_coordinator(self, config: CoordinatorConfig, name: str) -> None:
+        # A majority of the remaining coordinators must hold the blobs that this one confirmed.
+        ready_names = {node.name for node in self._view.snapshot.get_ready_nodes().values()}
+        if unready_names := sorted(config.coordinators.keys() - ready_names):
+            raise UnavailableError(f"{name} cannot be removed until {unready_names} are ready")
+        if config.etcd_member is None:
+            return
+        admin = EtcdAdmin(self._runtime.session, config.etcd_endpoints, config.node_timeout_seconds)
+        try:
+            for member in await admin.list_members():
+                if member.name == name:
+                    await admin.remove_member(member.member_id)
+        except MembershipError as error:
+            raise UnavailableError(f"cannot remove the etcd member of {name}: {error}") from error
+
+    async def _get_credentials(self, request: web.Request) -> web.Response:
+        nodes = (await self._read_snapshot()).nodes
+        replies = await asyncio.gather(*map(self._runtime.fetch_credentials, nodes.values()))
+        return create_json_response(dict(zip(nodes, replies, strict=True)))
+
+    async def _get_backup(self, request: web.Request) -> web.Response:
+        self._runtime.check_readiness()
+        job = await self._view.read_job(request.match_info["job_id"])
+        first_version, max_count = 0, None
+        if (text := request.query.get(administration.FIRST_VERSION_PARAMETER)) is not None:
+            first_version = parse_integer(text, administration.FIRST_VERSION_PARAMETER)
+            first_version, max_count = min(first_version, job.latest.version), _VERSIONS_PER_REPLY
+        versions = await self._replicator.versions.read_all_versions(job, first_version, max_count)
+        if (await self._view.read_job(job.job_id)).salt != job.salt:
+            raise UnavailableError(f"job {job.job_id!r} was deleted and created again meanwhile")
+        key_id = self._view.snapshot.get_cluster_key_id()
+        backup = JobBackup(
+            records.encode_record(job), versions, key_id, versions[-1].version < job.latest.version
+        )
+        return create_json_response(backup)
+
+    async def _put_restored_blob(self, request: web.Request) -> web.Response:
+        job_id, digest = parse_job_id(request.match_info["job_id"]), request.match_info["digest"]
+        version = parse_integer(request.match_info["version"], "the version")
+        content = await request.read()
+        if await asyncio.to_thread(compute_digest, content) != digest:
+            raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
+        await self._store_restored_blob(job_id, version, digest, content)
+        return create_json_response({})
+
+    async def _post_restored_page(self, request: web.Request) -> web.Response:
+        job_id, content = parse_job_id(request.match_info["job_id"]), await request.read()
+        if (await self._read_snapshot()).format_version < 3:
+            message = "restoring a page needs every node to be upgraded"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        await asyncio.to_thread(_check_page, content)
+        digest = compute_digest(content)
+        await self._store_restored_blob(job_id, PAGES_VERSION, digest, content)
+        return create_json_response(administration.RestoredPage(digest))
+
+    async def _store_restored_blob(
+        self, job_id: str, version: int, digest: str, content: bytes
+    ) -> None:
+        if job_id in (await self._read_snapshot()).jobs:
+            raise _create_exists_error(job_id)
+        # On all coordinators, because a majority could lose a disk before the job is created.
+        tombstone, _ = await read_tombstone(self._view.store, job_id)
+        blob_id = BlobId(job_id, version, digest, tombstone.next_generation)
+        await self._replicator.store_on_all(blob_id, content)
+
+    async def _post_restore(self, request: web.Request) -> web.Response:
+        job_id = parse_job_id(request.match_info["job_id"])
+        snapshot = await self._read_snapshot()
+        # A coordinator of format 2 would drop `pseudonym_salt`.
+        key_id = snapshot.get_cluster_key_id() if snapshot.format_version >= 3 else None
+        tombstone, expected = await read_tombstone(self._view.store, job_id)
+        try:
+            restore = msgspec.json.decode(await request.read(), type=Restore)
+            job = _create_restored_job(
+                job_id, restore, tombstone, key_id, self._view.clock.get_time()
+            )
+        except (ValueError, KeyError, TypeError, RecursionError) as error:
+            message = f"the backup is invalid: {error}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+        if snapshot.format_version < job.format_version:
+            message = f"the backup has format {job.format_version}; upgrade every node first"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        if job_id not in (await self._read_snapshot()).jobs:
+            check_job_capacity(self._view.snapshot)
+            stored_digests = await self._replicator.list_local_blobs(job, PAGES_VERSION)
+            if absent_digests := set(restore.page_digests) - stored_digests:
+                message = f"page {min(absent_digests)[:64]!r} of page_digests is not stored"
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            for digest in job.get_retained_digests(job.latest):
+                await self._replicator.read_blob(job.create_blob_id(job.latest.version, digest))
+            await self._commit_job(job, restore, expected)
+        stored_job = self._view.snapshot.jobs.get(job_id)
+        if stored_job is None:
+            raise UnavailableError(f"another restore of job {job_id!r} is running")
+        if stored_job.salt != job.salt:
+            raise _create_exists_error(job_id)
+        logger.info("job %s: restored at version %d", job_id, job.latest.version)
+        return create_json_response({})
+
+    async def _commit_job(
+        self, job: Job, restore: Restore, expected: dict[str, bytes | None]
+    ) -> None:
+        job_key, fence_key = records.JOB_PREFIX + job.job_id, f"restores/{job.job_id}/"
+        # Without the fence, two restores at once could mix their version records.
+        await self._view.commit(expected | {job_key: None}, {fence_key: job.salt})
+        expected = expected | {job_key: None, fence_key: records.encode_record(job.salt)}
+        puts: list[tuple[str, object]] = [
+            (format_page_key(job.job_id, index), digest)
+            for index, digest in enumerate(restore.page_digests)
+        ]
+        for record in restore.backup.versions:
+            puts.append((records.format_version_key(job.job_id, record.version), record))
+        for start in range(0, len(puts), _KEYS_PER_TRANSACTION):
+            await self._view.commit(expected, dict(puts[start : start + _KEYS_PER_TRANSACTION]))
+        await self._view.commit(expected, {job_key: job}, [fence_key])
+
+    async def _read_snapshot(self) -> Snapshot:
+        self._runtime.check_readiness()
+        return await self._view.read()
+
+
+def _check_page(content: bytes) -> None:
+    try:
+        numbers = [item.version for item in msgspec.json.decode(content, type=list[VersionRecord])]
+    except (ValueError, RecursionError) as error:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, f"the page is invalid: {error}") from error
+    start = min(numbers, default=0) // PAGE_SIZE * PAGE_SIZE
+    if numbers != list(range(start, start + PAGE_SIZE)):
+        message = f"the page is invalid: expected versions {start} to {start + PAGE_SIZE - 1}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+
+
+def _create_restored_job(
+    job_id: str, restore: Restore, tombstone: Tombstone, cluster_key_id: str | None, now: float
+) -> Job:
+    job, versions = records.decode_job(restore.backup.job_record), restore.backup.versions
+    if job.job_id != job_id:
+        raise ValueError(f"it holds job {job.job_id!r}")
+    start = PAGE_SIZE * len(restore.page_digests)
+    if [record.version for record in versions] != list(range(start, start + len(versions))):
+        raise ValueError(f"its versions are not consecutive from {start}")
+    if versions[-1].is_lost or versions[-1].version < job.latest.version:
+        raise ValueError(f"it does not end with a model of version {job.latest.version} or later")
+    if restore.last_round_id < max(job.last_round_id, versions[-1].round_id):
+        raise ValueError(f"last_round_id is {restore.last_round_id}; the job had later rounds")
+    # After lost versions, the last one is new.
+    last_old_version = versions[-1].version - (versions[-1] != job.latest)
+    is_same_job = tombstone.salt_digest == compute_lineage_digest(job)
+    if is_same_job and tombstone.last_version > last_old_version:
+        raise ValueError(
+            f"the job was deleted at version {tombstone.last_version}; raise last_version"
+        )
+    # The participation limit holds only if the participants of every published round are known,
+    # and if devices keep their tags.
+    is_continuable = not job.is_private or (
+        versions[-1] == job.latest
+        and cluster_key_id is not None
+        and cluster_key_id == restore.backup.cluster_key_id
+    )
+    is_paused = is_continuable and job.requested_state != "stopped"
+    restored_job = structs.replace(
+        job,
+        # Tickets and privacy noise from before the restore must never be valid or used again.
+        salt=restore.salt,
+        pseudonym_salt=(job.pseudonym_salt or job.salt) if job.is_private else None,
+        generation=tombstone.next_generation,
+        recent_versions=versions[-1:],
+        version_page_count=len(restore.page_digests),
+        requested_state="paused" if is_paused else "stopped",
+        idempotency_keys=(),
+        blocked_reason=None,
+    )
+    last_round_id = max(restore.last_round_id, tombstone.last_round_id)
+    reason = "the job was restored from a backup"
+    return transitions.skip_round_ids(restored_job, last_round_id, reason, now)
+
+
+def _create_exists_error(job_id: str) -> RefusalError:
+    message = f"job {job_id!r} exists; a backup is restored only into a cluster without it"
+    return RefusalError(ErrorCode.JOB_EXISTS, message)

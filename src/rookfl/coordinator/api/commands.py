@@ -1,0 +1,297 @@
+"""Operator commands on a job. Any coordinator runs them.
+
+A command is one transaction that compares the job record, as does every write by the leader, so
+the two cannot overwrite each other.
+"""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import Callable, Mapping
+from functools import partial
+from typing import Any, Literal
+
+import msgspec
+from msgspec import structs
+
+from rookfl.coordinator import transitions
+from rookfl.coordinator.plugin_process import PluginProcess
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.config import JobConfig, PluginConfig
+from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.optimizers.plugins import check_plugin
+from rookfl.core.privacy.floor import find_floor_violation
+from rookfl.core.privacy.rules import find_forbidden_change
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.migrations import check_config_format, downgrade_config, upgrade_config
+from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
+from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.protocol.job_config import change_job_config
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.tombstones import read_tombstone
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.serialization.config_files import ConfigError
+from rookfl.tensors import (
+    InvalidModelError,
+    Metadata,
+    Tensors,
+    compute_digest,
+    decode_tensors,
+    encode_tensors,
+    get_metadata,
+)
+
+logger = logging.getLogger(__name__)
+
+# Every transition of a round writes the configuration.
+MAX_CONFIG_SIZE = 16 * 1024
+
+# A node of format 2 reads all job records in one reply, which etcd 3.4.16 limits to 4 MiB.
+_MAX_TOTAL_RECORD_SIZE = 3 * 2**20
+# A new record grows to almost this size with its recent versions and rounds.
+_RESERVED_RECORD_SIZE = 8 * 1024
+_IDEMPOTENCY_KEY_COUNT = 8
+_MAX_ATTEMPT_COUNT = 10
+
+
+class JobCommands:
+    """Each method returns once its change is committed. `key` is the idempotency key."""
+
+    def __init__(
+        self, view: ClusterView, replicator: BlobReplicator, plugin_timeout_seconds: float
+    ) -> None:
+        self._view = view
+        self._replicator = replicator
+        self._plugin_timeout_seconds = plugin_timeout_seconds
+
+    async def create_job(
+        self, job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
+    ) -> None:
+        """Publish version 0. Repeating the call with the same arguments succeeds."""
+        snapshot = await self._view.read()
+        _check_config(config, snapshot.min_quorum)
+        await self._check_plugin(config)
+        if snapshot.format_version < config.format_version:
+            try:
+                config = downgrade_config(config)
+            except ValueError as error:
+                raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
+        try:
+            publication = await asyncio.to_thread(
+                create_initial_version, job_id, config, model, metadata
+            )
+        except InvalidModelError as error:
+            raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
+        snapshot = await self._view.read()
+        if reason := snapshot.unreadable_jobs.get(job_id):
+            raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
+        if job_id not in snapshot.jobs:
+            check_job_capacity(snapshot)
+            if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
+                raise UnavailableError(reason)
+            tombstone, expected = await read_tombstone(self._view.store, job_id)
+            now = self._view.clock.get_time()
+            record = transitions.set_publication_time(
+                publication.record, config, self._view.get_unix_time()
+            )
+            job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
+            if tombstone.next_generation:
+                job = structs.replace(job, generation=tombstone.next_generation)
+                reason = "the IDs up to this one belong to a deleted job"
+                job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
+            expected |= await self._replicator.store_publication(job, publication)
+            job_key = records.JOB_PREFIX + job_id
+            snapshot = await self._view.commit(
+                {job_key: None, **expected},
+                {job_key: job, records.format_version_key(job_id, 0): record},
+            )
+        if job_id not in snapshot.jobs:
+            raise UnavailableError("a coordinator restarted while the model was being stored")
+        job = snapshot.jobs[job_id]
+        record = await self._replicator.versions.read_version(job, 0)
+        if record.manifest_digest == publication.record.manifest_digest:
+            return
+        if job.first_manifest_version:
+            raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists")
+        # A manifest in an earlier format has another digest.
+        content = await self._replicator.read_blob(job.create_blob_id(0, record.manifest_digest))
+        stored_config, digest = decode_manifest(content).config, publication.record.model_digest
+        if stored_config.format_version < 3:
+            # Its model has no metadata.
+            digest = compute_digest(encode_tensors(decode_tensors(publication.blobs[digest])))
+        if (record.model_digest, upgrade_config(stored_config)) != (digest, upgrade_config(config)):
+            message = f"job {job_id!r} exists with another model or configuration"
+            raise RefusalError(ErrorCode.JOB_EXISTS, message)
+
+    async def set_state(
+        self, job_id: str, key: str, state: Literal["running", "paused", "stopped"]
+    ) -> None:
+        """A pause lets the active round finish, and a stop abandons it."""
+
+        def change(job: Job) -> Job:
+            if state == "stopped":
+                job = self._abandon_active_round(job, "an operator stopped the job")
+            elif job.is_finished:
+                raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is {job.state}")
+            return structs.replace(job, requested_state=state)
+
+        await self.commit_change(job_id, key, f"set to {state}", change)
+
+    async def update_config(self, job_id: str, key: str, changes: Mapping[str, Any]) -> None:
+        def change(job: Job) -> Job:
+            if job.state == "stopped":
+                raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is stopped")
+            try:
+                config = change_job_config(job.next_config or job.config, changes)
+                check_config_format(config)
+            except (ConfigError, ValueError) as error:
+                raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
+            _check_config(config, self._view.snapshot.min_quorum)
+            if _get_config_size(config) > _get_config_size(job.config):
+                check_job_capacity(self._view.snapshot)
+            if reason := find_forbidden_change(job.config, config):
+                raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+            if config.control_variates != job.config.control_variates:
+                message = "control_variates is fixed at creation, because it adds tensors"
+                raise RefusalError(ErrorCode.INVALID_CONFIG, message)
+            return structs.replace(job, next_config=None if config == job.config else config)
+
+        job = await self._view.read_job(job_id)
+        if not await self._is_applied(job, key):
+            await self._check_plugin(change(job).next_config or job.config)
+            if changes.keys() & ROLE_SETTINGS:
+                await self._check_roles(change(job))
+        await self.commit_change(job_id, key, "configuration updated", change)
+
+    async def roll_back(self, job_id: str, key: str, version: int) -> None:
+        """Publish the model of `version` as the next version, and abandon the active round."""
+        job = await self._view.read_job(job_id)
+        if await self._is_applied(job, key):
+            return
+        restored = await self._replicator.versions.read_version(job, version)
+        if restored.is_lost:
+            raise RefusalError(ErrorCode.NOT_FOUND, f"version {version} was lost in a restore")
+        if not job.retained.has_model(version):
+            raise RefusalError(ErrorCode.NOT_FOUND, f"the model of version {version} is pruned")
+        model = await self._replicator.read_blob(job.create_blob_id(version, restored.model_digest))
+        salt, parent = job.salt, (await self._view.get_job(job_id)).latest
+        blob_id = job.create_blob_id(parent.version, parent.manifest_digest)
+        manifest = decode_manifest(await self._replicator.read_blob(blob_id))
+        state = b""
+        if (digest := parent.privacy_digest) and not job.is_privacy_state_erased:
+            state = await self._replicator.read_blob(job.create_blob_id(parent.version, digest))
+        publication = await asyncio.to_thread(
+            derive_rollback, parent, manifest, job.config, version, model, privacy_state=state
+        )
+
+        def change(job: Job) -> Job:
+            if (job.salt, job.latest) != (salt, parent):
+                raise UnavailableError(f"version {job.latest.version} was published meanwhile")
+            reason = f"an operator rolled back to version {version}"
+            job = self._abandon_active_round(job, reason)
+            record = transitions.set_publication_time(
+                publication.record, job.config, self._view.get_unix_time()
+            )
+            return transitions.add_version(job, record)
+
+        description = f"version {parent.version + 1} restores version {version}"
+        await self.commit_change(job_id, key, description, change, publication)
+
+    async def _check_roles(self, job: Job) -> None:
+        blob_id = job.create_blob_id(job.latest.version, job.latest.model_digest)
+        config, content = job.next_config or job.config, await self._replicator.read_blob(blob_id)
+        try:
+            await asyncio.to_thread(
+                lambda: check_roles(config, decode_tensors(content), get_metadata(content))
+            )
+        except InvalidModelError as error:
+            raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
+
+    async def _is_applied(self, job: Job, key: str) -> bool:
+        command_key = records.format_command_key(job.job_id, key)
+        return key in job.idempotency_keys or bool(await self._view.store.read_value(command_key))
+
+    async def _check_plugin(self, config: JobConfig) -> None:
+        if isinstance(optimizer := config.optimizer, PluginConfig):
+            with contextlib.closing(PluginProcess(self._plugin_timeout_seconds)) as process:
+                try:
+                    await process.run_function(optimizer, partial(check_plugin, optimizer))
+                except OptimizerError as error:
+                    raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
+
+    def _abandon_active_round(self, job: Job, reason: str) -> Job:
+        if job.active_round is None:
+            return job
+        progress = self._view.snapshot.get_progress(job.job_id)
+        now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
+        return transitions.abandon_round(job, job.active_round, reason, progress, now, unix_time)
+
+    async def commit_change(
+        self,
+        job_id: str,
+        key: str,
+        description: str,
+        change: Callable[[Job], Job],
+        publication: Publication | None = None,
+    ) -> None:
+        job_key = records.JOB_PREFIX + job_id
+        expected: dict[str, bytes | None] = {records.format_command_key(job_id, key): None}
+        puts: dict[str, object] = {}
+        if publication:
+            job = await self._view.get_job(job_id)
+            expected |= await self._replicator.store_publication(job, publication)
+        await self._view.read_job(job_id)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            is_applied = await self._is_applied(await self._view.get_job(job_id), key)
+            job, snapshot = await self._view.get_job(job_id), self._view.snapshot
+            if is_applied or key in job.idempotency_keys:
+                logger.info("job %s: %s", job_id, description)
+                return
+            changed = structs.replace(
+                transitions.apply_requests(change(job), self._view.clock.get_time()),
+                idempotency_keys=(*job.idempotency_keys, key)[-_IDEMPOTENCY_KEY_COUNT:],
+                # The command may remove the cause, so the leader retries at once.
+                blocked_reason=None,
+            )
+            changed = transitions.count_state_change(job, changed)
+            if publication:
+                puts[records.format_version_key(job_id, changed.latest.version)] = changed.latest
+            # A coordinator of format 2 stores its keys only in the job record.
+            for applied_key in (*job.idempotency_keys[:1], key):
+                puts[records.format_command_key(job_id, applied_key)] = True
+            prefixes = []
+            if job.active_round and not changed.active_round:
+                prefixes = records.format_round_prefixes(job_id, job.active_round.round_id)
+            await self._view.commit(
+                {**snapshot.get_expected(job_key), **expected}, {job_key: changed, **puts}, prefixes
+            )
+        raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")
+
+
+def check_job_capacity(snapshot: Snapshot) -> None:
+    if snapshot.format_version >= 3:
+        return
+    sizes = (len(snapshot.values[records.JOB_PREFIX + job_id]) for job_id in snapshot.jobs)
+    total_size = sum(max(size, _RESERVED_RECORD_SIZE) for size in sizes)
+    if total_size >= _MAX_TOTAL_RECORD_SIZE:
+        raise RefusalError(
+            ErrorCode.INVALID_REQUEST,
+            f"the records of the cluster's {len(snapshot.jobs)} jobs reserve {total_size} bytes; "
+            f"the limit is {_MAX_TOTAL_RECORD_SIZE} until every node is upgraded from 0.3.0",
+        )
+
+
+def _get_config_size(config: JobConfig) -> int:
+    return len(msgspec.json.encode(config))
+
+
+def _check_config(config: JobConfig, min_quorum: int) -> None:
+    if reason := find_floor_violation(config, min_quorum):
+        raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+    if (size := _get_config_size(config)) > MAX_CONFIG_SIZE:
+        message = f"config has {size} bytes; the limit is {MAX_CONFIG_SIZE}"
+        raise RefusalError(ErrorCode.OVERSIZED_BODY, message)

@@ -1,0 +1,123 @@
+"""The operator commands that delete, or protect, what a job has published."""
+
+import logging
+
+from msgspec import structs
+
+from rookfl.coordinator.api.commands import JobCommands
+from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, prune_models
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.protocol.operator import Archive
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.tombstones import (
+    Tombstone,
+    compute_lineage_digest,
+    format_tombstone_key,
+    read_tombstone,
+)
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+_IDEMPOTENCY_KEY_COUNT = 64
+_MAX_ATTEMPT_COUNT = 10
+
+
+class RetentionCommands:
+    """Each method returns once its change is committed. `key` is the idempotency key."""
+
+    def __init__(self, view: ClusterView, versions: VersionIndex, commands: JobCommands) -> None:
+        self._view = view
+        self._versions = versions
+        self._commit_change = commands.commit_change
+
+    async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
+        def change(job: Job) -> Job:
+            _check_before_version(job, before_version)
+            retained = prune_models(job.retained, before_version, job.pinned_versions)
+            return job.replace_retained(retained)
+
+        await self._commit_change(job_id, key, f"pruned before version {before_version}", change)
+
+    async def pin_version(self, job_id: str, key: str, version: int) -> None:
+        record = await self._versions.read_version(await self._view.read_job(job_id), version)
+        self._check_format("pinning a version")
+
+        def change(job: Job) -> Job:
+            if record.is_lost or not job.retained.has_model(version):
+                raise RefusalError(ErrorCode.NOT_FOUND, f"version {version} has no model to pin")
+            pinned_versions = tuple(sorted({*job.pinned_versions, version}))
+            if len(pinned_versions) > MAX_PINNED_VERSION_COUNT:
+                message = f"a job can have {MAX_PINNED_VERSION_COUNT} pinned versions; unpin one"
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            return structs.replace(job, pinned_versions=pinned_versions)
+
+        await self._commit_change(job_id, key, f"pinned version {version}", change)
+
+    async def unpin_version(self, job_id: str, key: str, version: int) -> None:
+        def change(job: Job) -> Job:
+            if version not in job.pinned_versions:
+                raise RefusalError(ErrorCode.NOT_FOUND, f"version {version} is not pinned")
+            pinned_versions = tuple(number for number in job.pinned_versions if number != version)
+            return structs.replace(job, pinned_versions=pinned_versions)
+
+        await self._commit_change(job_id, key, f"unpinned version {version}", change)
+
+    async def archive_manifests(self, job_id: str, key: str, archive: Archive) -> None:
+        checked, before_version = await self._view.read_job(job_id), archive.before_version
+        self._check_format("archiving manifests")
+        _check_before_version(checked, before_version)
+        record = await self._versions.read_version(checked, before_version - 1)
+
+        def change(job: Job) -> Job:
+            if (job.salt, record.manifest_digest) != (checked.salt, archive.manifest_digest):
+                message = f"manifest_digest is not that of version {record.version}"
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            version = max(job.first_manifest_version, before_version)
+            return structs.replace(job, first_manifest_version=version)
+
+        await self._commit_change(job_id, key, f"archived before version {before_version}", change)
+
+    async def delete_job(self, job_id: str, key: str) -> None:
+        """Replace the job's keys by a tombstone, from which each coordinator deletes its blobs."""
+        job_key = records.JOB_PREFIX + job_id
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            previous, expected = await read_tombstone(self._view.store, job_id)
+            if key in previous.idempotency_keys:
+                logger.info("job %s: deleted", job_id)
+                return
+            job = await self._view.read_job(job_id)
+            self._check_format("deleting a job")
+            if not job.is_finished or job.active_round:
+                message = f"job {job_id!r} is {job.state}; stop it first with `rookfl job stop`"
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            tombstone = Tombstone(
+                next_generation=job.generation + 1,
+                last_round_id=job.last_round_id,
+                idempotency_keys=(*previous.idempotency_keys, key)[-_IDEMPOTENCY_KEY_COUNT:],
+                salt_digest=compute_lineage_digest(job),
+                last_version=job.latest.version,
+            )
+            await self._view.commit(
+                expected | self._view.snapshot.get_expected(job_key),
+                {format_tombstone_key(job_id): tombstone},
+                [records.format_version_prefix(job_id), records.format_command_prefix(job_id)],
+                [job_key],
+            )
+        raise UnavailableError(f"job {job_id!r} changed during each attempt to delete it")
+
+    def _check_format(self, action: str) -> None:
+        if self._view.snapshot.format_version < 3:
+            message = f"{action} needs every node to be upgraded; see `rookfl node list`"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+
+
+def _check_before_version(job: Job, before_version: int) -> None:
+    if before_version > (limit := job.recent_versions[0].version):
+        raise RefusalError(
+            ErrorCode.INVALID_REQUEST,
+            f"before_version is {before_version}; expected at most {limit}, "
+            "because devices may still download later versions",
+        )

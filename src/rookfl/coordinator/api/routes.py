@@ -1,0 +1,251 @@
+"""The HTTP form of the operator API (docs/protocol.md)."""
+
+import asyncio
+import re
+import secrets
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any, TypeVar
+
+import aiohttp
+from aiohttp import web
+
+from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
+from rookfl.coordinator.service import Coordinator
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.migrations import export_record
+from rookfl.node.http import create_json_response
+from rookfl.node.listener import parse_integer
+from rookfl.protocol import operator
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.job_config import convert_job_config
+from rookfl.protocol.messages import decode_message
+from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
+from rookfl.storage.state.records import Job, get_node_name
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.system.serialization.config_files import ConfigError
+from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
+from rookfl.tensors.model_import import check_file_name, import_model
+
+# A float64 model is twice the size of its float32 copy.
+MAX_REQUEST_SIZE = 2 * MAX_MODEL_BYTES + 2**24
+
+Message = TypeVar("Message")
+
+
+class OperatorRoutes:
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._commands = coordinator.commands
+        self._view = coordinator.view
+        self._versions = coordinator.replicator.versions
+        self._retention = coordinator.retention
+
+    def create_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get(operator.CLUSTER_PATH, self._get_cluster),
+            web.get(operator.JOBS_PATH, self._get_jobs),
+            web.put(operator.JOB_PATH, self._put_job),
+            web.get(operator.JOB_PATH, self._get_job),
+            web.patch(operator.CONFIG_PATH, self._patch_config),
+            web.post(operator.PAUSE_PATH, partial(self._post_state, state="paused")),
+            web.post(operator.RESUME_PATH, partial(self._post_state, state="running")),
+            web.post(operator.STOP_PATH, partial(self._post_state, state="stopped")),
+            web.post(operator.ROLLBACK_PATH, self._post_rollback),
+            web.post(operator.PRUNE_PATH, self._post_prune),
+            web.post(operator.PIN_PATH, self._post_pin),
+            web.post(operator.UNPIN_PATH, self._post_unpin),
+            web.post(operator.ARCHIVE_PATH, self._post_archive),
+            web.delete(operator.JOB_PATH, self._delete_job),
+            web.get(operator.VERSION_PATH, self._get_version),
+            web.get(operator.BLOB_PATH, self._get_blob),
+        ]
+
+    async def _get_cluster(self, request: web.Request) -> web.Response:
+        snapshot = await self._read_snapshot()
+        ready_nodes = snapshot.get_ready_nodes()
+        nodes = [
+            NodeStatus(
+                name=node.name,
+                role=node.role,
+                failure_domain=node.failure_domain,
+                url=node.url,
+                is_alive=node.instance in snapshot.live_nodes,
+                is_ready=node.instance in ready_nodes,
+                format_version=snapshot.heartbeats[node.name].format_version,
+            )
+            for node in snapshot.nodes.values()
+        ]
+        leader = snapshot.leader
+        is_alive = leader.instance in snapshot.live_nodes
+        leader_name = get_node_name(leader.instance) if leader.instance and is_alive else None
+        status = ClusterStatus(leader_name, leader.term, nodes, dict(snapshot.unreadable_jobs))
+        return create_json_response(status)
+
+    async def _get_jobs(self, request: web.Request) -> web.Response:
+        snapshot = await self._read_snapshot()
+        return create_json_response(await self._get_statuses(list(snapshot.jobs.values())))
+
+    async def _put_job(self, request: web.Request) -> web.Response:
+        job_id = operator.parse_job_id(request.match_info["job_id"])
+        parts = await _read_parts(request)
+        if len(parts["config"]) > MAX_CONFIG_SIZE:
+            message = f"config has {len(parts['config'])} bytes; the limit is {MAX_CONFIG_SIZE}"
+            raise RefusalError(ErrorCode.OVERSIZED_BODY, message)
+        table = decode_message(parts["config"], dict[str, Any], "config")
+        try:
+            config = convert_job_config(table, "config is invalid")
+            model = await asyncio.to_thread(import_model, parts["model"])
+        except ConfigError as error:
+            raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
+        except InvalidModelError as error:
+            raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
+        self._view.check_readiness()
+        await self._commands.create_job(job_id, config, model, get_metadata(parts["model"]))
+        return await self._get_job(request)
+
+    async def _patch_config(self, request: web.Request) -> web.Response:
+        changes = await _read_message(request, dict[str, Any])
+        return await self._run_command(request, self._commands.update_config, changes)
+
+    async def _post_state(self, request: web.Request, state: str) -> web.Response:
+        return await self._run_command(request, self._commands.set_state, state)
+
+    async def _post_rollback(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Rollback)
+        return await self._run_command(request, self._commands.roll_back, message.version)
+
+    async def _post_prune(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Prune)
+        return await self._run_command(
+            request, self._retention.prune_models, message.before_version
+        )
+
+    async def _post_pin(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Pin)
+        return await self._run_command(request, self._retention.pin_version, message.version)
+
+    async def _post_unpin(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Pin)
+        return await self._run_command(request, self._retention.unpin_version, message.version)
+
+    async def _post_archive(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Archive)
+        return await self._run_command(request, self._retention.archive_manifests, message)
+
+    async def _delete_job(self, request: web.Request) -> web.Response:
+        key = _get_idempotency_key(request)
+        self._view.check_readiness()
+        await self._retention.delete_job(request.match_info["job_id"], key)
+        return create_json_response({})
+
+    async def _run_command(
+        self,
+        request: web.Request,
+        command: Callable[[str, str, Any], Awaitable[None]],
+        argument: object,
+    ) -> web.Response:
+        key = _get_idempotency_key(request)
+        self._view.check_readiness()
+        job_id = request.match_info["job_id"]
+        await command(job_id, key, argument)
+        [status] = await self._get_statuses([await self._view.get_job(job_id)])
+        return create_json_response(status)
+
+    async def _get_statuses(self, jobs: list[Job]) -> list[dict[str, Any]]:
+        snapshot = self._view.snapshot
+        forecasts = await self._coordinator.forecaster.forecast_jobs(jobs)
+        return [_get_status(snapshot, *item) for item in zip(jobs, forecasts, strict=True)]
+
+    async def _get_job(self, request: web.Request) -> web.Response:
+        job = await self._read_job(request)
+        return create_json_response((await self._get_statuses([job]))[0])
+
+    async def _get_version(self, request: web.Request) -> web.Response:
+        _, record = await self._read_version(request)
+        return create_json_response(record)
+
+    async def _get_blob(self, request: web.Request) -> web.Response:
+        job, record = await self._read_version(request)
+        digest = request.match_info["digest"]
+        if digest not in job.get_retained_digests(record):
+            cause = "is pruned" if digest in record.digests else "does not exist"
+            if digest == record.manifest_digest:
+                cause = "is archived; `rookfl verify` reads it with --archive DIRECTORY"
+            elif record.is_lost:
+                cause = "was lost in a restore"
+            raise RefusalError(
+                ErrorCode.NOT_FOUND, f"this blob of version {record.version} {cause}"
+            )
+        blob_id = job.create_blob_id(record.version, digest)
+        content = await self._coordinator.replicator.read_blob(blob_id)
+        return web.Response(body=content, content_type="application/octet-stream")
+
+    async def _read_snapshot(self) -> Snapshot:
+        self._view.check_readiness()
+        return await self._view.read()
+
+    async def _read_job(self, request: web.Request) -> Job:
+        self._view.check_readiness()
+        return await self._view.read_job(request.match_info["job_id"])
+
+    async def _read_version(self, request: web.Request) -> tuple[Job, VersionRecord]:
+        version = parse_integer(request.match_info["version"], "the version")
+        job = await self._read_job(request)
+        return job, await self._versions.read_version(job, version)
+
+
+async def _read_message(request: web.Request, message_type: type[Message]) -> Message:
+    content = await request.clone(client_max_size=MAX_CONFIG_SIZE).read()
+    return decode_message(content, message_type, "the body")
+
+
+async def _read_parts(request: web.Request) -> dict[str, bytes]:
+    parts: dict[str, bytes] = {}
+    expectation = "expected multipart/form-data with the parts config and model"
+    if request.content_type != "multipart/form-data":
+        raise RefusalError(ErrorCode.INVALID_REQUEST, expectation)
+    if (size := request.content_length or 0) > MAX_REQUEST_SIZE:
+        raise web.HTTPRequestEntityTooLarge(MAX_REQUEST_SIZE, size)
+    try:
+        async for part in await request.multipart():
+            if isinstance(part, aiohttp.BodyPartReader) and part.name in ("config", "model"):
+                check_file_name(part.filename or "")
+                parts[part.name] = bytes(await part.read())
+    except InvalidModelError as error:
+        raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
+    except ValueError as error:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, f"{expectation}: {error}") from error
+    if len(parts) != 2:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, expectation)
+    return parts
+
+
+def _get_idempotency_key(request: web.Request) -> str:
+    key = request.headers.get(operator.IDEMPOTENCY_KEY_HEADER, secrets.token_hex(16))
+    if not re.fullmatch(r"[!-~]{1,64}", key):
+        message = f"{operator.IDEMPOTENCY_KEY_HEADER} must be 1 to 64 visible ASCII characters"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+    return key
+
+
+def _get_status(snapshot: Snapshot, job: Job, disk: operator.DiskForecast) -> dict[str, Any]:
+    status = JobStatus(
+        job_id=job.job_id,
+        config=job.config,
+        next_config=job.next_config,
+        state=job.state,
+        is_finished=job.is_finished,
+        latest=job.latest,
+        first_model_version=job.first_model_version,
+        active_round=job.active_round,
+        progress=snapshot.get_progress(job.job_id),
+        selecting_round=job.selecting_round,
+        ended_rounds=job.ended_rounds,
+        blocked_reason=job.blocked_reason,
+        kept_versions=job.kept_versions,
+        pinned_versions=job.pinned_versions,
+        first_manifest_version=job.first_manifest_version,
+        disk=disk,
+    )
+    return export_record(status)

@@ -1,0 +1,45 @@
+"""Removes the candidates that a private job's participation limit excludes."""
+
+import asyncio
+import logging
+
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.privacy.mechanism import decode_state
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.state.records import Job
+
+logger = logging.getLogger(__name__)
+
+
+class EligibilityFilter:
+    """Reads the participants from the latest version, so every leader excludes the same devices."""
+
+    def __init__(self, replicator: BlobReplicator) -> None:
+        self._replicator = replicator
+        self._digest: str | None = None
+        self._participants = decode_state(None).participants
+        self._has_warned = False
+
+    async def filter_candidates(self, job: Job, candidates: dict[bytes, str]) -> dict[bytes, str]:
+        if (digest := job.latest.privacy_digest) is None:
+            return candidates
+        if digest != self._digest:
+            blob_id = BlobId(job.job_id, job.latest.version, digest)
+            state = await asyncio.to_thread(decode_state, await self._replicator.read_blob(blob_id))
+            self._digest, self._participants, self._has_warned = digest, state.participants, False
+        excluded = self._participants.find_excluded(candidates).tolist()
+        eligible = dict(
+            item
+            for item, is_excluded in zip(candidates.items(), excluded, strict=True)
+            if not is_excluded
+        )
+        if len(eligible) < job.config.quorum <= sum(excluded) and not self._has_warned:
+            self._has_warned = True
+            logger.warning(
+                "job %s: privacy.min_separation excludes %d of %d candidates; the quorum is %d",
+                job.job_id,
+                sum(excluded),
+                len(candidates),
+                job.config.quorum,
+            )
+        return eligible

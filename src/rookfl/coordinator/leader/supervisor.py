@@ -1,0 +1,146 @@
+"""Schedules the steps of one job's driver, and turns their errors into the `blocked` state."""
+
+import asyncio
+import contextlib
+import logging
+
+from msgspec import structs
+
+from rookfl.coordinator.leader.driver import JobDriver
+from rookfl.core.rounds import blocking
+from rookfl.core.rounds.blocking import JobBlockedError
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.events import isolate_errors
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.notifications import wait_for_event
+
+logger = logging.getLogger(__name__)
+
+_IDLE_POLL_SECONDS = 30.0
+# In multiples of node_timeout_seconds. Requests fail for a shorter time during any failover.
+_MAX_FAILURE_FACTOR = 2
+_ABANDON_TIMEOUT_FACTOR = 30
+
+
+class JobSupervisor:
+    """No error leaves `run`, so the failure of one job reaches no other."""
+
+    def __init__(self, view: ClusterView, driver: JobDriver, job_id: str) -> None:
+        # Whether the job is blocked because its requests to peers fail.
+        self.has_failing_requests = False
+        self._view = view
+        self._driver = driver
+        self._job_id = job_id
+        self._loop = asyncio.get_running_loop()
+        self._woken = asyncio.Event()
+        self._is_idle = False
+        # The local time since which every step has failed although etcd was reachable.
+        self._failing_since: float | None = None
+
+    def wake(self) -> None:
+        self._woken.set()
+
+    def wake_if_idle(self) -> None:
+        if self._is_idle:
+            self.wake()
+
+    async def run(self) -> None:
+        with contextlib.closing(self._driver):
+            while job := self._view.snapshot.jobs.get(self._job_id):
+                self._woken.clear()
+                snapshot, started_at = self._view.snapshot, self._loop.time()
+                try:
+                    await self._run_step(snapshot, job)
+                except Exception as error:
+                    if self._job_id in self._view.snapshot.jobs:
+                        await self._handle_error(snapshot, job, error, started_at)
+
+    async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
+        self._view.check_connection()
+        await self._driver.run_step(snapshot, job)
+        self._failing_since, self.has_failing_requests = None, False
+        if self._has_changed(job):
+            return
+        reason = blocking.find_persistent_reason(
+            job.blocked_reason,
+            job.ended_rounds,
+            snapshot.get_job_failures(job.job_id),
+            len(snapshot.get_ready_nodes("aggregator")),
+        )
+        await self._store_reason(snapshot, job, reason)
+        await self._wait_for_next_step(snapshot, job)
+
+    async def _wait_for_next_step(self, snapshot: Snapshot, job: Job) -> None:
+        view = self._view
+        poll_seconds = self._driver.get_poll_seconds(snapshot, job)
+        if poll_seconds < view.poll_seconds:
+            last_snapshot = view.snapshot
+            await wait_for_event(self._woken, poll_seconds)
+            # Jobs share reads. If each made its own, every commit would wait for one.
+            if self._woken.is_set() or view.snapshot is not last_snapshot:
+                return
+            view.request_read()
+        else:
+            self._is_idle = self._driver.is_idle(job)
+            if self._is_idle:
+                self._driver.close()
+            timeout_seconds = _IDLE_POLL_SECONDS if self._is_idle else view.poll_seconds / 2
+            await wait_for_event(self._woken, timeout_seconds)
+            self._is_idle = False
+            if self._woken.is_set():
+                return
+        await wait_for_event(view.events.changed, view.timeout_seconds)
+
+    async def _handle_error(
+        self, snapshot: Snapshot, job: Job, error: Exception, started_at: float
+    ) -> None:
+        view, is_unavailable = self._view, isinstance(error, UnavailableError)
+        is_expected = is_unavailable or isinstance(error, JobBlockedError)
+        self._driver.discard_observations()
+        if is_unavailable and not view.is_connected:
+            self._failing_since, self.has_failing_requests = None, False
+            await wait_for_event(view.events.changed, view.timeout_seconds)
+            return
+        reason = _describe_error(job, error)
+        if self._failing_since is None:
+            self._failing_since = started_at
+            level = logging.WARNING if is_expected else logging.ERROR
+            logger.log(level, "job %s: %s", job.job_id, reason, exc_info=not is_expected)
+        failing_seconds = self._loop.time() - self._failing_since
+        timeout_count = failing_seconds / view.timeout_seconds
+        self.has_failing_requests = is_unavailable and timeout_count > _MAX_FAILURE_FACTOR
+        with isolate_errors(f"blocking job {job.job_id}"), contextlib.suppress(UnavailableError):
+            if not is_expected and job.active_round and timeout_count > _ABANDON_TIMEOUT_FACTOR:
+                # The round's own data or settings may cause the error.
+                await self._driver.fail_round(snapshot, job, job.active_round, reason)
+            elif self.has_failing_requests or not is_unavailable:
+                await self._store_reason(snapshot, job, reason)
+        if not self._has_changed(job):
+            self._woken.clear()
+            # It counts from the attempt's start, so a request that timed out is repeated at once.
+            retry_at = started_at + blocking.get_retry_seconds(failing_seconds)
+            await wait_for_event(self._woken, retry_at - self._loop.time())
+
+    async def _store_reason(self, snapshot: Snapshot, job: Job, reason: str | None) -> None:
+        if reason != job.blocked_reason:
+            await self._driver.commit_job(snapshot, structs.replace(job, blocked_reason=reason))
+
+    def _has_changed(self, job: Job) -> bool:
+        """Return whether the stored job differs from `job` in more than its `blocked_reason`."""
+        stored = self._view.snapshot.jobs.get(self._job_id)
+        if stored is job:
+            return False
+        return stored is None or structs.replace(stored, blocked_reason=job.blocked_reason) != job
+
+
+def _describe_error(job: Job, error: Exception) -> str:
+    if isinstance(error, JobBlockedError):
+        return blocking.format_reason(str(error))
+    cause = repr(error)
+    if isinstance(error, UnavailableError):
+        cause = error.detail or error.message
+    round_ = job.active_round or job.selecting_round
+    prefix = f"the {round_.phase} round cannot proceed: " if round_ else ""
+    return blocking.format_reason(prefix + cause)

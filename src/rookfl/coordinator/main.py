@@ -1,0 +1,104 @@
+"""The coordinator process."""
+
+import asyncio
+import gc
+
+import msgspec
+from aiohttp import web
+
+from rookfl.auth.secret_files import Secret
+from rookfl.coordinator.api.administration import AdministrationRoutes
+from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
+from rookfl.coordinator.dashboard.history import VersionHistory
+from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
+from rookfl.coordinator.monitoring.endpoints import Monitoring
+from rookfl.coordinator.service import Coordinator
+from rookfl.core.aggregation.kernels import compile_kernels
+from rookfl.core.optimizers.dispatch import compile_optimizers
+from rookfl.core.privacy.noise import compile_sampler
+from rookfl.etcd_supervisor.member import EtcdMember
+from rookfl.node.config import CoordinatorConfig
+from rookfl.node.http import create_json_response, create_token_middleware, serve_routes
+from rookfl.node.http_protocol import HalfCloseHandler
+from rookfl.node.listener import READY_PATH
+from rookfl.node.peers import GetActivity, GetAttempts, PeerRequest
+from rookfl.node.runtime import create_runtime
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.jit.compilation import compile_durably
+
+
+async def run_coordinator(config: CoordinatorConfig) -> None:
+    """Serve until cancelled. An unexpected error in a background task ends the process."""
+    async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
+        runtime.view.status.min_quorum = config.min_quorum
+        operator_token = runtime.key_rings[Secret.OPERATOR_TOKEN]
+        store = BlobStore(config.data_directory / "blobs", runtime.disk_space)
+        store.delete_temporary_files()
+        coordinator = Coordinator(
+            runtime.view,
+            runtime.transport,
+            store,
+            config.coordinators,
+            config.plugin_timeout_seconds,
+        )
+        member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
+        disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
+        history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
+        monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
+        is_compiled = asyncio.Event()
+
+        async def handle_peer_request(request: PeerRequest) -> bytes:
+            if isinstance(request, GetActivity):
+                activity = monitoring.activity.store.get_activity(request.sequence)
+                return msgspec.msgpack.encode(activity)
+            if isinstance(request, GetAttempts):
+                return await monitoring.archiver.encode_batch(request)
+            return await coordinator.handle_peer_request(request)
+
+        async def get_readiness(request: web.Request) -> web.Response:
+            readiness = runtime.check_readiness()
+            if member and not member.is_voting:
+                raise UnavailableError(f"the etcd member of {config.name} is not a voter")
+            if not is_compiled.is_set():
+                raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")
+            return create_json_response(readiness)
+
+        routes = [
+            web.get(READY_PATH, get_readiness),
+            *OperatorRoutes(coordinator).create_routes(),
+            *AdministrationRoutes(runtime, coordinator.replicator).create_routes(),
+            *monitoring.create_routes(),
+        ]
+        async with (
+            runtime.serve_peers(handle_peer_request, member.routes if member else ()),
+            serve_routes(
+                config.listener,
+                config.tls,
+                routes,
+                monitoring.extend_middleware(
+                    create_token_middleware(operator_token, "operator token"), get_readiness
+                ),
+                MAX_REQUEST_SIZE,
+                HalfCloseHandler,
+            ),
+            asyncio.TaskGroup() as task_group,
+        ):
+            if member:
+                task_group.create_task(member.run())
+            task_group.create_task(runtime.monitor_disk())
+            task_group.create_task(monitoring.run())
+            task_group.create_task(_compile_loops(runtime.view, is_compiled))
+            await coordinator.run()
+
+
+async def _compile_loops(view: ClusterView, is_compiled: asyncio.Event) -> None:
+    """Only a publication needs the loops, so the node serves meanwhile (journal/start-up.md)."""
+    # After a restart of all nodes, the compiler would compete for cores with the start of etcd.
+    while not view.is_ready:
+        await view.events.changed.wait()
+    await asyncio.to_thread(compile_durably, compile_kernels, compile_optimizers, compile_sampler)
+    # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
+    gc.freeze()
+    is_compiled.set()

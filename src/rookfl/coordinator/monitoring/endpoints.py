@@ -1,0 +1,115 @@
+"""Joins a coordinator's dashboard, metrics and liveness check, and decides who may read them."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler, Middleware
+
+from rookfl.auth.secret_files import Secret
+from rookfl.coordinator.dashboard.archive import ARCHIVE_FILE, AttemptArchive
+from rookfl.coordinator.dashboard.archiver import AttemptArchiver
+from rookfl.coordinator.dashboard.history import VersionHistory
+from rookfl.coordinator.dashboard.monitor import ACTIVITY_FILE, ActivityMonitor
+from rookfl.coordinator.dashboard.page import DashboardPage
+from rookfl.coordinator.dashboard.routes import (
+    CONTENT_PATH,
+    PUBLIC_PATHS,
+    SERIES_PATH,
+    create_dashboard_routes,
+)
+from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
+from rookfl.coordinator.monitoring.metrics import CoordinatorCollector
+from rookfl.coordinator.replication.forecast import DiskForecaster
+from rookfl.node.http import create_json_response, has_token
+from rookfl.node.monitoring.metrics import (
+    LIVE_PATH,
+    LIVE_REPLY,
+    METRICS_PATH,
+    PROMETHEUS_HEADERS,
+    NodeMetrics,
+)
+from rookfl.node.runtime import NodeRuntime
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.operator import ROUNDS_PATH, RoundQuery
+from rookfl.system.serialization.unknown_fields import export_fields
+
+
+class Monitoring:
+    def __init__(
+        self,
+        runtime: NodeRuntime,
+        history: VersionHistory,
+        disk_collector: DiskCollector,
+        forecaster: DiskForecaster,
+    ) -> None:
+        view = runtime.view
+        activity_path = runtime.config.data_directory / ACTIVITY_FILE
+        self.activity = ActivityMonitor(view, runtime.transport, activity_path)
+        archive = AttemptArchive(runtime.config.data_directory / ARCHIVE_FILE)
+        self.archiver = AttemptArchiver(
+            view, runtime.transport, self.activity.store, archive, runtime.disk_space
+        )
+        self._page = DashboardPage(view, self.activity, history, self.archiver, forecaster)
+        self._runtime = runtime
+        self._history = history
+        self._disk_collector = disk_collector
+        self._collector = CoordinatorCollector(view, self.activity, self._history)
+        self._metrics = NodeMetrics(runtime, self._collector, disk_collector)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as task_group:
+            for service in (self.activity, self.archiver, self._history, self._metrics):
+                task_group.create_task(service.run())
+
+    def create_routes(self) -> list[web.RouteDef]:
+        operator_token = self._runtime.key_rings[Secret.OPERATOR_TOKEN]
+        return [
+            web.get(LIVE_PATH, self._get_liveness),
+            web.get(METRICS_PATH, self._get_metrics),
+            web.get(ROUNDS_PATH, self._get_rounds),
+            *create_dashboard_routes(
+                self._page, lambda request: has_token(request, operator_token)
+            ),
+        ]
+
+    def extend_middleware(
+        self, check_operator_token: Middleware, get_readiness: Handler
+    ) -> Middleware:
+        """Open the paths without data to all, and the read-only ones to the monitoring token."""
+
+        @web.middleware
+        async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:
+            # HAProxy's default health check is `OPTIONS /`.
+            if request.method == "OPTIONS":
+                check_health = self._get_liveness if request.path == LIVE_PATH else get_readiness
+                return await check_health(request)
+            if request.path in (LIVE_PATH, *PUBLIC_PATHS):
+                return await handler(request)
+            if request.path in (METRICS_PATH, CONTENT_PATH, SERIES_PATH) and has_token(
+                request, self._runtime.monitoring_token
+            ):
+                return await handler(request)
+            return await check_operator_token(request, handler)
+
+        return check_token
+
+    async def _get_liveness(self, request: web.Request) -> web.Response:
+        return create_json_response(LIVE_REPLY)
+
+    async def _get_rounds(self, request: web.Request) -> web.Response:
+        try:
+            query = msgspec.convert(dict(request.query), RoundQuery, strict=False)
+        except msgspec.ValidationError as error:
+            message = f"the query is invalid: {error}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+        self._runtime.check_readiness()
+        job = await self._runtime.view.read_job(request.match_info["job_id"])
+        await self.archiver.catch_up()
+        records = await self.archiver.list_attempts(job, query.before, query.count, query.phase)
+        return create_json_response([export_fields(record.round) for record in records])
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        await self._collector.load_evaluations()
+        await self._disk_collector.load_forecast()
+        return web.Response(body=self._metrics.encode_metrics(), headers=PROMETHEUS_HEADERS)

@@ -1,0 +1,130 @@
+"""A coordinator's Prometheus metrics. Of the label values, only app versions come from devices."""
+
+from collections.abc import Iterator
+from typing import get_args
+
+from prometheus_client.core import Metric
+from prometheus_client.registry import Collector
+
+from rookfl.coordinator.dashboard.history import VersionHistory
+from rookfl.coordinator.dashboard.monitor import ActivityMonitor
+from rookfl.coordinator.monitoring.outlier_metrics import OutlierMetrics
+from rookfl.core.records.rounds import Phase
+from rookfl.node.monitoring.activity import EventKind
+from rookfl.node.monitoring.metrics import create_metric
+from rookfl.protocol.operator import JobState
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+
+class CoordinatorCollector(Collector):
+    def __init__(
+        self, view: ClusterView, monitor: ActivityMonitor, history: VersionHistory
+    ) -> None:
+        self._view = view
+        self._monitor = monitor
+        self._history = history
+        self._outlier_metrics = OutlierMetrics()
+        self._evaluations: dict[tuple[str, str], float] = {}
+        # By the digest of each job's latest manifest, so that a scrape reads only new ones.
+        self._means: dict[str, dict[str, float]] = {}
+
+    async def load_evaluations(self) -> None:
+        """Read the latest manifests, which `collect` cannot wait for."""
+        evaluations, means = {}, {}
+        for job in self._view.snapshot.jobs.values():
+            # The means of a private job have no noise, so only an operator may read them.
+            if job.config.privacy:
+                continue
+            digest = job.latest.manifest_digest
+            if digest in self._means:
+                means[digest] = self._means[digest]
+            elif details := await self._history.load_details(job, job.latest.version):
+                means[digest] = {name: item.mean for name, item in details.evaluation.items()}
+            for name, mean in means.get(digest, {}).items():
+                evaluations[job.job_id, name] = mean
+        self._evaluations, self._means = evaluations, means
+
+    def collect(self) -> Iterator[Metric]:
+        view, monitor = self._view, self._monitor
+        snapshot = view.snapshot
+        is_leader = view.is_ready and snapshot.leader.instance == view.node.instance
+        yield create_metric("leader", "1 if this coordinator leads.", is_leader)
+        yield create_metric(
+            "events_total",
+            "Failovers and other events that this coordinator has observed.",
+            {kind: monitor.event_counts[kind] for kind in get_args(EventKind)},
+            ["kind"],
+        )
+        yield create_metric(
+            "rounds_total",
+            "Attempts that this coordinator has seen end.",
+            {
+                (job_id, phase.value): monitor.round_counts[job_id, phase]
+                for job_id in snapshot.jobs
+                for phase in (Phase.PUBLISHED, Phase.ABANDONED)
+            },
+            ["job_id", "outcome"],
+        )
+        # The last snapshot of a coordinator that is cut off would contradict the current ones.
+        if view.is_ready:
+            ready_nodes = snapshot.get_ready_nodes()
+            yield create_metric(
+                "cluster_node_ready",
+                "1 if a registered node sends heartbeats and accepts work.",
+                {(n.name, n.role): n.instance in ready_nodes for n in snapshot.nodes.values()},
+                ["node", "role"],
+            )
+            yield from self._collect_job_metrics(snapshot)
+            yield self._outlier_metrics.collect_counts(
+                snapshot.jobs.values(), view.clock.get_time()
+            )
+
+    def _collect_job_metrics(self, snapshot: Snapshot) -> Iterator[Metric]:
+        jobs = snapshot.jobs.items()
+        states = {(i, state): job.state == state for i, job in jobs for state in get_args(JobState)}
+        states |= {(job_id, "blocked"): True for job_id in snapshot.unreadable_jobs}
+        yield create_metric("job_state", "1 for the job's state.", states, ["job_id", "state"])
+        yield create_metric(
+            "job_evaluation",
+            "The means that devices reported in the latest manifest.",
+            self._evaluations,
+            ["job_id", "metric"],
+        )
+        ended = {job_id: job.ended_rounds[-1] for job_id, job in jobs if job.ended_rounds}
+        gauges: list[tuple[str, str, dict[str, float]]] = [
+            ("job_version", "The latest version.", {i: job.latest.version for i, job in jobs}),
+            ("job_quorum", "The configured quorum.", {i: job.config.quorum for i, job in jobs}),
+            (
+                "job_spent_epsilon",
+                "The privacy loss of a private job's versions.",
+                {i: job.latest.privacy.spent_epsilon for i, job in jobs if job.latest.privacy},
+            ),
+            (
+                "job_epsilon_budget",
+                "A private job's configured epsilon.",
+                {i: job.config.privacy.epsilon for i, job in jobs if job.config.privacy},
+            ),
+            (
+                "active_round_updates",
+                "Committed updates in the active round.",
+                {job_id: snapshot.get_progress(job_id).update_count for job_id in snapshot.jobs},
+            ),
+            (
+                "last_round_invitations",
+                "Devices invited to the last ended attempt.",
+                {job_id: round_.invited_count for job_id, round_ in ended.items()},
+            ),
+            (
+                "last_round_updates",
+                "Updates accepted in the last ended attempt.",
+                {job_id: round_.update_count for job_id, round_ in ended.items()},
+            ),
+            (
+                "last_round_duration_seconds",
+                "The time from the opening to the end of the last ended attempt.",
+                {i: round_.phase_started_at - round_.opened_at for i, round_ in ended.items()},
+            ),
+        ]
+        for name, documentation, values in gauges:
+            yield create_metric(name, documentation, values, ["job_id"])

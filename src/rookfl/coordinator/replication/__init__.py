@@ -1,0 +1,1 @@
+"""Keeps the blobs of published versions on the coordinators' disks."""

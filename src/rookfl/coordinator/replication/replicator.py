@@ -1,0 +1,156 @@
+"""A version's blobs on a majority of coordinators: storing and reading them."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Mapping
+
+from rookfl.core.config import JobConfig
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.versions.forecast import estimate_version_sizes
+from rookfl.core.versions.publication import Publication
+from rookfl.node.peers import GetBlob, PeerTransport, PutBlob, fetch_content
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.hedging import call_all, call_hedged
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Job
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import Buffer
+
+logger = logging.getLogger(__name__)
+
+
+class BlobWriteError(UnavailableError):
+    """The local disk has refused a blob."""
+
+
+class BlobReplicator:
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: PeerTransport,
+        store: BlobStore,
+        coordinator_urls: Mapping[str, str],
+    ) -> None:
+        self.versions = VersionIndex(view.store, self.read_blob)
+        self._view = view
+        self._transport = transport
+        self._store = store
+        self._configured_urls = coordinator_urls
+
+    @property
+    def _coordinator_urls(self) -> dict[str, str]:
+        """Includes the registered ones, so that an outdated node file cannot shrink a majority."""
+        registered = {node.name: node.peer_url for node in self._view.snapshot.get_coordinators()}
+        return {**self._configured_urls, **registered}
+
+    def count_coordinators(self) -> int:
+        return len(self._coordinator_urls)
+
+    async def write_local_blob(self, blob_id: BlobId, content: Buffer) -> None:
+        # Until all nodes are upgraded, this one may return to a release without compression.
+        self._store.compresses_json = self._view.snapshot.format_version >= 3
+        try:
+            await asyncio.to_thread(self._store.write_blob, blob_id, content)
+        except OSError as error:
+            raise BlobWriteError(f"{self._view.node.name} cannot store a blob: {error}") from error
+
+    async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
+        return await asyncio.to_thread(self._store.read_blob, blob_id)
+
+    async def list_local_blobs(self, job: Job, version: int) -> set[str]:
+        sizes = await asyncio.to_thread(self._store.list_blobs, job.job_id, version, job.generation)
+        return sizes.keys() - {""}
+
+    async def read_blob(self, blob_id: BlobId) -> bytes:
+        """Return a published blob, and repair the local copy if it is missing or corrupt."""
+        content = await self.read_local_blob(blob_id)
+        if content is None:
+            content = await self.fetch_blob(blob_id)
+            try:
+                await self.write_local_blob(blob_id, content)
+            except UnavailableError as error:
+                logger.warning("%s", error)
+        return content
+
+    async def read_blobs(
+        self, job_id: str, record: VersionRecord, digests: Iterable[str]
+    ) -> dict[str, bytes]:
+        """Repairs no local copy: a leader with a slow disk would delay every round by doing so."""
+
+        async def read_item(digest: str) -> tuple[str, bytes]:
+            blob_id = BlobId(job_id, record.version, digest)
+            return digest, await self.read_local_blob(blob_id) or await self.fetch_blob(blob_id)
+
+        return dict(await call_all(read_item, list(digests)))
+
+    async def fetch_blob(self, blob_id: BlobId) -> bytes:
+        others = [
+            node for node in self._view.snapshot.get_coordinators() if node != self._view.node
+        ]
+        return await fetch_content(self._transport, others, GetBlob(blob_id))
+
+    async def is_blob_lost(self, blob_id: BlobId) -> bool:
+        """Return whether every coordinator confirms that it has no intact copy."""
+        for url in self._coordinator_urls.values():
+            if await self._transport.call(url, GetBlob(blob_id)):
+                return False
+        return True
+
+    def are_all_ready(self) -> bool:
+        ready_nodes = self._view.snapshot.get_ready_nodes("coordinator")
+        return len(ready_nodes) >= len(self._coordinator_urls)
+
+    def find_disk_shortage(self, config: JobConfig, model_size: int) -> str | None:
+        """Return the reason if no majority of the coordinators has room for another version."""
+        size = estimate_version_sizes(config, model_size).total_bytes
+        available = self._view.snapshot.get_available_disk_bytes()
+        names = [name for name, available_bytes in available.items() if available_bytes < size]
+        if 2 * len(names) < len(self._coordinator_urls):
+            return None
+        return (
+            f"the disks of {', '.join(names)} lack {size} bytes above min_free_disk_bytes; "
+            "prune or delete a job, or add space"
+        )
+
+    async def store_on_all(self, blob_id: BlobId, content: bytes) -> None:
+        names = list(self._coordinator_urls)
+        await call_all(lambda name: self._put_blob(name, blob_id, content), names)
+
+    async def store_publication(self, job: Job, publication: Publication) -> dict[str, bytes]:
+        """Fsync the blobs on a majority. Return the values that the publishing write must expect.
+
+        These are the registrations of the coordinators that confirmed. One that has restarted
+        since may have lost its disk, and it fetches only the versions that are already published.
+        """
+        digests = job.get_retained_digests(publication.record)
+
+        async def store_on(name: str) -> tuple[str, bytes]:
+            node = self._view.snapshot.nodes.get(name)
+
+            async def put_blob(item: tuple[str, bytes]) -> None:
+                blob_id = job.create_blob_id(publication.record.version, item[0])
+                instance = await self._put_blob(name, blob_id, item[1])
+                if node is None or instance != node.instance:
+                    raise UnavailableError(f"{name} has restarted")
+
+            # The transfers, digests and fsyncs of the blobs overlap.
+            await call_all(
+                put_blob, [item for item in publication.blobs.items() if item[0] in digests]
+            )
+            return records.NODE_PREFIX + name, records.encode_record(node)
+
+        names = list(self._coordinator_urls)
+        majority = len(names) // 2 + 1
+        return dict(await call_hedged(store_on, names, hedge_seconds=0, success_count=majority))
+
+    async def _put_blob(self, name: str, blob_id: BlobId, content: bytes) -> str:
+        """Return the instance of coordinator `name` that has stored the blob."""
+        if name == self._view.node.name:
+            await self.write_local_blob(blob_id, content)
+            return self._view.node.instance
+        if (url := self._coordinator_urls.get(name)) is None:
+            raise UnavailableError(f"{name} was removed")
+        request = PutBlob(blob_id, memoryview(content))
+        return (await self._transport.call(url, request)).decode()

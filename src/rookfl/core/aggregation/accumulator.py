@@ -1,0 +1,222 @@
+"""The exact running sum of a round's updates, and its checkpoint format."""
+
+import contextlib
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+from msgspec import Struct, structs
+
+from rookfl.core.aggregation import kernels
+from rookfl.core.aggregation.clipping import compute_scale
+from rookfl.core.aggregation.kernels import EncodedDelta
+from rookfl.core.aggregation.outliers import BaseVector, find_outlier_cause, measure_update
+from rookfl.core.aggregation.planning import compute_weight
+from rookfl.core.config import JobConfig
+from rookfl.core.records.evaluation import MetricSums, add_metric_sums, create_metric_sums
+from rookfl.core.records.manifest import RoundPlan, UpdateEntry
+from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierEntry
+from rookfl.core.weighting.dropout_correction import estimate_step_count
+from rookfl.system.serialization.messagepack import encode_parts
+from rookfl.tensors import Buffer, FloatVector, IntVector
+
+# Between these bounds, the queue holds the bytes of four float32 updates.
+_MIN_QUEUE_BYTES, _MAX_QUEUE_BYTES = 32 * 2**20, 128 * 2**20
+
+
+class NonFiniteUpdateError(ValueError):
+    """The delta holds NaN or infinity. Nothing was added."""
+
+
+class _Checkpoint(Struct, frozen=True, kw_only=True):
+    entries: list[UpdateEntry]
+    aborted: list[str]
+    outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
+    metric_sums: MetricSums = msgspec.field(default_factory=dict)
+    total: memoryview
+
+
+class _CheckpointTotal(Struct, frozen=True):
+    total: memoryview
+
+
+class Accumulator:
+    """An int64 sum and the entries in it. The result does not depend on the order of additions."""
+
+    def __init__(self, parameter_count: int, base: BaseVector | None = None) -> None:
+        self.total: IntVector = np.zeros(parameter_count, np.int64)
+        self.entries: dict[str, UpdateEntry] = {}
+        self.aborted: set[str] = set()
+        self.outliers: dict[str, OutlierEntry] = {}
+        self.metric_sums: MetricSums = {}
+        self._base = base
+        self._queue_size = min(max(4 * 4 * parameter_count, _MIN_QUEUE_BYTES), _MAX_QUEUE_BYTES)
+        self._queued: dict[str, tuple[UpdateEntry, EncodedDelta]] = {}
+        self._is_frozen = False
+
+    @property
+    def update_count(self) -> int:
+        return len(self.entries) + len(self._queued)
+
+    @property
+    def report_count(self) -> int:
+        return self.update_count + len(self.aborted) + len(self.outliers)
+
+    def has_report(self, pseudonym: str) -> bool:
+        collections = self.entries, self.aborted, self.outliers, self._queued
+        return any(pseudonym in reports for reports in collections)
+
+    def add_update(
+        self,
+        delta: FloatVector,
+        config: JobConfig,
+        plan: RoundPlan,
+        *,
+        pseudonym: str,
+        **fields: Any,
+    ) -> UpdateEntry:
+        """Like `queue_update`, but add a flat vector at once. The caller applies tensor scales."""
+        self.queue_update(kernels.wrap_vector(delta), config, plan, pseudonym=pseudonym, **fields)
+        self.flush_updates()
+        return self.entries[pseudonym]
+
+    def queue_update(
+        self,
+        delta: EncodedDelta,
+        config: JobConfig,
+        plan: RoundPlan,
+        *,
+        pseudonym: str,
+        update_id: str,
+        stratum: str,
+        example_count: int,
+        metrics: Mapping[str, float] | None = None,
+        app_version: str = UNKNOWN_APP_VERSION,
+        arrival_seconds: float = 0.0,
+    ) -> None:
+        """Clip and weight `delta`, or list it in `outliers`. An exception changes nothing.
+
+        `total` and `entries` include it after the next flush, and until then its content must not
+        change. One pass over the sum then adds several updates, which saves memory traffic.
+        """
+        self._check_unreported([pseudonym])
+        self._check_size(delta.size)
+        weight = compute_weight(config, plan, stratum, example_count, arrival_seconds)
+        metric_sums = create_metric_sums(config, stratum, weight, metrics or {})
+        norm, density, base_projection = measurement = measure_update(delta, self._base)
+        if not math.isfinite(norm):
+            raise NonFiniteUpdateError("the update holds NaN or infinity")
+        if cause := find_outlier_cause(plan.outlier_rule, measurement):
+            outlier = OutlierEntry(pseudonym, update_id, stratum, app_version, cause, *measurement)
+            self.outliers[pseudonym] = outlier
+            return
+        scale = compute_scale(plan, norm)
+        capped_count = min(example_count, config.max_example_count)
+        entry = UpdateEntry(
+            pseudonym,
+            update_id,
+            stratum,
+            capped_count,
+            weight,
+            norm,
+            scale,
+            0,
+            arrival_seconds,
+            step_count=estimate_step_count(config, example_count),
+        )
+        if plan.outlier_rule:
+            entry = structs.replace(entry, density=density, base_projection=base_projection)
+        self._queued[pseudonym] = entry, delta
+        add_metric_sums(self.metric_sums, metric_sums)
+        queued_size = sum(delta.content.size for _, delta in self._queued.values())
+        is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= self._queue_size
+        if is_full and not self._is_frozen:
+            self.flush_updates()
+
+    def flush_updates(self) -> None:
+        batches = defaultdict(list)
+        for index, (entry, delta) in enumerate(self._queued.values()):
+            batches[index // kernels.MAX_BATCH_SIZE, delta.layout.tobytes()].append((entry, delta))
+        for batch in batches.values():
+            checksums = kernels.add_fixed_point(
+                self.total,
+                [delta for _, delta in batch],
+                [entry.scale for entry, _ in batch],
+                [entry.weight for entry, _ in batch],
+            )
+            for (entry, _), checksum in zip(batch, checksums, strict=True):
+                self.entries[entry.pseudonym] = structs.replace(entry, checksum=checksum)
+                del self._queued[entry.pseudonym]
+
+    def add_abort(self, pseudonym: str) -> None:
+        self._check_unreported([pseudonym])
+        self.aborted.add(pseudonym)
+
+    def encode_checkpoint(self) -> bytes:
+        with self.freeze_checkpoint() as parts:
+            return b"".join(parts)
+
+    @contextlib.contextmanager
+    def freeze_checkpoint(self) -> Iterator[list[memoryview]]:
+        """Yield a checkpoint in parts, which a thread can copy while `queue_update` only queues."""
+        self.flush_updates()
+        checkpoint = _Checkpoint(
+            entries=list(self.entries.values()),
+            aborted=sorted(self.aborted),
+            outliers=list(self.outliers.values()),
+            metric_sums=self.metric_sums,
+            total=self.total.data,
+        )
+        self._is_frozen = True
+        try:
+            yield encode_parts(checkpoint)
+        finally:
+            self._is_frozen = False
+
+    def add_checkpoint(self, content: Buffer) -> None:
+        """Add another accumulator's `encode_checkpoint` output to this one."""
+        total = get_checkpoint_total(content)
+        self._check_size(total.size)
+        self.add_reports(content)
+        self.total += total
+
+    def add_reports(self, content: Buffer) -> None:
+        """Add everything in a checkpoint except its sum, which the caller adds to `total`."""
+        checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
+        entries = {entry.pseudonym: entry for entry in checkpoint.entries}
+        outliers = {entry.pseudonym: entry for entry in checkpoint.outliers}
+        self._check_unreported([*entries, *checkpoint.aborted, *outliers])
+        self.outliers.update(outliers)
+        self.entries.update(entries)
+        self.aborted.update(checkpoint.aborted)
+        add_metric_sums(self.metric_sums, checkpoint.metric_sums)
+
+    def _check_unreported(self, pseudonyms: Iterable[str]) -> None:
+        for pseudonym in pseudonyms:
+            if self.has_report(pseudonym):
+                raise ValueError(f"pseudonym {pseudonym} has already reported")
+
+    def _check_size(self, size: int) -> None:
+        # The compiled loops do not check bounds.
+        if size != self.total.size:
+            raise ValueError(f"the vector has {size} values; expected {self.total.size}")
+
+
+def get_checkpoint_total(content: Buffer) -> IntVector:
+    """Return a view of the checkpoint's sum."""
+    return np.frombuffer(msgspec.msgpack.decode(content, type=_CheckpointTotal).total, np.int64)
+
+
+def encode_checkpoint_reports(content: Buffer) -> bytes:
+    """Return the checkpoint with an empty sum."""
+    checkpoint = msgspec.msgpack.decode(content, type=_Checkpoint)
+    return msgspec.msgpack.encode(structs.replace(checkpoint, total=memoryview(b"")))
+
+
+def is_checksum_valid(total: IntVector, entries: Iterable[UpdateEntry]) -> bool:
+    """Return whether `total` is the weighted sum of exactly the updates in `entries`."""
+    expected = sum(entry.weight * entry.checksum for entry in entries) % kernels.CHECKSUM_MODULUS
+    return kernels.compute_checksum(total) == expected

@@ -1,0 +1,53 @@
+"""The scale of each update, which bounds one device's effect on the mean (journal/outliers.md).
+
+A round with no norms from an earlier round cannot tell a large update from an ordinary one. It
+scales every update to one norm, and its publication restores the ordinary magnitude.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+
+from rookfl.core.config import JobConfig
+from rookfl.core.records.manifest import RoundPlan, UpdateEntry
+
+_CLIP_QUANTILE = 0.9
+_MIN_CLIP_NORM = 1e-12
+# An ordinary norm is at most this multiple of the third quartile.
+_MAX_ORDINARY_RATIO = 3.0
+
+
+def compute_quantiles(values: Iterable[float], *levels: float) -> list[float]:
+    """Return one of `values` per level, so that no rounding occurs."""
+    ordered = sorted(values)
+    return [ordered[int(level * len(ordered))] for level in levels]
+
+
+def compute_scale(plan: RoundPlan, norm: float) -> float:
+    threshold = 0.0 if plan.is_normalized else plan.clip_norm
+    return plan.unit_scale * (plan.clip_norm / norm if norm > threshold else 1.0)
+
+
+def compute_unit_scale(
+    config: JobConfig, plan: RoundPlan, entries: Collection[UpdateEntry]
+) -> float:
+    """Return the fixed-point value that stands for 1 in the round's mean delta."""
+    nonzero = [entry for entry in entries if entry.norm > 0] if plan.is_normalized else []
+    if not nonzero:
+        return plan.unit_scale
+    max_norm = _compute_max_ordinary_norm(entry.norm for entry in nonzero)
+    ordinary = [entry for entry in nonzero if entry.norm <= max_norm]
+    total = math.fsum(entry.weight * min(entry.norm, config.clip_norm) for entry in ordinary)
+    return plan.unit_scale * plan.clip_norm * sum(entry.weight for entry in ordinary) / total
+
+
+def compute_next_clip_norm(plan: RoundPlan, entries: Collection[UpdateEntry]) -> float:
+    norms = [entry.norm for entry in entries]
+    [clip_norm] = compute_quantiles(norms, _CLIP_QUANTILE)
+    if plan.outlier_rule and (nonzero := [norm for norm in norms if norm > 0]):
+        [clip_norm] = compute_quantiles(nonzero, _CLIP_QUANTILE)
+        clip_norm = min(clip_norm, _compute_max_ordinary_norm(nonzero))
+    return clip_norm if clip_norm >= _MIN_CLIP_NORM else plan.clip_norm
+
+
+def _compute_max_ordinary_norm(norms: Iterable[float]) -> float:
+    return _MAX_ORDINARY_RATIO * compute_quantiles(norms, 0.75)[0]

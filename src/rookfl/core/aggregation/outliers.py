@@ -1,0 +1,175 @@
+"""The rule that rejects the updates of faulty devices (docs/outliers.md, journal/outliers.md).
+
+A verdict depends only on the update, the base model and the round's plan. It is therefore the same
+for every arrival order and shard count, and at every owner of the shard.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import structs
+
+from rookfl.core.aggregation import kernels
+from rookfl.core.aggregation.clipping import compute_quantiles
+from rookfl.core.aggregation.kernels import EncodedDelta
+from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, get_sum_schema
+from rookfl.core.config import JobConfig
+from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
+from rookfl.core.records.outliers import (
+    OutlierCause,
+    OutlierEntry,
+    OutlierLimits,
+    OutlierRule,
+    Relaxation,
+    sum_outlier_counts,
+)
+from rookfl.core.records.rounds import Round
+from rookfl.core.tensor_roles import ROLE_SETTINGS
+from rookfl.tensors import FloatVector, Tensors, compute_digest, get_schema
+
+# With fewer values, an honest delta can resemble the model or noise by chance.
+_MIN_VALUE_COUNT = 256
+_PROJECTION_TOLERANCE = 0.25
+# Relative to the norm of the base model. A larger delta can have a projection of 1 by chance.
+_MAX_WEIGHTS_NORM_RATIO = 3.0
+# With fewer devices, quartiles do not tell an outlier from an honest minority.
+_MIN_INVITED_COUNT = 20
+# Both are relative to the third quartile of the norms.
+_MAX_NORM_RATIO, _MIN_WEIGHTS_NORM_RATIO = 20.0, 1.5
+# Gaussian noise has a density of 0.80, and uniform noise of 0.87.
+_MIN_NOISE_DENSITY = 0.65
+_MIN_DENSITY_MARGIN = 0.15
+_DENSITY_SPREAD_FACTOR = 1.5
+# A model that started near zero can equal an honest delta only while it is the sum of few steps.
+_EARLY_STEP_COUNT = 16
+_TRAINING_DIGEST_LENGTH = 16
+
+
+class BaseVector(NamedTuple):
+    """The base model in the layout of a delta, with the plan's tensor scales."""
+
+    values: FloatVector
+    norm: float
+
+
+class Measurement(NamedTuple):
+    norm: float
+    density: float
+    base_projection: float | None
+
+
+def create_base_vector(plan: RoundPlan, model: Tensors) -> BaseVector | None:
+    """Return None if `plan` needs none, or if an honest delta could equal `model` by chance."""
+    schema = get_sum_schema(plan, get_schema(model))
+    if plan.outlier_rule is None or not schema:
+        return None
+    values = np.concatenate([model[name].ravel() for name in schema], dtype=np.float32)
+    if plan.tensor_scales:
+        values *= expand_tensor_scales(plan.tensor_scales, schema)
+    if np.count_nonzero(values != 0) < _MIN_VALUE_COUNT or values.min() == values.max():
+        return None
+    return BaseVector(values, kernels.compute_norm(kernels.wrap_vector(values)))
+
+
+def measure_update(delta: EncodedDelta, base: BaseVector | None) -> Measurement:
+    """`UpdateEntry` defines the measurements. The norm of a non-finite delta is not finite."""
+    l1_norm, norm = kernels.compute_norms(delta)
+    density, base_projection = 0.0, None
+    if norm > 0 and (value_count := delta.size) >= _MIN_VALUE_COUNT:
+        density = round(min(1.0, l1_norm / (norm * value_count**0.5)), 3)
+    # A smaller norm rules out a projection near 1, so most updates need no pass over the base.
+    if base and 1 - _PROJECTION_TOLERANCE < norm / base.norm < _MAX_WEIGHTS_NORM_RATIO:
+        base_projection = round(kernels.compute_dot_product(delta, base.values) / base.norm**2, 3)
+    return Measurement(norm, density, base_projection)
+
+
+def find_outlier_cause(
+    rule: OutlierRule | None, update: Measurement | UpdateEntry | OutlierEntry
+) -> OutlierCause | None:
+    if rule is None or rule.relaxation == "all":
+        return None
+    limits, projection = rule.limits, update.base_projection
+    contains_base = projection is not None and abs(projection - 1) < _PROJECTION_TOLERANCE
+    if contains_base and update.norm >= rule.min_weights_norm:
+        return "weights"
+    if limits and update.density > limits.max_density:
+        return "density"
+    return "norm" if limits and update.norm > limits.max_norm else None
+
+
+def format_outlier(rule: OutlierRule | None, entry: OutlierEntry) -> str:
+    """Return the message of the refusal."""
+    if entry.cause == "weights":
+        return (
+            f"the update contains {entry.base_projection:.0%} of the base model, so it holds "
+            "trained weights; expected a delta (trained minus downloaded values)"
+        )
+    assert rule is not None
+    assert rule.limits is not None
+    if entry.cause == "density":
+        return (
+            f"the update resembles noise: its density (mean magnitude over RMS) is "
+            f"{entry.density:.3g}; the limit of this round is {rule.limits.max_density:.3g}"
+        )
+    return (
+        f"the update has norm {entry.norm:.4g}, far above those of other devices; "
+        f"the limit of this round is {rule.limits.max_norm:.4g}"
+    )
+
+
+def create_outlier_rule(
+    config: JobConfig, limits: OutlierLimits | None, invited_count: int, relaxation: Relaxation
+) -> OutlierRule | None:
+    if not config.reject_outliers:
+        return None
+    rule = OutlierRule(relaxation, None, False, limits.min_weights_norm if limits else 0.0)
+    if invited_count < _MIN_INVITED_COUNT:
+        return rule
+    if relaxation == "none" and limits and limits.training_digest == _digest_training(config):
+        return structs.replace(rule, limits=limits)
+    return structs.replace(rule, is_normalized=config.adaptive_clipping)
+
+
+def compute_outlier_limits(
+    config: JobConfig, entries: Collection[UpdateEntry], outliers: Collection[OutlierEntry]
+) -> OutlierLimits | None:
+    """Return None if the round does not show what an ordinary update is."""
+    # In a private job, limits would let one device's data decide whether another device counts.
+    if config.privacy or not config.reject_outliers:
+        return None
+    nonzero = [entry for entry in entries if entry.norm > 0]
+    # A minority that still fills the quorum must not exclude the majority for good.
+    if len(nonzero) <= sum(entry.cause != "weights" for entry in outliers):
+        return None
+    low_norm, high_norm = compute_quantiles([entry.norm for entry in nonzero], 0.25, 0.75)
+    low_density, high_density = compute_quantiles([e.density for e in nonzero], 0.25, 0.75)
+    norm_spread = high_norm / low_norm
+    density_margin = max(_MIN_DENSITY_MARGIN, _DENSITY_SPREAD_FACTOR * (high_density - low_density))
+    return OutlierLimits(
+        # Unlike `**`, a product has the same bits on every machine.
+        max_norm=high_norm * max(_MAX_NORM_RATIO, norm_spread * norm_spread * norm_spread),
+        max_density=max(_MIN_NOISE_DENSITY, high_density + density_margin),
+        min_weights_norm=_MIN_WEIGHTS_NORM_RATIO * high_norm,
+        training_digest=_digest_training(config),
+    )
+
+
+def choose_relaxation(config: JobConfig, latest: Manifest, previous: Round | None) -> Relaxation:
+    """Return the relaxation of the attempt after `previous`, so that no honest fleet is refused."""
+    if previous is None or previous.round_id == latest.round_id:
+        return "none"
+    counts, missing_count = previous.outlier_counts, config.quorum - previous.update_count
+    if not 0 < missing_count <= sum_outlier_counts(counts):
+        return "none"
+    if missing_count <= sum_outlier_counts(item for item in counts if item.cause != "weights"):
+        return "limits"
+    step_count = latest.rollback_version or latest.optimizer_step_count
+    return "all" if 0 < step_count < _EARLY_STEP_COUNT else "none"
+
+
+def _digest_training(config: JobConfig) -> str:
+    settings = [getattr(config, key) for key in ("training", *ROLE_SETTINGS)]
+    content = msgspec.json.encode(settings, order="deterministic")
+    return compute_digest(content)[:_TRAINING_DIGEST_LENGTH]

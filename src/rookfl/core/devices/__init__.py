@@ -1,0 +1,1 @@
+"""Locales, strata, check-in slots and the selection of a cohort."""

@@ -1,0 +1,120 @@
+"""Pace steering and cohort selection by keyed hashes of the device ID."""
+
+import hashlib
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from rookfl.core.devices.locales import normalize_locale
+
+PSEUDONYM_SIZE = 16
+DEVICE_TAG_SIZE = 8
+# A cohort stores each member's stratum as one byte.
+MAX_STRATUM_COUNT = 256
+LINK_CLASS_COUNT = 4
+OTHER_LOCALE = "*"
+# A stratum's name has the values of these, then those of the job's `stratum_attributes`.
+BUILT_IN_ATTRIBUTES = ("locale", "link_class")
+
+AttributeName = Annotated[str, Meta(pattern=r"\A[a-z][a-z0-9_]{0,31}\Z")]
+# Every shard head in etcd lists the strata by name, so the values are short.
+ATTRIBUTE_VALUE_PATTERN = r"\A[A-Za-z0-9 _.,+()-]{0,24}\Z"
+AttributeValue = Annotated[str, Meta(pattern=ATTRIBUTE_VALUE_PATTERN)]
+
+_MEMBER_SIZE = PSEUDONYM_SIZE + 1
+
+
+class Cohort(Struct, frozen=True):
+    """The invited devices: each member is a pseudonym, then an index into `strata`."""
+
+    strata: list[str]
+    members: bytes
+
+    def decode_members(self) -> dict[bytes, str]:
+        """Return each member's stratum by pseudonym."""
+        return {
+            self.members[end - PSEUDONYM_SIZE : end]: self.strata[self.members[end]]
+            for end in range(PSEUDONYM_SIZE, len(self.members), _MEMBER_SIZE)
+        }
+
+
+def format_stratum(
+    locale: str, link_class: int, attribute_values: Iterable[str | None] = ()
+) -> str:
+    """`attribute_values` follow the job's `stratum_attributes`, with None if undeclared."""
+    values = (value or "" for value in attribute_values)
+    return "/".join((normalize_locale(locale), str(link_class), *values))
+
+
+def split_stratum(stratum: str) -> list[str]:
+    return stratum.split("/")
+
+
+def get_locale(stratum: str) -> str:
+    return split_stratum(stratum)[0]
+
+
+def get_link_class(stratum: str) -> int:
+    return int(split_stratum(stratum)[1])
+
+
+def compute_pseudonym(
+    job_key: bytes, round_id: int, device_id: str, has_tag: bool = False
+) -> bytes:
+    """Return the device's name and rank in one round. Rounds cannot be linked without the key.
+
+    With `has_tag` they can, for a participation limit: the last bytes are equal in every round.
+    """
+    pseudonym = _hash_device(job_key, b"pseudonym", round_id, device_id)
+    if not has_tag:
+        return pseudonym
+    tag = _hash_device(job_key, b"tag", 0, device_id)[:DEVICE_TAG_SIZE]
+    return pseudonym[:-DEVICE_TAG_SIZE] + tag
+
+
+def get_shard_index(pseudonym: bytes, shard_count: int) -> int:
+    # Selection favours low leading bytes, so the shard comes from the trailing ones.
+    return int.from_bytes(pseudonym[-8:]) % shard_count
+
+
+def get_adjacent_slots(
+    job_key: bytes, device_id: str, period_seconds: float, now: float
+) -> tuple[float, float]:
+    """Return the device's last slot time at or before `now`, and its next one after `now`.
+
+    A device has one slot in every period, at an offset that is drawn anew for each period. It is
+    a candidate only if a slot falls within the selection, however often it checks in.
+    """
+
+    def get_slot(period_index: int) -> float:
+        digest = _hash_device(job_key, b"slot", period_index, device_id)
+        return (period_index + int.from_bytes(digest[:4]) / 2**32) * period_seconds
+
+    period_index = int(now // period_seconds)
+    slot = get_slot(period_index)
+    if slot <= now:
+        return slot, get_slot(period_index + 1)
+    return get_slot(period_index - 1), slot
+
+
+def select_cohort(candidates: Mapping[bytes, str], cohort_size: int) -> Cohort:
+    """Invite the `cohort_size` lowest pseudonyms. Rare locales share one stratum per link class."""
+    members = {pseudonym: candidates[pseudonym] for pseudonym in sorted(candidates)[:cohort_size]}
+    counts = Counter(members.values())
+    common = dict(counts.most_common(MAX_STRATUM_COUNT - LINK_CLASS_COUNT))
+    merged = {
+        name: name if name in common else format_stratum(OTHER_LOCALE, get_link_class(name))
+        for name in counts
+    }
+    indices = {name: index for index, name in enumerate(sorted(set(merged.values())))}
+    encoded = (pseudonym + bytes([indices[merged[name]]]) for pseudonym, name in members.items())
+    return Cohort(list(indices), b"".join(encoded))
+
+
+def _hash_device(job_key: bytes, purpose: bytes, number: int, device_id: str) -> bytes:
+    content = f"{number}:{device_id}".encode(errors="surrogatepass")
+    return hashlib.blake2b(
+        content, key=job_key, person=purpose, digest_size=PSEUDONYM_SIZE
+    ).digest()

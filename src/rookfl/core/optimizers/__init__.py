@@ -1,0 +1,1 @@
+"""Server optimizers (docs/optimizers.md)."""

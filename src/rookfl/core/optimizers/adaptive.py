@@ -1,0 +1,204 @@
+"""The default optimizer: whitened steps, sized by the devices' updates (docs/optimizers.md)."""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rookfl.core.optimizer_interface import StepInput, Vector
+from rookfl.core.optimizers import rate_control, whitening
+from rookfl.core.optimizers.rate_control import TINY, Measurements, RateState
+from rookfl.core.optimizers.whitening import Matrix, compute_inner_product, compute_row_powers
+from rookfl.core.settings.optimizer import AdaptiveConfig
+from rookfl.tensors import Tensors, get_schema, split_vector
+
+# A row is normalized only above this fraction of a typical update's RMS. Below it the step is
+# proportional to the mean delta, and so to the weight of the few devices that changed the row.
+_UPDATE_EPSILON = 0.003
+_TENSOR_EPSILON = 0.04
+_MAX_ROW_AMPLIFICATION = 1.7
+
+_MATRIX_SCALE = 0.75
+_MIN_MATRIX_RMS = 0.1
+_VECTOR_SCALE = 0.2
+# Weight decay fades below this rate, since small, noisy steps cannot restore what it removes.
+_FULL_DECAY_RATE = 0.2
+
+_NESTEROV_FRACTION = 0.5
+_CAUTION = 3.0
+_MIN_SLOPE_FRACTION = 0.35
+
+# The model is mostly a moving average of the iterates, so it is accurate even at a high rate.
+_AVERAGE_FRACTION = 0.65
+_AVERAGE_ORDER = 5
+_MIN_AVERAGE_WEIGHT = 0.08
+
+
+@dataclass(frozen=True)
+class AdaptiveOptimizer:
+    config: AdaptiveConfig
+
+    def compute_step(self, inputs: StepInput) -> tuple[Vector, Tensors]:
+        computation = _StepComputation(self.config, inputs)
+        return computation.compute_step(), computation.next_state
+
+
+@dataclass(frozen=True)
+class _Direction:
+    """One tensor's step at rate 1 is `scale * values`, less the weight decay."""
+
+    values: Matrix
+    scale: float
+    # Per row, from 0 if no device changed it to 1 if it is far above the epsilons.
+    activities: Matrix
+    # The inner product of the mean delta with its whitened form.
+    slope: float
+
+
+class _StepComputation:
+    def __init__(self, config: AdaptiveConfig, inputs: StepInput) -> None:
+        self._config, self._inputs = config, inputs
+        self._deltas = {
+            name: np.ascontiguousarray(delta)
+            for name, delta in self._split_matrices(inputs.mean_delta).items()
+        }
+        self._row_count = sum(len(delta) for delta in self._deltas.values() if delta.shape[1] > 1)
+        self._update_count, self._update_norm = _describe_updates(inputs)
+        self.next_state: Tensors = {}
+
+    def compute_step(self) -> Vector:
+        inputs = self._inputs
+        rate_state = RateState(*map(float, inputs.state.get("rate", ())))
+        agreement, gains = self._measure_agreement(rate_state)
+        directions = {name: self._compute_direction(name, gain) for name, gain in gains.items()}
+        norms = [item.scale * _compute_norm(item.values) for item in directions.values()]
+        measurements = Measurements(
+            agreement,
+            self._update_count,
+            self._update_norm,
+            slope=math.fsum(item.scale * item.slope for item in directions.values()),
+            step_norm=_compute_norm(np.array(norms)),
+        )
+        rate_state = rate_control.advance_rate(self._config, rate_state, inputs, measurements)
+        self.next_state["rate"] = np.array(rate_state, np.float32)
+
+        step = np.empty_like(inputs.mean_delta)
+        for name, matrix in self._split_matrices(step).items():
+            matrix[...] = self._compute_tensor_step(name, directions[name], rate_state.rate)
+        return step
+
+    def _measure_agreement(self, rate_state: RateState) -> tuple[float, dict[str, float]]:
+        """Return the agreement of the previous step, and each tensor's next gain."""
+        gains, before, after = {}, {}, {}
+        for name, delta in self._deltas.items():
+            gains[name], scale, slope = map(
+                float, self._inputs.state.get(f"gain/{name}", (1, 0, 0))
+            )
+            next_slope = compute_inner_product(delta, self._get_state("first", name, delta))
+            before[name], after[name] = scale * slope + TINY, scale * next_slope
+        agreement = math.fsum(after.values()) / (math.fsum(before.values()) + TINY)
+        return agreement, {
+            name: rate_control.adapt_gain(gain, after[name] / before[name], agreement, rate_state)
+            for name, gain in gains.items()
+        }
+
+    def _compute_direction(self, name: str, gain: float) -> _Direction:
+        delta, beta = self._deltas[name], self._config.beta1
+        values, activities = self._whiten_delta(name)
+        slope = max(0.0, compute_inner_product(delta, values))
+        self._update_average("first", name, values, beta, _NESTEROV_FRACTION * (1 - beta), _CAUTION)
+        # Momentum can point uphill, and a slope near 0 would make the agreement arbitrary.
+        momentum_slope = compute_inner_product(delta, self.next_state[f"first/{name}"])
+        momentum_slope = max(momentum_slope, _MIN_SLOPE_FRACTION * slope)
+        scale = gain * _compute_scale(self._inputs.model[name], delta, self._row_count)
+        self.next_state[f"gain/{name}"] = np.array([gain, scale, momentum_slope], np.float32)
+        return _Direction(values, scale, activities, slope)
+
+    def _whiten_delta(self, name: str) -> tuple[Matrix, Matrix]:
+        """Return the delta with normalized rows and decorrelated columns, and the activities."""
+        config, delta = self._config, self._deltas[name]
+        powers = compute_row_powers(delta)
+        second = powers.copy()
+        self._update_average("second", name, second, config.beta2)
+        epsilon = _UPDATE_EPSILON * self._update_norm / math.sqrt(self._inputs.mean_delta.size)
+        tensor_epsilon = _TENSOR_EPSILON * _compute_rms(np.sqrt(second))
+        divisors = second + (epsilon * epsilon + tensor_epsilon * tensor_epsilon + TINY)
+        values = delta / np.sqrt(divisors)
+        if delta.shape[1] > 1:
+            gram = whitening.compute_gram_blocks(values)
+            self._update_average("gram", name, gram, config.beta2)
+            whitening.multiply_by_inverse(values, gram, float(config.damping), result=values)
+            before, after = np.sqrt(powers / divisors), np.sqrt(compute_row_powers(values) + TINY)
+            # The matrix keeps its norm, but a row that few devices changed must stay small.
+            factor = _compute_norm(before) / _compute_norm(after)
+            values *= np.minimum(factor, _MAX_ROW_AMPLIFICATION * before / after)
+        return values, second / divisors
+
+    def _compute_tensor_step(self, name: str, direction: _Direction, rate: float) -> Matrix:
+        """Overwrites `direction.values`."""
+        step, tensor = direction.values, self._inputs.model[name]
+        decay = self._config.weight_decay * rate * min(1.0, rate / _FULL_DECAY_RATE)
+        decays = min(decay, 1.0) * direction.activities
+        parameters = np.array(whitening.view_as_tall_matrix(tensor, tensor.shape), order="C")
+        whitening.combine_rows(step, rate * direction.scale, parameters, -decays)
+        weight = _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + self._inputs.step_number)
+        lag = self._get_state("lag", name, step)
+        self.next_state[f"lag/{name}"] = whitening.average_step(
+            step, lag, max(weight, _MIN_AVERAGE_WEIGHT), _AVERAGE_FRACTION
+        )
+        return step
+
+    def _update_average(
+        self,
+        kind: str,
+        name: str,
+        values: Matrix,
+        beta: float,
+        kept_fraction: float = 0.0,
+        caution: float = 0.0,
+    ) -> None:
+        weight = (1 - beta) / self._inputs.get_bias_correction(beta)
+        self.next_state[f"{kind}/{name}"] = whitening.mix_average(
+            values, self._get_state(kind, name, values), weight, kept_fraction, caution
+        )
+
+    def _get_state(self, kind: str, name: str, template: Matrix) -> NDArray[np.float32]:
+        stored = self._inputs.state.get(f"{kind}/{name}")
+        return np.zeros(template.shape, np.float32) if stored is None else stored
+
+    def _split_matrices(self, vector: Vector) -> dict[str, Matrix]:
+        return {
+            name: whitening.view_as_tall_matrix(tensor, tensor.shape)
+            for name, tensor in sorted(split_vector(vector, get_schema(self._inputs.model)).items())
+            if tensor.size
+        }
+
+
+def _describe_updates(inputs: StepInput) -> tuple[float, float]:
+    """Return the number of uncorrelated updates that would be as noisy, and their typical norm."""
+    count, mean_norm = inputs.effective_update_count, _compute_norm(inputs.mean_delta) + TINY
+    # `update_norm` includes statistics and controls. The trained tensors' part is at most the norm
+    # that would leave the whole mean delta as sampling noise.
+    norm = min(inputs.update_norm, mean_norm * math.sqrt(count))
+    coherence = mean_norm / max(norm, mean_norm)
+    return max(count, (count - 1) / (1 - coherence * coherence + 1e-6)), norm
+
+
+def _compute_scale(tensor: NDArray[Any], delta: Matrix, total_row_count: int) -> float:
+    scale = _VECTOR_SCALE
+    if delta.shape[1] > 1:
+        # With a step proportional to the RMS itself, a tensor could grow exponentially.
+        root = math.sqrt(max(_compute_rms(tensor), _MIN_MATRIX_RMS))
+        # The changes of all matrices add up in the model's output.
+        scale = _MATRIX_SCALE * root * math.sqrt(math.sqrt(root * len(delta) / total_row_count))
+    return max(scale, _compute_rms(delta))
+
+
+def _compute_rms(values: NDArray[Any]) -> float:
+    return _compute_norm(values) / math.sqrt(values.size)
+
+
+def _compute_norm(values: NDArray[Any]) -> float:
+    return math.sqrt(whitening.compute_squared_norm(values.ravel()))

@@ -1,0 +1,1 @@
+"""The stored records that servers and the operator client both read."""

@@ -1,0 +1,181 @@
+"""The manifest: the record of how one version was derived from its parent."""
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.config import FORMAT_VERSION, JobConfig
+from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.migrations import decode_stored_record, export_record
+from rookfl.core.records.outliers import OutlierEntry, OutlierLimits, OutlierRule
+from rookfl.core.settings.privacy import PrivacyAccount
+from rookfl.system.serialization.unknown_fields import ExtensibleRecord
+
+
+class UpdateEntry(Struct, frozen=True, omit_defaults=True):
+    """One counted update. The sum received `weight * rint(delta * scale)`."""
+
+    pseudonym: str
+    update_id: str
+    stratum: str
+    example_count: int
+    weight: int
+    norm: float
+    scale: float
+    checksum: int
+    # From the opening of the round until the shard's owner had the whole update.
+    arrival_seconds: float = 0.0
+    # The mean magnitude of the values over their RMS, or 0 if it is not measured.
+    density: float = 0.0
+    # The multiple of the base model that the update contains, if their norms are similar.
+    base_projection: float | None = None
+    # The number of local steps that the declared example count suggests.
+    step_count: int = 1
+
+
+class StratumPlan(Struct, frozen=True):
+    invited_count: int
+    # The expected mean over the stratum's updates, whose arrival factors have the mean below.
+    correction_weight: int
+    mean_arrival_factor: float = 1.0
+
+
+class RoundPlan(Struct, frozen=True):
+    """What is fixed before the first ticket is issued. `unit_scale` is the unclipped scale."""
+
+    clip_norm: float
+    unit_scale: float
+    strata: dict[str, StratumPlan]
+    # A short round waits less for slow strata.
+    is_short: bool = False
+    # Each listed tensor of a delta is multiplied by its factor before anything else.
+    tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
+    # The sum and the norms leave these tensors out.
+    frozen_tensors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    # An update that arrives after `i` of the bounds, in seconds, has the factor at index `i`.
+    arrival_bounds: tuple[float, ...] = ()
+    arrival_factors: tuple[float, ...] = (1.0,)
+    # A probe round waits long for slow devices, and sets `min_open_seconds` of the next rounds.
+    is_probe: bool = False
+    min_open_seconds: float = 0.0
+    outlier_rule: OutlierRule | None = None
+
+    @property
+    def invited_counts(self) -> dict[str, int]:
+        return {name: stratum.invited_count for name, stratum in self.strata.items()}
+
+    @property
+    def is_normalized(self) -> bool:
+        return self.outlier_rule is not None and self.outlier_rule.is_normalized
+
+
+class StratumHistory(Struct, frozen=True):
+    """Exponentially decayed counts over published rounds."""
+
+    invited: float = 0.0
+    completed: float = 0.0
+    long_run_invited: float = 0.0
+    # The sum, over the `completed` updates, of their arrival class's lateness minus 1.
+    excess_lateness: float = 0.0
+    # The same sum of their `step_count` minus 1.
+    excess_step_count: float = 0.0
+
+
+class ArrivalState(Struct, frozen=True):
+    # Per recent round: the arrival times that separate the arrival classes, then the last one.
+    recent_quantiles: tuple[tuple[float, ...], ...] = ()
+    min_open_seconds: float = 0.0
+    rounds_until_probe: int = 0
+    probe_completion_rate: float = 0.0
+    # The number of consecutive rounds whose completion rate was clearly below the probe's.
+    shortfall_round_count: int = 0
+
+
+class LearningState(Struct, frozen=True):
+    """What earlier rounds contribute to the next round's plan."""
+
+    clip_norm: float
+    strata: dict[str, StratumHistory] = msgspec.field(default_factory=dict)
+    remaining_short_round_count: int = 0
+    tensor_scales: dict[str, float] = msgspec.field(default_factory=dict)
+    arrivals: ArrivalState = ArrivalState()
+    # The mean `step_count` of late updates over that of all updates.
+    late_step_ratio: float = 1.0
+    # The mean loss that devices reported in the last two rounds, while rounds may be short.
+    recent_losses: tuple[float, ...] = ()
+    outlier_limits: OutlierLimits | None = None
+
+
+class VersionRecord(ExtensibleRecord, frozen=True):
+    """The digests of a published version's blobs. Only a round gives a sum and optimizer state."""
+
+    version: int
+    round_id: int
+    manifest_digest: str
+    model_digest: str
+    model_size: int
+    sum_digest: str | None
+    optimizer_digest: str | None
+    # The version was published after the backup that the job is restored from, and has no model.
+    is_lost: bool = False
+    privacy: PrivacyAccount | None = None
+    # Set by the transaction that publishes the version, from format 3 on. No blob depends on it.
+    published_unix_time: float | None = None
+
+    @property
+    def privacy_digest(self) -> str | None:
+        return self.privacy.state_digest if self.privacy else None
+
+    @property
+    def permanent_digests(self) -> list[str]:
+        """The blobs that are kept unless an operator prunes them. The others expire."""
+        return [self.manifest_digest] if self.is_lost else [self.manifest_digest, self.model_digest]
+
+    @property
+    def digests(self) -> list[str]:
+        expiring = self.sum_digest, self.optimizer_digest, self.privacy_digest
+        return [*self.permanent_digests, *filter(None, expiring)]
+
+
+class Manifest(Struct, frozen=True, kw_only=True):
+    """Holds no wall-clock time, so that a repeated publication gives the same bytes."""
+
+    format_version: int = FORMAT_VERSION
+    job_id: str
+    version: int
+    round_id: int
+    parent_manifest_digest: str | None
+    model_digest: str
+    sum_digest: str | None
+    optimizer_digest: str | None
+    config: JobConfig
+    plan: RoundPlan | None
+    learning_state: LearningState
+    # The steps since the optimizer last started with an empty state.
+    optimizer_step_count: int = 0
+    # Set if this version repeats an earlier one's model. It then has its parent's `round_id`.
+    rollback_version: int | None = None
+    # The manifest only reserves the number of a version that a restore has lost.
+    is_lost: bool = False
+    privacy: PrivacyAccount | None = None
+    # What the devices in `updates` measured on the parent's model.
+    evaluation: Evaluation = msgspec.field(default_factory=dict)
+    # By metric: the values that `evaluation` omits, as they are out of range or not finite.
+    invalid_metric_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    updates: list[UpdateEntry]
+    outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "format_version", self.config.format_version)
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    return msgspec.json.encode(export_record(manifest))
+
+
+def decode_manifest(content: bytes) -> Manifest:
+    return decode_stored_record(
+        msgspec.json.decode,
+        content,
+        Manifest,
+        lambda fields: {"optimizer_step_count": fields["version"]},
+    )

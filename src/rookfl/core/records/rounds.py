@@ -1,0 +1,230 @@
+"""The round state machine: its records, legal transitions and timing decisions."""
+
+import enum
+import math
+
+from msgspec import Struct, structs
+
+from rookfl.core.config import JobConfig
+from rookfl.core.records.outliers import OutlierCount, sum_outlier_counts
+from rookfl.system.serialization.unknown_fields import ExtensibleRecord
+
+# Selection of the next cohort starts when this fraction of the closing count has reported.
+_SELECTION_START_FRACTION = 0.95
+# It also starts when the tail fraction is within this factor of `close_tail_fraction`.
+_SELECTION_START_TAIL_FACTOR = 1.5
+# The expected number of updates is kept this many standard deviations above the quorum. The
+# completion rate comes from a single attempt, which doubles the variance.
+_QUORUM_MARGIN = 6.0
+_COHORT_SHRINK_FACTOR = 0.95
+_GROWTH_WINDOW_COUNT = 4
+# Aggregators learn of a selection within this time: one poll of etcd and two transactions. Until
+# then they reject every device, and only one that ignores its retry window would return.
+_ANNOUNCEMENT_SECONDS = 0.3
+# A device's latency does not depend on the window, so the arrival allowance has a minimum.
+_MIN_ALLOWANCE_SECONDS = 2.0
+_ALLOWANCE_WINDOW_FRACTION = 0.2
+# Candidates hold connections, so a selection overlaps at most this fraction of `deadline_seconds`
+# before the deadline, or `selection_window_seconds` if that is longer.
+_MAX_OVERLAP_FRACTION = 0.1
+
+
+class Phase(enum.StrEnum):
+    SELECTING = "selecting"
+    OPEN = "open"
+    DRAINING = "draining"
+    SEALED = "sealed"
+    PUBLISHED = "published"
+    ABANDONED = "abandoned"
+
+
+NEXT_PHASES: dict[Phase, frozenset[Phase]] = {
+    Phase.SELECTING: frozenset({Phase.OPEN}),
+    Phase.OPEN: frozenset({Phase.DRAINING, Phase.ABANDONED}),
+    Phase.DRAINING: frozenset({Phase.SEALED, Phase.ABANDONED}),
+    Phase.SEALED: frozenset({Phase.PUBLISHED, Phase.ABANDONED}),
+    Phase.PUBLISHED: frozenset(),
+    Phase.ABANDONED: frozenset(),
+}
+
+
+class IllegalTransitionError(Exception):
+    """`NEXT_PHASES` does not list the requested transition."""
+
+
+class Round(ExtensibleRecord, frozen=True):
+    """One attempt to produce version `base_version + 1`. Times are on the cluster clock."""
+
+    round_id: int
+    phase: Phase
+    phase_started_at: float
+    # Why an overdue selection cannot end yet.
+    wait_reason: str | None = None
+    # The fields below are set when the round opens.
+    base_version: int = 0
+    opened_at: float = 0.0
+    deadline: float = 0.0
+    invited_count: int = 0
+    shard_count: int = 0
+    # Release 0.3.0 records neither of these two, nor the three times that follow.
+    quorum: int | None = None
+    # The part of the selection that did not overlap the previous round.
+    selection_seconds: float | None = None
+    # When the round entered `DRAINING` and `SEALED`.
+    closed_at: float | None = None
+    sealed_at: float | None = None
+    # The fields below are set when the round ends.
+    ended_unix_time: float | None = None
+    update_count: int = 0
+    abandon_reason: str | None = None
+    outlier_counts: tuple[OutlierCount, ...] = ()
+
+
+class Progress(Struct, frozen=True):
+    """The committed reports of a round, over all shards."""
+
+    update_count: int = 0
+    abort_count: int = 0
+    outlier_counts: tuple[OutlierCount, ...] = ()
+
+    @property
+    def report_count(self) -> int:
+        return self.update_count + self.abort_count + sum_outlier_counts(self.outlier_counts)
+
+
+def advance_round(round_: Round, phase: Phase, now: float, **changes: object) -> Round:
+    """Return `round_` in `phase`, with the fields in `changes` replaced."""
+    if phase not in NEXT_PHASES[round_.phase]:
+        raise IllegalTransitionError(
+            f"round {round_.round_id} cannot go from {round_.phase} to {phase}"
+        )
+    return structs.replace(round_, phase=phase, phase_started_at=now, **changes)
+
+
+def is_accepting_updates(round_: Round, now: float) -> bool:
+    return round_.phase is Phase.OPEN and now < round_.deadline
+
+
+def is_round_due(
+    round_: Round,
+    config: JobConfig,
+    progress: Progress,
+    now: float,
+    tail_fraction: float = 1.0,
+    min_open_seconds: float = 0.0,
+) -> bool:
+    """Return whether the open round should close. `ArrivalHistory` gives `tail_fraction`."""
+    may_close = now >= round_.opened_at + min_open_seconds
+    return (
+        now >= round_.deadline
+        or _get_closing_fraction(round_, config, progress) >= 1
+        or (may_close and _has_coverage(config, progress, tail_fraction))
+    )
+
+
+def is_selection_due(
+    round_: Round,
+    config: JobConfig,
+    progress: Progress,
+    now: float,
+    tail_fraction: float = 1.0,
+    min_open_seconds: float = 0.0,
+) -> bool:
+    """Return whether `round_` is near enough to its end to gather the next round's candidates."""
+    end_time = now + _get_overlap_seconds(config)
+    has_coverage = _has_coverage(config, progress, tail_fraction / _SELECTION_START_TAIL_FACTOR)
+    return (
+        round_.phase is not Phase.OPEN
+        or end_time >= round_.deadline
+        or _get_closing_fraction(round_, config, progress) >= _SELECTION_START_FRACTION
+        or (has_coverage and end_time >= round_.opened_at + min_open_seconds)
+    )
+
+
+def get_first_slot_time(selecting: Round) -> float:
+    """Return the cluster time from which a device's slot counts for `selecting`."""
+    return selecting.phase_started_at + _ANNOUNCEMENT_SECONDS
+
+
+def get_allowance_seconds(config: JobConfig) -> float:
+    """Return the time from a candidate's slot until it counts, however early it arrived.
+
+    Without it, a slot near the end of the selection would count only for eager or fast devices.
+    """
+    return max(_MIN_ALLOWANCE_SECONDS, _ALLOWANCE_WINDOW_FRACTION * config.selection_window_seconds)
+
+
+def is_selection_complete(
+    config: JobConfig, candidate_count: int, quorum_seconds: float, cohort_size: int
+) -> bool:
+    """Return whether to open a round whose candidates have filled a quorum for `quorum_seconds`.
+
+    The timeout starts at the quorum and not with the selection. Otherwise the first round after
+    an outage would open with a bare quorum, and any dropout would abandon it.
+    """
+    if quorum_seconds >= config.selection_timeout_seconds:
+        return candidate_count >= config.quorum
+    # A job may have no more devices than its configured cohort, so the wait for more is short.
+    if quorum_seconds >= _GROWTH_WINDOW_COUNT * config.selection_window_seconds:
+        return candidate_count >= config.cohort_size
+    return candidate_count >= cohort_size
+
+
+def get_next_cohort_size(config: JobConfig, invited_count: int, update_count: int) -> int:
+    """Return how many devices to invite after an attempt with these counts."""
+    if config.goal_count is not None and update_count >= config.goal_count:
+        # The goal cut the attempt short, so its counts understate the completion rate.
+        size = int(_COHORT_SHRINK_FACTOR * invited_count)
+    elif update_count:
+        rate = update_count / invited_count
+        margin = _QUORUM_MARGIN * math.sqrt(config.quorum * (1 - rate))
+        size = math.ceil((config.quorum + margin) / rate)
+    else:
+        size = config.invitation_limit
+    return min(max(size, config.cohort_size), config.invitation_limit)
+
+
+def _get_overlap_seconds(config: JobConfig) -> float:
+    """Return how long before a round's deadline the next selection starts."""
+    window_seconds = config.selection_window_seconds
+    if config.check_in_period_seconds == 0:
+        return window_seconds
+    slot_seconds = (1 - _ALLOWANCE_WINDOW_FRACTION) * window_seconds
+    total_seconds = _ANNOUNCEMENT_SECONDS + slot_seconds + get_allowance_seconds(config)
+    return max(window_seconds, min(total_seconds, _MAX_OVERLAP_FRACTION * config.deadline_seconds))
+
+
+def _has_coverage(config: JobConfig, progress: Progress, tail_fraction: float) -> bool:
+    return (
+        config.goal_count is None
+        and progress.update_count >= config.quorum
+        and tail_fraction < config.close_tail_fraction
+    )
+
+
+def _get_closing_fraction(round_: Round, config: JobConfig, progress: Progress) -> float:
+    reported_fraction = progress.report_count / round_.invited_count
+    if config.goal_count is None:
+        return reported_fraction
+    return max(reported_fraction, progress.update_count / config.goal_count)
+
+
+def format_update_shortage(config: JobConfig, progress: Progress) -> str:
+    reason = f"{progress.update_count} updates arrived; the quorum is {config.quorum}"
+    if outlier_count := sum_outlier_counts(progress.outlier_counts):
+        reason += f", and {outlier_count} more were rejected as outliers"
+    return reason
+
+
+def format_candidate_shortage(config: JobConfig, candidate_count: int) -> str:
+    reason = f"{candidate_count} eligible devices are waiting; the quorum is {config.quorum}"
+    if config.check_in_period_seconds:
+        reason += (
+            f", and a device checks in once in {config.check_in_period_seconds:g} s "
+            "(check_in_period_seconds)"
+        )
+    if config.privacy:
+        reason += (
+            f", and a device counts once in {config.privacy.separation} rounds (min_separation)"
+        )
+    return reason

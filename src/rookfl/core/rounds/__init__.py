@@ -1,0 +1,1 @@
+"""The decisions that open, commit, close and end a round."""

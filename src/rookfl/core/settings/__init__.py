@@ -1,0 +1,1 @@
+"""The tables of a job's configuration. `core/config.py` joins them."""

@@ -1,0 +1,81 @@
+"""The `[optimizer]` table of a job's configuration."""
+
+import math
+from typing import Annotated
+
+from msgspec import Meta, field
+
+from rookfl.core.settings.base import Fraction, LearningRate, PositiveInt, Settings
+
+DecayRate = Annotated[float, Meta(ge=0, lt=1)]
+
+
+class AverageConfig(Settings, frozen=True, tag_field="kind", tag="average"):
+    """Add the weighted mean of the deltas to the model (FedAvg, or FedAvgM with momentum)."""
+
+    learning_rate: LearningRate = 1.0
+    momentum: DecayRate = 0.0
+
+
+class AdamConfig(Settings, frozen=True, tag_field="kind", tag="adam"):
+    """Bias-corrected Adam on the weighted mean of the deltas (FedAdam)."""
+
+    learning_rate: LearningRate = 0.03
+    beta1: DecayRate = 0.7
+    beta2: DecayRate = 0.9
+    epsilon: Annotated[float, Meta(ge=1e-30, le=1)] = 1e-7
+    warmup_rounds: PositiveInt = 5
+    decay_rounds: PositiveInt = 80
+    min_rate_fraction: Fraction = 0.05
+
+
+class YogiConfig(AdamConfig, frozen=True, tag_field="kind", tag="yogi"):
+    """Adam whose second moment changes by a bounded amount per round (FedYogi)."""
+
+
+class AdaptiveConfig(Settings, frozen=True, tag_field="kind", tag="adaptive"):
+    """Whitened steps that grow, up to a schedule, only while consecutive rounds agree."""
+
+    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 1.0
+    beta1: DecayRate = 0.6
+    beta2: DecayRate = 0.3
+    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.05
+    decay_rounds: PositiveInt = 38
+    tail_rate_fraction: Fraction = 0.3
+    weight_decay: Fraction = 0.06
+
+
+class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):
+    """Whitened steps whose size is `learning_rate` times the RMS of each tensor."""
+
+    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 0.7
+    beta1: DecayRate = 0.6
+    beta2: DecayRate = 0.6
+    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.1
+    decay_rounds: PositiveInt = 27
+    tail_rate_fraction: Fraction = 0.07
+    # Unset, it is true if the initial model's matrices are not random.
+    fine_tune: bool | None = None
+    # Scale the tail's rate by the number of updates, and by whether consecutive rounds agree.
+    adaptive_rate: bool = True
+
+
+class PluginConfig(Settings, frozen=True, tag_field="kind", tag="plugin"):
+    """The optimizer that the installed entry point `name` creates from `options`."""
+
+    name: Annotated[str, Meta(min_length=1, max_length=100)]
+    options: dict[str, bool | int | float | str] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        # JSON has no NaN or infinity, so the manifest could not be read back.
+        for key, value in self.options.items():
+            if isinstance(value, float) and not math.isfinite(value):
+                raise ValueError(f"options.{key} is {value}; expected a finite number")
+
+
+OptimizerConfig = (
+    AdaptiveConfig | AverageConfig | AdamConfig | YogiConfig | WhitenedConfig | PluginConfig
+)
+
+# By kind, the keys that format 1 lacks, with the values that reproduce its steps.
+FORMAT_1_OPTIMIZER_VALUES: dict[str, dict[str, object]] = {"whitened": {"adaptive_rate": False}}

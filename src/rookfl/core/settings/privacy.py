@@ -1,0 +1,60 @@
+"""The `[privacy]` table of a job's configuration, and the record of the budget spent."""
+
+import math
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from rookfl.core.settings.base import Settings
+from rookfl.core.settings.optimizer import WhitenedConfig
+
+RoundCount = Annotated[int, Meta(ge=1, le=10_000)]
+
+
+class PrivacyConfig(Settings, frozen=True):
+    """The budget of a whole job. docs/privacy.md describes each key."""
+
+    epsilon: Annotated[float, Meta(ge=0.1, le=1000)]
+    # A larger delta would allow a mechanism that publishes the data of some devices outright.
+    delta: Annotated[float, Meta(ge=1e-20, le=1e-3)]
+    round_count: RoundCount = 200
+    min_separation: RoundCount | None = None
+    frozen_tensors: tuple[str, ...] = ()
+
+    @property
+    def separation(self) -> int:
+        """`min_separation`, which defaults to one contribution per device in the whole job."""
+        return min(self.min_separation or self.round_count, self.round_count)
+
+
+class PrivacyAccount(Struct, frozen=True):
+    """What the versions up to and including one have spent."""
+
+    # The standard deviation of each round's noise, over the largest contribution of one device.
+    noise_multiplier: float
+    spent_round_count: int = 0
+    spent_epsilon: float = 0.0
+    # The blob with the earlier noise and the recent participants. Version 0 has none.
+    state_digest: str | None = None
+
+
+def create_private_whitened_config(privacy: PrivacyConfig) -> WhitenedConfig:
+    """Return the defaults that suit noise (journal/differential-privacy.md)."""
+    return WhitenedConfig(
+        # Noise makes the tensors grow with each relative step, so a longer job needs smaller ones.
+        learning_rate=round(min(0.9, 0.6 * (200 / privacy.round_count) ** (1 / 3)), 2),
+        beta1=0.75,
+        beta2=0.8,
+        damping=1.0,
+        decay_rounds=privacy.round_count,
+        tail_rate_fraction=0.12,
+    )
+
+
+def format_budget(config: PrivacyConfig, account: PrivacyAccount) -> str:
+    # Rounding to the nearest would understate what is spent.
+    spent_epsilon = min(config.epsilon, math.ceil(100 * account.spent_epsilon) / 100)
+    return (
+        f"epsilon {spent_epsilon:g} of {config.epsilon:g} at delta {config.delta:g}, "
+        f"{account.spent_round_count} of {config.round_count} rounds"
+    )

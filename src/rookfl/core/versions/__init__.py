@@ -1,0 +1,1 @@
+"""The derivation and verification of versions, and the disk space that they take."""

@@ -1,0 +1,126 @@
+"""Applies a round's mean delta to each tensor according to its role."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rookfl import tensors
+from rookfl.core.config import JobConfig
+from rookfl.core.optimizer_interface import OptimizerError, StepInput, Vector
+from rookfl.core.optimizers import dispatch
+from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.settings.optimizer import AdamConfig, AdaptiveConfig, AverageConfig, WhitenedConfig
+from rookfl.tensors import Schema, Tensors
+from rookfl.tensors.control_variates import is_control
+from rookfl.tensors.role_inference import Roles, get_lower_bound
+
+_FORMAT_2_VARIANCE_SUFFIXES = ("running_var", "moving_variance")
+
+
+def get_optimized_schema(config: JobConfig, model: Tensors, roles: Roles) -> Schema:
+    """Return the tensors that the optimizer receives. Only trained ones take its step."""
+
+    def is_optimized(name: str) -> bool:
+        if config.format_version >= 3:
+            return roles[name] == "trained"
+        if is_control(name) or not tensors.is_float_tensor(model[name]):
+            return False
+        is_averaged = tensors.matches_any_pattern(name, config.averaged_tensors)
+        return not is_averaged or dispatch.includes_averaged_tensors(config.optimizer)
+
+    return {name: model[name].shape for name in filter(is_optimized, sorted(model))}
+
+
+def convert_state(
+    config: JobConfig, state: Tensors, previous_schema: Schema, schema: Schema
+) -> Tensors | None:
+    """Return the optimizer's state for `schema`, or None if the optimizer must start afresh."""
+    if schema == previous_schema:
+        return state
+    if not (schema and schema.keys() < previous_schema.keys()):
+        return None
+    if not isinstance(config.optimizer, AdamConfig | AverageConfig):
+        # Its state has separate entries for each tensor.
+        return state if isinstance(config.optimizer, AdaptiveConfig | WhitenedConfig) else None
+    spans = [span for name, span in tensors.iterate_slices(previous_schema) if name in schema]
+    return {key: np.concatenate([moment[span] for span in spans]) for key, moment in state.items()}
+
+
+def apply_mean_delta(
+    config: JobConfig,
+    model: Tensors,
+    roles: Roles,
+    state: Tensors,
+    mean_delta: Vector,
+    delta_schema: Schema,
+    step_number: int,
+    effective_update_count: float,
+    update_norm: float,
+    evaluation: Evaluation | None = None,
+) -> tuple[Tensors, Tensors]:
+    """Return the next model and optimizer state. Raises `OptimizerError`."""
+    steps = tensors.split_vector(mean_delta, delta_schema)
+    if schema := get_optimized_schema(config, model, roles):
+        delta, optimized = mean_delta, {name: model[name] for name in schema}
+        if len(schema) < len(steps):
+            delta = np.concatenate([steps[name].ravel() for name in schema])
+        # The reported metrics have no noise.
+        reported = {} if config.privacy else evaluation or {}
+        metrics = {name: summary.mean for name, summary in reported.items()}
+        inputs = StepInput(
+            optimized, delta, state, step_number, effective_update_count, update_norm, metrics
+        )
+        step, state = dispatch.create_optimizer(config.optimizer).compute_step(inputs)
+        for name, tensor in tensors.split_vector(step, schema).items():
+            if roles[name] == "trained":
+                steps[name] = tensor
+    next_model = dict(model)
+    for name, tensor in model.items():
+        if roles[name] != "frozen":
+            step = _restrict_step(config, name, model, roles, steps[name])
+            next_model[name] = _add_step(name, tensor, step)
+        elif config.format_version < 3:
+            # This turns -0.0 into 0.0.
+            next_model[name] = _add_step(name, tensor, np.zeros(tensor.shape))
+    return next_model, state
+
+
+def _restrict_step(
+    config: JobConfig, name: str, model: Tensors, roles: Roles, step: Vector
+) -> Vector:
+    """Rounding, or a faulty device, can take a small variance below 0 and the output to NaN."""
+    tensor = model[name]
+    if config.format_version < 3:
+        is_averaged = tensors.matches_any_pattern(name, config.averaged_tensors)
+        is_variance = is_averaged and name.endswith(_FORMAT_2_VARIANCE_SUFFIXES)
+        return np.where(tensor + step < 0, 0, step) if is_variance else step
+    bound = get_lower_bound(name, roles[name], model)
+    if bound is None or is_control(name) or not tensors.is_float_tensor(tensor):
+        return step
+    is_invalid = tensor + step < bound
+    if get_lower_bound(name, "trained", model) is None:
+        # The name is unclear, so a negative value is no variance or scale.
+        is_invalid &= tensor >= 0
+    # The value keeps its magnitude. That repairs one that format 2 has made negative.
+    return np.where(is_invalid, np.abs(tensor) - tensor, step)
+
+
+def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
+    if tensors.is_float_tensor(tensor):
+        with np.errstate(over="ignore"):
+            values = np.empty(tensor.shape, np.float32)
+            np.add(tensor, step, out=values)
+        if not np.isfinite(values).all():
+            raise OptimizerError(
+                f"the optimizer step of tensor {name!r} overflows float32 or is NaN"
+            )
+        return values
+    limits = None if tensor.dtype == bool else np.iinfo(tensor.dtype)
+    minimum, maximum = (limits.min, limits.max) if limits else (0, 1)
+    increments, integers = np.rint(step).astype(np.int64).ravel(), tensor.flatten()
+    changed = increments != 0
+    # Python's integers neither wrap around nor round a large count.
+    totals = integers[changed].astype(object) + increments[changed].astype(object)
+    integers[changed] = np.clip(totals, minimum, maximum)
+    return integers.reshape(tensor.shape)

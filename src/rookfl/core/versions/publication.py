@@ -1,0 +1,289 @@
+"""Deterministic derivation of a version's blobs from its parent and a sealed round."""
+
+import math
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+from msgspec import structs
+
+from rookfl import tensors
+from rookfl.core.aggregation.accumulator import is_checksum_valid
+from rookfl.core.aggregation.clipping import compute_unit_scale
+from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
+from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, get_sum_schema
+from rookfl.core.config import JobConfig
+from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.optimizers import dispatch
+from rookfl.core.optimizers.whitened import scale_state
+from rookfl.core.privacy import accounting, mechanism, rules
+from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.manifest import (
+    Manifest,
+    RoundPlan,
+    UpdateEntry,
+    VersionRecord,
+    decode_manifest,
+    encode_manifest,
+)
+from rookfl.core.records.outliers import OutlierEntry
+from rookfl.core.settings.optimizer import WhitenedConfig
+from rookfl.core.tensor_roles import check_roles, resolve_roles, select_tensors
+from rookfl.core.versions.model_step import apply_mean_delta, convert_state, get_optimized_schema
+from rookfl.tensors import (
+    IntVector,
+    Metadata,
+    Schema,
+    Tensors,
+    compute_digest,
+    control_variates,
+    get_metadata,
+)
+from rookfl.tensors.role_inference import Roles
+
+SUM_TENSOR_NAME = "sum"
+# The key is stored with the sum, so that whoever may read one can verify it, and both expire.
+NOISE_KEY_TENSOR_NAME = "noise_key"
+
+
+class InvalidRoundError(ValueError):
+    """The round's sum and entries must not be published."""
+
+
+@dataclass(frozen=True)
+class Publication:
+    record: VersionRecord
+    # The content of every digest in `record`.
+    blobs: dict[str, bytes]
+
+
+def create_initial_version(
+    job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
+) -> Publication:
+    """Every version of the job keeps `metadata`. Raises `InvalidModelError`."""
+    control_variates.check_tensor_names(model)
+    check_roles(config, model, metadata or {})
+    metadata = metadata if metadata and config.format_version >= 3 else {}
+    if config.control_variates:
+        trained_tensors = select_tensors(resolve_roles(config, model, metadata), "trained")
+        model = control_variates.add_controls(model, trained_tensors)
+    if config.privacy:
+        rules.check_model(model)
+    content = tensors.encode_tensors(model, metadata)
+    manifest = Manifest(
+        job_id=job_id,
+        version=0,
+        round_id=0,
+        parent_manifest_digest=None,
+        model_digest=compute_digest(content),
+        sum_digest=None,
+        optimizer_digest=None,
+        config=config,
+        plan=None,
+        learning_state=create_learning_state(config, model),
+        privacy=accounting.open_account(config.privacy) if config.privacy else None,
+        updates=[],
+    )
+    return _create_publication(manifest, {manifest.model_digest: content})
+
+
+def derive_version(
+    parent: VersionRecord,
+    parent_blobs: Mapping[str, bytes],
+    *,
+    round_id: int,
+    config: JobConfig,
+    plan: RoundPlan,
+    total: IntVector,
+    entries: Iterable[UpdateEntry],
+    outliers: Iterable[OutlierEntry] = (),
+    evaluation: Evaluation | None = None,
+    invalid_metric_counts: Mapping[str, int] | None = None,
+    noise_key: bytes = b"",
+) -> Publication:
+    """Apply the weighted mean in `total` to `parent`, whose sum `parent_blobs` may omit.
+
+    A private job needs `noise_key`.
+    """
+    updates = sorted(entries, key=lambda entry: entry.pseudonym)
+    if len(updates) < config.quorum:
+        raise InvalidRoundError(f"{len(updates)} updates arrived; the quorum is {config.quorum}")
+    if not is_checksum_valid(total, updates):
+        raise InvalidRoundError("the sum's checksum does not match the listed updates")
+
+    parent_manifest = decode_manifest(parent_blobs[parent.manifest_digest])
+    model = tensors.decode_tensors(parent_blobs[parent.model_digest])
+    metadata = get_metadata(parent_blobs[parent.model_digest])
+    roles = resolve_roles(config, model, metadata)
+    state = _load_optimizer_state(config, parent_manifest, parent_blobs, model, roles)
+    step_number = 1 if state is None else parent_manifest.optimizer_step_count + 1
+    schema = get_sum_schema(plan, tensors.get_schema(model))
+
+    sum_tensors: Tensors = {SUM_TENSOR_NAME: total}
+    account, blobs = parent.privacy, {}
+    if account is None:
+        weights = [entry.weight for entry in updates]
+        divisor = sum(weights) * compute_unit_scale(config, plan, updates)
+        mean_delta = total / divisor
+        norm = math.fsum(entry.weight * entry.norm * entry.scale for entry in updates) / divisor
+        if plan.tensor_scales:
+            mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
+        count = dispatch.compute_effective_update_count(weights)
+    else:
+        # The noise that rounds share covers frozen tensors too, so that roles can change.
+        total = _expand_sum(total, schema, tensors.get_schema(model))
+        schema = tensors.get_schema(model)
+        content = parent_blobs[account.state_digest] if account.state_digest else None
+        try:
+            release = mechanism.release_sum(
+                config,
+                account,
+                mechanism.decode_state(content),
+                plan=plan,
+                total=total,
+                entries=updates,
+                noise_key=noise_key,
+            )
+        except mechanism.PrivacyViolationError as error:
+            raise InvalidRoundError(str(error)) from error
+        mean_delta, count = release.mean_delta, release.effective_update_count
+        # The norms of the updates have no noise.
+        account, blobs, norm = release.account, release.blobs, plan.clip_norm
+        sum_tensors[NOISE_KEY_TENSOR_NAME] = np.frombuffer(noise_key, np.uint8)
+    # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
+    with ThreadPoolExecutor(1) as executor:
+        sum_blob = executor.submit(_encode_blob, sum_tensors)
+        try:
+            model, state = apply_mean_delta(
+                config,
+                model,
+                roles,
+                state or {},
+                mean_delta,
+                schema,
+                step_number,
+                count,
+                norm,
+                evaluation,
+            )
+        except OptimizerError as error:
+            raise InvalidRoundError(str(error)) from error
+        state_blob = executor.submit(_encode_blob, state)
+        encoded = [_encode_blob(model, metadata), sum_blob.result(), state_blob.result()]
+    model_digest, sum_digest, optimizer_digest = (digest for digest, _ in encoded)
+    rejected = sorted(outliers, key=lambda entry: entry.pseudonym)
+    manifest = Manifest(
+        job_id=parent_manifest.job_id,
+        version=parent.version + 1,
+        round_id=round_id,
+        parent_manifest_digest=parent.manifest_digest,
+        model_digest=model_digest,
+        sum_digest=sum_digest,
+        optimizer_digest=optimizer_digest,
+        config=config,
+        plan=plan,
+        learning_state=advance_learning_state(
+            config, parent_manifest.learning_state, plan, updates, evaluation, rejected
+        ),
+        optimizer_step_count=step_number,
+        privacy=account,
+        evaluation=evaluation or {},
+        invalid_metric_counts=dict(invalid_metric_counts or {}),
+        updates=updates,
+        outliers=rejected,
+    )
+    return _create_publication(manifest, blobs | dict(encoded))
+
+
+def derive_rollback(
+    parent: VersionRecord,
+    parent_manifest: Manifest,
+    config: JobConfig,
+    restored_version: int,
+    restored_model: bytes,
+    is_lost: bool = False,
+    privacy_state: bytes = b"",
+) -> Publication:
+    """Repeat an earlier version's model. The optimizer and the clip norm start afresh.
+
+    The spent privacy budget stays spent. `privacy_state` is the blob of `parent.privacy_digest`.
+    """
+    model_digest = compute_digest(restored_model)
+    account, blobs = parent.privacy, {model_digest: restored_model}
+    if account and config.privacy and is_lost:
+        account = accounting.close_account(config.privacy, account)
+    elif parent.privacy_digest:
+        blobs[parent.privacy_digest] = privacy_state
+    manifest = structs.replace(
+        parent_manifest,
+        version=parent.version + 1,
+        parent_manifest_digest=parent.manifest_digest,
+        model_digest=model_digest,
+        sum_digest=None,
+        optimizer_digest=None,
+        config=config,
+        plan=None,
+        learning_state=structs.replace(
+            parent_manifest.learning_state, clip_norm=config.clip_norm, outlier_limits=None
+        ),
+        optimizer_step_count=0,
+        rollback_version=restored_version,
+        is_lost=is_lost,
+        privacy=account,
+        evaluation={},
+        invalid_metric_counts={},
+        updates=[],
+        outliers=[],
+    )
+    return _create_publication(manifest, blobs)
+
+
+def _load_optimizer_state(
+    config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
+) -> Tensors | None:
+    """Return None if the optimizer would misread the parent's state, and so starts afresh."""
+    previous = parent.config
+    if not dispatch.is_state_compatible(config.optimizer, previous.optimizer):
+        return None
+    digest = parent.optimizer_digest
+    state = tensors.decode_tensors(blobs[digest]) if digest else {}
+    if config.format_version < 3 or config == previous:
+        return state if config.averaged_tensors == previous.averaged_tensors else None
+    clip_ratio = config.clip_norm / previous.clip_norm
+    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
+        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
+        state = scale_state(state, clip_ratio)
+    previous_roles = resolve_roles(previous, model, get_metadata(blobs[parent.model_digest]))
+    previous_schema = get_optimized_schema(previous, model, previous_roles)
+    return convert_state(config, state, previous_schema, get_optimized_schema(config, model, roles))
+
+
+def _expand_sum(total: IntVector, sum_schema: Schema, schema: Schema) -> IntVector:
+    """Return `total` with zeros for the tensors that only `schema` has."""
+    expanded = np.zeros(tensors.count_parameters(schema), np.int64)
+    views = tensors.split_vector(expanded, schema)
+    for name, tensor in tensors.split_vector(total, sum_schema).items():
+        views[name][...] = tensor
+    return expanded
+
+
+def _encode_blob(blob_tensors: Tensors, metadata: Metadata | None = None) -> tuple[str, bytes]:
+    content = tensors.encode_tensors(blob_tensors, metadata)
+    return compute_digest(content), content
+
+
+def _create_publication(manifest: Manifest, blobs: dict[str, bytes]) -> Publication:
+    content = encode_manifest(manifest)
+    record = VersionRecord(
+        version=manifest.version,
+        round_id=manifest.round_id,
+        manifest_digest=compute_digest(content),
+        model_digest=manifest.model_digest,
+        model_size=len(blobs[manifest.model_digest]),
+        sum_digest=manifest.sum_digest,
+        optimizer_digest=manifest.optimizer_digest,
+        is_lost=manifest.is_lost,
+        privacy=manifest.privacy,
+    )
+    return Publication(record, {**blobs, record.manifest_digest: content})

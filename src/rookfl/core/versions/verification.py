@@ -1,0 +1,218 @@
+"""Verification of a published version from its parent, its stored sum and its manifest."""
+
+import math
+from collections import Counter
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from rookfl.core.aggregation import clipping, outliers, planning
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, remove_tensor_rules
+from rookfl.core.privacy import accounting, rules
+from rookfl.core.records.manifest import Manifest, RoundPlan, VersionRecord, decode_manifest
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.versions.publication import (
+    NOISE_KEY_TENSOR_NAME,
+    SUM_TENSOR_NAME,
+    InvalidRoundError,
+    derive_version,
+)
+from rookfl.tensors import compute_digest, decode_tensors
+
+
+class VerificationError(Exception):
+    """The version is not what its manifest declares."""
+
+
+@dataclass(frozen=True)
+class VerificationResult:
+    version: int
+    update_count: int
+    # False if the sum, or the parent's model or optimizer state, is pruned.
+    is_rederived: bool
+    rollback_version: int | None = None
+    is_lost: bool = False
+
+
+def verify_version(
+    record: VersionRecord,
+    parent: VersionRecord | None,
+    blobs: Mapping[str, bytes],
+    restored: VersionRecord | None = None,
+) -> VerificationResult:
+    """Check `record`. `blobs` has the content of its and `parent`'s digests, except pruned ones.
+
+    A rollback also needs `restored`, the record of the version whose model it repeats.
+    """
+    try:
+        return _verify_version(record, parent, blobs, restored)
+    except (VerificationError, InvalidRoundError) as error:
+        raise VerificationError(f"version {record.version}: {error}") from error
+
+
+def _verify_version(
+    record: VersionRecord,
+    parent: VersionRecord | None,
+    blobs: Mapping[str, bytes],
+    restored: VersionRecord | None,
+) -> VerificationResult:
+    for source in filter(None, (record, parent)):
+        _require(source.manifest_digest in blobs, f"blob {source.manifest_digest} is missing")
+    for digest, content in blobs.items():
+        _require(compute_digest(content) == digest, f"blob {digest} is corrupt")
+    manifest = decode_manifest(blobs[record.manifest_digest])
+    for field in (
+        "version",
+        "round_id",
+        "model_digest",
+        "sum_digest",
+        "optimizer_digest",
+        "is_lost",
+        "privacy",
+    ):
+        _require(
+            getattr(manifest, field) == getattr(record, field),
+            f"{field} differs between the manifest and the version record",
+        )
+    if parent is None:
+        _require(record.version == 0, "the parent is missing")
+        return VerificationResult(record.version, update_count=0, is_rederived=True)
+
+    _require(
+        manifest.parent_manifest_digest == parent.manifest_digest
+        and record.version == parent.version + 1
+        and (record.round_id > parent.round_id or manifest.rollback_version is not None),
+        f"the manifest does not follow version {parent.version}",
+    )
+    parent_manifest = decode_manifest(blobs[parent.manifest_digest])
+    _verify_account(manifest, parent_manifest)
+    if manifest.rollback_version is not None:
+        _require(
+            restored is not None
+            and (restored.version, restored.model_digest)
+            == (manifest.rollback_version, record.model_digest)
+            and restored.version <= parent.version,
+            f"the model is not that of version {manifest.rollback_version}",
+        )
+        _require(
+            manifest.updates == [] and record.optimizer_digest is None,
+            "a rollback has updates or optimizer state",
+        )
+        return VerificationResult(
+            record.version, 0, not record.is_lost, manifest.rollback_version, record.is_lost
+        )
+
+    plan = _verify_weights(manifest, parent_manifest)
+    if parent.model_digest in blobs:
+        base, roles = decode_model(manifest.config, blobs[parent.model_digest])
+        _require(
+            plan == add_tensor_rules(plan, manifest.config, base, roles),
+            "the plan's tensor scales or frozen tensors do not follow from the parent's model",
+        )
+    if record.sum_digest is None:
+        raise VerificationError("the manifest names no sum")
+    inputs = {
+        record.sum_digest,
+        parent.model_digest,
+        parent.optimizer_digest,
+        parent.privacy_digest,
+    }
+    is_rederived = inputs <= {*blobs, None}
+    if is_rederived:
+        stored = decode_tensors(blobs[record.sum_digest])
+        derived = derive_version(
+            parent,
+            blobs,
+            round_id=record.round_id,
+            config=manifest.config,
+            plan=plan,
+            total=stored[SUM_TENSOR_NAME],
+            entries=manifest.updates,
+            evaluation=manifest.evaluation,
+            noise_key=stored[NOISE_KEY_TENSOR_NAME].tobytes() if parent.privacy else b"",
+        ).record
+        _require(
+            (derived.model_digest, derived.optimizer_digest, derived.privacy_digest)
+            == (record.model_digest, record.optimizer_digest, record.privacy_digest),
+            "the model or optimizer state differs from the one derived from the parent and the sum",
+        )
+    return VerificationResult(record.version, len(manifest.updates), is_rederived)
+
+
+def _verify_account(manifest: Manifest, parent: Manifest) -> None:
+    if reason := rules.find_forbidden_change(parent.config, manifest.config):
+        raise VerificationError(reason)
+    config, account = manifest.config.privacy, manifest.privacy
+    if config is None:
+        return
+    if account is None or parent.privacy is None:
+        raise VerificationError("the manifest has no privacy account")
+    if manifest.is_lost:
+        expected = accounting.close_account(config, parent.privacy)
+    elif manifest.rollback_version is not None:
+        expected = parent.privacy
+    else:
+        expected = accounting.charge_rounds(config, parent.privacy, 1)
+    _require(
+        account.noise_multiplier == expected.noise_multiplier
+        and account.spent_round_count == expected.spent_round_count
+        and (manifest.plan is not None or account.state_digest == expected.state_digest)
+        # Another release of the accounting library may differ in the last digits.
+        and math.isclose(account.spent_epsilon, expected.spent_epsilon, rel_tol=1e-6)
+        and account.spent_epsilon <= config.epsilon,
+        "the privacy account does not follow from the parent's, or exceeds the budget",
+    )
+
+
+def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
+    config, plan, updates = manifest.config, manifest.plan, manifest.updates
+    if plan is None:
+        raise VerificationError("the manifest has no plan")
+    pseudonyms = [e.pseudonym for e in updates] + [e.pseudonym for e in manifest.outliers]
+    _require(len(set(pseudonyms)) == len(pseudonyms), "a device is repeated")
+    _require(
+        len(updates) >= config.quorum,
+        f"{len(updates)} updates are listed; the quorum is {config.quorum}",
+    )
+    invited_counts = Counter(plan.invited_counts)
+    _require(
+        invited_counts.total() <= config.invitation_limit, "invitations exceed max_cohort_size"
+    )
+    _require(
+        Counter(entry.stratum for entry in updates) <= invited_counts,
+        "a stratum has more updates than invitations",
+    )
+    # The abandoned attempt that caused a relaxation has no manifest.
+    relaxation = plan.outlier_rule.relaxation if plan.outlier_rule else "none"
+    expected_plan = planning.create_plan(config, parent.learning_state, invited_counts, relaxation)
+    _require(
+        remove_tensor_rules(plan, config) == remove_tensor_rules(expected_plan, config),
+        "the plan does not follow from the parent's learning state",
+    )
+    for entry in updates:
+        weight = planning.compute_weight(
+            config, plan, entry.stratum, entry.example_count, entry.arrival_seconds
+        )
+        _require(
+            entry.weight == weight > 0 and entry.scale == clipping.compute_scale(plan, entry.norm),
+            f"the weight or scale of update {entry.pseudonym} does not follow from the plan",
+        )
+        cause = outliers.find_outlier_cause(plan.outlier_rule, entry)
+        _require(cause is None, f"update {entry.pseudonym} is counted, but is an outlier ({cause})")
+    for outlier in manifest.outliers:
+        _require(
+            outlier.cause == outliers.find_outlier_cause(plan.outlier_rule, outlier),
+            f"the rejection of update {outlier.pseudonym} does not follow from the plan",
+        )
+    _require(
+        manifest.learning_state
+        == planning.advance_learning_state(
+            config, parent.learning_state, plan, updates, manifest.evaluation, manifest.outliers
+        ),
+        "the learning state does not follow from the parent's and the listed updates",
+    )
+    return plan
+
+
+def _require(condition: bool, message: str) -> None:
+    if not condition:
+        raise VerificationError(message)

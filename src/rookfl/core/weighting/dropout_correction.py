@@ -1,0 +1,244 @@
+"""Weights with which the updates that arrive also represent the invited devices that are missing.
+
+An update's weight has a factor for its declared stratum, and one for its observed arrival time:
+devices that drop out, or that the close cuts off, resemble the slowest ones that finish. The second
+factor moves weight only within a stratum (journal/dropout-correction.md).
+
+Only exactly rounded operations are used, so every machine derives the same plan from a manifest.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Mapping, Sequence
+
+from msgspec import structs
+
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
+from rookfl.core.devices.selection import MAX_STRATUM_COUNT, get_link_class, get_locale
+from rookfl.core.records.manifest import (
+    LearningState,
+    RoundPlan,
+    StratumHistory,
+    StratumPlan,
+    UpdateEntry,
+)
+from rookfl.core.weighting import target_shares
+from rookfl.core.weighting.arrival_times import (
+    CLASS_LATENESS,
+    compute_class_bounds,
+    find_arrival_class,
+)
+from rookfl.core.weighting.target_shares import Histories
+
+PRIOR_COMPLETION_RATE = 0.6
+MIN_COMPLETION_RATE = 0.05
+
+_COMPLETION_DECAY = 0.7
+_SHARE_DECAY = 0.999
+_PRIOR_INVITATION_COUNT = 2.0
+_PRIOR_UPDATE_COUNT = 10.0
+# In multiples of the mean weight: the limit for any update, and for the mean of a rare locale.
+_MAX_RELATIVE_WEIGHT = 12.0
+_MAX_RARE_RELATIVE_WEIGHT = 4.0
+# Between those two, a stratum's limit is its locale's share of the invitations times this.
+_RELATIVE_WEIGHT_PER_SHARE = 200.0
+# The weight of the prior slope of 1. Link classes that are drawn at random give about a tenth.
+_PRIOR_SLOPE_WEIGHT = 200.0
+# For a job whose `training` table has no `batch_size`.
+_ASSUMED_BATCH_SIZE = 16
+# Step counts are estimated from declarations, so their effect is bounded.
+_MAX_STEP_RATIO = 3.0
+
+
+def add_correction(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:
+    """Return `plan` with the weights of its strata and arrival classes."""
+    invited_counts = plan.invited_counts
+    rates = estimate_completion_rates(state.strata, invited_counts)
+    weights = _compute_stratum_weights(config, state.strata, invited_counts, rates)
+    # An arrival time depends on the device's data, so a private job must not weight by it.
+    class_bounds = () if config.privacy else compute_class_bounds(state.arrivals)
+    link_histories = _sum_by_link_class(state.strata)
+    late_share = _estimate_late_share(link_histories.values()) if class_bounds else 0.0
+    # A delta grows with its step count, so late updates with more steps need less weight.
+    late_share /= late_share + (1 - late_share) * state.late_step_ratio
+    strata = {}
+    for name, invited_count in invited_counts.items():
+        link_excess = _estimate_excess_lateness(link_histories[get_link_class(name)], 0.0)
+        excess = _estimate_excess_lateness(state.strata.get(name, StratumHistory()), link_excess)
+        strata[name] = StratumPlan(invited_count, weights[name], 1 + late_share * excess)
+    factors = tuple(1 + late_share * (lateness - 1) for lateness in CLASS_LATENESS)
+    return structs.replace(
+        plan,
+        strata=strata,
+        arrival_bounds=class_bounds,
+        arrival_factors=factors[: len(class_bounds) + 1],
+    )
+
+
+def compute_correction_weight(plan: RoundPlan, stratum: str, arrival_seconds: float) -> int:
+    planned = plan.strata[stratum]
+    factor = plan.arrival_factors[find_arrival_class(plan.arrival_bounds, arrival_seconds)]
+    weight = round(planned.correction_weight * factor / planned.mean_arrival_factor)
+    return min(max(weight, 1), MAX_CORRECTION_WEIGHT)
+
+
+def estimate_step_count(config: JobConfig, example_count: int) -> int:
+    """Return the steps of one epoch, up to the job's `max_step_count`."""
+    counts = {
+        key: int(value)
+        for key, value in config.assigned_training.items()
+        if not isinstance(value, str) and value >= 1
+    }
+    batch_count = -(-example_count // counts.get("batch_size", _ASSUMED_BATCH_SIZE))
+    return min(batch_count, counts.get("max_step_count", 1))
+
+
+def advance_step_ratio(
+    ratio: float, entries: Collection[UpdateEntry], class_bounds: Sequence[float]
+) -> float:
+    """Return the `late_step_ratio` after a published round."""
+    pairs = [(_get_lateness(class_bounds, entry), entry.step_count) for entry in entries]
+    late_total = math.fsum(lateness * step_count for lateness, step_count in pairs)
+    late_mean = late_total / math.fsum(lateness for lateness, _ in pairs)
+    round_ratio = late_mean * len(entries) / sum(entry.step_count for entry in entries)
+    round_ratio = _bound_step_ratio(round_ratio)
+    return round_ratio + _COMPLETION_DECAY * (ratio - round_ratio)
+
+
+def advance_histories(
+    histories: Histories,
+    plan: RoundPlan,
+    entries: Iterable[UpdateEntry],
+    class_bounds: Sequence[float] = (),
+    restarts_long_run: bool = False,
+) -> dict[str, StratumHistory]:
+    """Return `histories` after a published round, whose arrival classes have `class_bounds`."""
+    excesses = defaultdict(list)
+    excess_steps: Counter[str] = Counter()
+    for entry in entries:
+        lateness = _get_lateness(class_bounds, entry)
+        excesses[entry.stratum].append(lateness - 1 if class_bounds else 0.0)
+        excess_steps[entry.stratum] += entry.step_count - 1 if class_bounds else 0
+    share_decay = 0.0 if restarts_long_run else _SHARE_DECAY
+    strata = {}
+    for name in histories.keys() | plan.strata.keys():
+        history = histories.get(name, StratumHistory())
+        invited_count = plan.strata[name].invited_count if name in plan.strata else 0
+        strata[name] = StratumHistory(
+            invited=_COMPLETION_DECAY * history.invited + invited_count,
+            completed=_COMPLETION_DECAY * history.completed + len(excesses[name]),
+            long_run_invited=share_decay * history.long_run_invited + invited_count,
+            excess_lateness=_COMPLETION_DECAY * history.excess_lateness + math.fsum(excesses[name]),
+            excess_step_count=_COMPLETION_DECAY * history.excess_step_count + excess_steps[name],
+        )
+    # Devices declare their locale, so the number of names is otherwise unbounded.
+    names = sorted(strata, key=lambda name: (-strata[name].long_run_invited, name))
+    return {name: strata[name] for name in sorted(names[:MAX_STRATUM_COUNT])}
+
+
+def estimate_completion_rates(histories: Histories, names: Iterable[str]) -> dict[str, float]:
+    """Shrink each stratum's rate toward its link class's, and that toward the overall rate."""
+    overall_rate = _shrink_rate(_sum_histories(histories.values()), PRIOR_COMPLETION_RATE)
+    link_histories = _sum_by_link_class(histories)
+    rates = {}
+    for name in names:
+        link_rate = _shrink_rate(link_histories[get_link_class(name)], overall_rate)
+        rate = _shrink_rate(histories.get(name, StratumHistory()), link_rate)
+        rates[name] = max(rate, MIN_COMPLETION_RATE)
+    return rates
+
+
+def _compute_stratum_weights(
+    config: JobConfig,
+    histories: Histories,
+    invited_counts: Mapping[str, int],
+    rates: Mapping[str, float],
+) -> dict[str, int]:
+    """Scale each stratum's expected updates to its target share."""
+    update_counts = {name: rates[name] * count for name, count in invited_counts.items()}
+    update_total, invited_total = math.fsum(update_counts.values()), sum(invited_counts.values())
+    locale_counts = target_shares.sum_by_key(invited_counts, get_locale)
+    targets = target_shares.compute_target_counts(config, histories, invited_counts)
+    # Example counts are private data, so the weights of a private job must not reveal them.
+    if not config.privacy:
+        targets = _discount_steps(histories, targets)
+    mean_weight = math.fsum(targets.values()) / update_total
+    for name, update_count in update_counts.items():
+        # A few devices control both the boost and the completion rate of a rare locale.
+        limit = _RELATIVE_WEIGHT_PER_SHARE * locale_counts[get_locale(name)] / invited_total
+        max_weight = max(limit, _MAX_RARE_RELATIVE_WEIGHT) * mean_weight
+        targets[name] = min(targets[name], max_weight * update_count)
+    targets = target_shares.apply_population_shares(config, targets)
+    max_weight = _MAX_RELATIVE_WEIGHT * math.fsum(targets.values()) / update_total
+    return {
+        name: max(1, round(MAX_CORRECTION_WEIGHT * min(1, targets[name] / count / max_weight)))
+        for name, count in update_counts.items()
+    }
+
+
+def _discount_steps(histories: Histories, targets: Mapping[str, float]) -> dict[str, float]:
+    """Lower the targets of strata whose devices take more steps, and so send longer deltas.
+
+    The square root halves the error if an application's step count is not the estimated one.
+    """
+    total = _sum_histories(histories.values())
+    prior = _shrink_mean(total.excess_step_count, total.completed, 0.0)
+    discounted = {}
+    for name, target in targets.items():
+        history = histories.get(name, StratumHistory())
+        excess = _shrink_mean(history.excess_step_count, history.completed, prior)
+        discounted[name] = target / math.sqrt(_bound_step_ratio((1 + excess) / (1 + prior)))
+    return discounted
+
+
+def _bound_step_ratio(ratio: float) -> float:
+    return min(max(ratio, 1 / _MAX_STEP_RATIO), _MAX_STEP_RATIO)
+
+
+def _estimate_late_share(link_histories: Collection[StratumHistory]) -> float:
+    """Return the share of the invited devices that are missing and resemble late arrivals.
+
+    If all missing devices do, a link class's odds of being missing are proportional to its mean
+    lateness. The slope between the two measures that, unless the link classes are equally late.
+    """
+    total = _sum_histories(link_histories)
+    missing_count = total.invited - total.completed
+    if missing_count <= 0 or total.completed <= 0:
+        return 0.0
+    mean_lateness = 1 + total.excess_lateness / total.completed
+    products, squares = [_PRIOR_SLOPE_WEIGHT], [_PRIOR_SLOPE_WEIGHT]
+    for history in link_histories:
+        deviation = (1 + _estimate_excess_lateness(history, mean_lateness - 1)) / mean_lateness - 1
+        scaled_missing = (history.invited - history.completed) * total.completed / missing_count
+        products.append(deviation * (scaled_missing - history.completed))
+        squares.append(deviation * deviation * history.completed)
+    slope = math.fsum(products) / math.fsum(squares)
+    return min(max(slope, 0.0), 1.0) * missing_count / total.invited
+
+
+def _get_lateness(class_bounds: Sequence[float], entry: UpdateEntry) -> float:
+    return CLASS_LATENESS[find_arrival_class(class_bounds, entry.arrival_seconds)]
+
+
+def _estimate_excess_lateness(history: StratumHistory, prior: float) -> float:
+    return _shrink_mean(history.excess_lateness, history.completed, prior)
+
+
+def _shrink_mean(total: float, update_count: float, prior: float) -> float:
+    return (total + _PRIOR_UPDATE_COUNT * prior) / (update_count + _PRIOR_UPDATE_COUNT)
+
+
+def _shrink_rate(history: StratumHistory, prior_rate: float) -> float:
+    completed = history.completed + _PRIOR_INVITATION_COUNT * prior_rate
+    return completed / (history.invited + _PRIOR_INVITATION_COUNT)
+
+
+def _sum_by_link_class(histories: Histories) -> defaultdict[int, StratumHistory]:
+    groups = defaultdict(list)
+    for name, history in histories.items():
+        groups[get_link_class(name)].append(history)
+    return defaultdict(StratumHistory, {key: _sum_histories(groups[key]) for key in groups})
+
+
+def _sum_histories(histories: Iterable[StratumHistory]) -> StratumHistory:
+    return StratumHistory(*map(math.fsum, zip(*map(structs.astuple, histories), strict=True)))

@@ -1,0 +1,1 @@
+"""Installs and runs a coordinator's etcd member, and manages its membership."""

@@ -1,0 +1,212 @@
+"""Supervision of a coordinator's etcd member (journal/etcd-membership.md).
+
+etcd starts on existing data only after a majority of the coordinators has failed to show that the
+disk is old. Otherwise the member is removed, added again as a learner under a new ID, and promoted
+once it has caught up. A rejoin keeps no progress record: after a crash it starts from the top.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+
+from aiohttp import web
+
+from rookfl.auth.key_rings import KeyRing
+from rookfl.etcd_supervisor.admin import EtcdAdmin, Member, MembershipError
+from rookfl.etcd_supervisor.binary import resolve_member_binary
+from rookfl.etcd_supervisor.defragmentation import EtcdSpace
+from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.etcd_supervisor.process import ExitCause, create_etcd_arguments, run_etcd
+from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
+from rookfl.node.config import CoordinatorConfig
+from rookfl.node.sessions import create_session
+
+_RETRY_INTERVAL_SECONDS = 0.2
+_MAX_RESTART_DELAY_SECONDS = 10.0
+_LOG_INTERVAL_SECONDS = 5.0
+# One panic can be transient. Data is replaced only if a restart on it fails too.
+_CORRUPT_EXIT_COUNT = 2
+
+_logger = logging.getLogger(__name__)
+
+
+class EtcdMember:
+    """Serve `routes` behind `peer_token` while `run` runs: members ask each other to start."""
+
+    def __init__(self, config: CoordinatorConfig, peer_token: KeyRing) -> None:
+        assert config.etcd_member is not None
+        self._config = config
+        self._member = config.etcd_member
+        self._binary = resolve_member_binary(self._member)
+        self._directory = MemberDirectory(config)
+        self._witness = Witness(
+            config, self._directory, self._member.client_listener.url, peer_token
+        )
+        self.space = EtcdSpace(self._member)
+        self._corrupt_exit_count = 0
+        self._is_removed = False
+        self._next_log_time = 0.0
+        self.routes = [web.post(WITNESS_PATH, self._witness.handle_exchange)]
+        # True while etcd runs as a voter that has caught up with the cluster since its start.
+        self.is_voting = False
+
+    async def run(self) -> None:
+        """Keep the member running until cancelled."""
+        async with create_session(self._config.peer_tls) as self._session:  # noqa: SIM117
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._witness.run(self._session))
+                tasks.create_task(self.space.run(self._session, self._find_peer_urls))
+                await self._supervise_etcd()
+
+    async def _supervise_etcd(self) -> None:
+        restart_delay = _RETRY_INTERVAL_SECONDS
+        while True:
+            start_time = time.monotonic()
+            try:
+                await self._record_exit(await self._run_member(await self._prepare_start()))
+            except MembershipError as error:
+                self._log_retry(f"etcd member is not started: {error}")
+                await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+                continue
+            except OSError as error:
+                _logger.error("etcd member is not started: %s", error)
+            if time.monotonic() - start_time > _MAX_RESTART_DELAY_SECONDS:
+                restart_delay = _RETRY_INTERVAL_SECONDS
+            await asyncio.sleep(restart_delay)
+            restart_delay = min(2 * restart_delay, _MAX_RESTART_DELAY_SECONDS)
+
+    async def _prepare_start(self) -> list[str]:
+        """Return etcd's arguments once a start is safe."""
+        witness = self._witness
+        peers = await self._consult_majority()
+        initial_members, is_bootstrap = self._member.members, False
+        has_data = self._directory.has_etcd_data()
+        if witness.is_disk_behind:
+            initial_members = await self._rejoin_cluster(peers, "the disk is empty or old")
+        elif self._is_removed:
+            initial_members = await self._rejoin_cluster(peers, "the member was removed")
+        elif not has_data and witness.is_bootstrap_requested:
+            # Any absent coordinator could be the only one that knows of an existing cluster.
+            absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
+            if absent_names and not witness.has_started_before:
+                raise MembershipError(f"bootstrap needs an answer from {sorted(absent_names)}")
+            witness.record_founders()
+            is_bootstrap = True
+        elif not has_data:
+            reason = "there is no etcd data (a new cluster needs --bootstrap)"
+            initial_members = await self._rejoin_cluster(peers, reason)
+        elif self._corrupt_exit_count >= _CORRUPT_EXIT_COUNT:
+            # If the other members fail too, this data may be needed for a quorum: try it again.
+            with contextlib.suppress(MembershipError):
+                initial_members = await self._rejoin_cluster(peers, "the etcd data is corrupt")
+        # Any copy of the disk from before this start must be recognized as old afterwards.
+        await witness.advance_counter()
+        await self._consult_majority(is_durable=True)
+        if witness.is_disk_behind:
+            raise MembershipError("a late answer showed that the disk is old")
+        return create_etcd_arguments(
+            self._config,
+            self._member,
+            self._directory.etcd_data_directory,
+            initial_members,
+            is_bootstrap=is_bootstrap,
+        )
+
+    async def _consult_majority(self, *, is_durable: bool = False) -> dict[str, str]:
+        peers = await self._witness.exchange_counters(self._session, is_durable=is_durable)
+        if 1 + len(peers) <= len(self._config.coordinators) // 2:
+            raise MembershipError(
+                f"no majority of coordinators; answers from {sorted(peers)} "
+                "(only those count whose [coordinators] table has this node's address)"
+            )
+        return peers
+
+    async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
+        """Replace this member by a learner with no data. Return the members' peer URLs."""
+        admin = self._create_admin(list(peers.values()))
+        try:
+            for member in await admin.list_members():
+                name = self._get_member_name(member)
+                # etcd allows one learner, so that of a dead coordinator would block every rejoin.
+                if name == self._config.name or (member.is_learner and name not in peers):
+                    await admin.remove_member(member.member_id)
+            members = await admin.add_learner(self._member.peer_listener.url)
+        except MembershipError as error:
+            raise MembershipError(f"{reason}, and the rejoin must wait: {error}") from error
+        # Peer URLs are unique, so the addition proves that a quorum has committed the removal.
+        await asyncio.to_thread(self._directory.delete_etcd_data)
+        await self._witness.mark_disk_replaced()
+        self._is_removed, self._corrupt_exit_count = False, 0
+        _logger.warning("etcd member rejoins as a learner because %s", reason)
+        return {self._get_member_name(member): member.peer_urls[0] for member in members}
+
+    async def _run_member(self, arguments: list[str]) -> ExitCause:
+        self._witness.is_counting = True
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                process = tasks.create_task(run_etcd(self._binary, arguments))
+                promotion = tasks.create_task(self._promote_member())
+                # A witness that was unreachable at the start can still show that the disk is old.
+                while not (process.done() or self._witness.is_disk_behind):
+                    await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
+                promotion.cancel()
+                process.cancel()
+        finally:
+            self._witness.is_counting = self.is_voting = False
+        return ExitCause.UNKNOWN if process.cancelled() else process.result()
+
+    async def _promote_member(self) -> None:
+        """Return once the member is a voter."""
+        local_admin = self._create_admin([self._member.client_listener.url])
+        while True:
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+            try:
+                # etcd answers only after it has applied an entry that it proposed at its start.
+                # etcd before 3.4.24 would also promote a learner that has never started.
+                status = await local_admin.get_status()
+                if not status.is_learner:
+                    await self._update_peer_url(local_admin, status.header.member_id)
+                    break
+                admin = self._create_admin(await self._find_peer_urls())
+                await admin.promote_learner(status.header.member_id)
+            except MembershipError as error:
+                self._log_retry(f"etcd member is not a voter yet: {error}")
+        self.is_voting = True
+        _logger.info("etcd member is a voter")
+
+    async def _update_peer_url(self, admin: EtcdAdmin, member_id: str) -> None:
+        """etcd keeps the old peer URL of a member that has moved with its data."""
+        peer_url = self._member.peer_listener.url
+        for member in await admin.list_members():
+            if member.member_id == member_id and member.peer_urls != [peer_url]:
+                await admin.set_peer_url(member_id, peer_url)
+                _logger.info("etcd member has moved from %s to %s", member.peer_urls, peer_url)
+
+    async def _find_peer_urls(self) -> list[str]:
+        """Return the client URLs of the members whose coordinators answer."""
+        return list((await self._witness.exchange_counters(self._session)).values())
+
+    async def _record_exit(self, cause: ExitCause) -> None:
+        if cause is ExitCause.NEWER_DATA:
+            _logger.error("%s is older than the etcd that wrote the data; upgrade it", self._binary)
+        self._is_removed = cause is ExitCause.REMOVED
+        is_corrupt = cause is ExitCause.CORRUPT_DATA
+        self._corrupt_exit_count = self._corrupt_exit_count + 1 if is_corrupt else 0
+        if cause is ExitCause.LOST_ENTRIES:
+            await self._witness.mark_disk_behind()
+
+    def _create_admin(self, urls: list[str]) -> EtcdAdmin:
+        # In a fixed order, an isolated member's outdated member list would be read every time.
+        shuffled_urls = random.sample(urls, len(urls))
+        return EtcdAdmin(self._session, shuffled_urls, self._config.node_timeout_seconds)
+
+    def _get_member_name(self, member: Member) -> str:
+        names = (name for name, url in self._member.members.items() if url in member.peer_urls)
+        return next(names, member.name or member.member_id)
+
+    def _log_retry(self, message: str) -> None:
+        if time.monotonic() >= self._next_log_time:
+            self._next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
+            _logger.info("%s", message)

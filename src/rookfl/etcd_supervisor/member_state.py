@@ -1,0 +1,74 @@
+"""What a coordinator stores beside the data of its etcd member (journal/etcd-membership.md)."""
+
+import logging
+import shutil
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.node.config import CoordinatorConfig
+from rookfl.system.durable_files import replace_file, sync_directory
+from rookfl.system.errors import ClusterError
+
+_logger = logging.getLogger(__name__)
+
+
+class MemberState(Struct, frozen=True):
+    format_version: Literal[1] = 1
+    # Increases before each start of etcd and while it runs, so it gives the age of this disk.
+    counter: int = 0
+    # Coordinator name to the highest counter that it is known to have stored.
+    witnessed: dict[str, int] = {}
+    is_bootstrap_requested: bool = False
+
+
+class MemberDirectory:
+    def __init__(self, config: CoordinatorConfig) -> None:
+        self._directory = config.data_directory / "etcd"
+        self._state_file = self._directory / "state.json"
+        self.etcd_data_directory = self._directory / "data"
+
+    def has_etcd_data(self) -> bool:
+        # etcd makes the same test to decide between a restart and a first start.
+        return any(self.etcd_data_directory.glob("member/wal/*.wal"))
+
+    def delete_etcd_data(self) -> None:
+        # A crash during the deletion must not leave a partial log that etcd would start from.
+        removed_directory = self._directory / "removed"
+        shutil.rmtree(removed_directory, ignore_errors=True)
+        if self.etcd_data_directory.exists():
+            self.etcd_data_directory.rename(removed_directory)
+            sync_directory(self._directory)
+            shutil.rmtree(removed_directory)
+
+    def read_state(self) -> MemberState:
+        try:
+            return msgspec.json.decode(self._state_file.read_bytes(), type=MemberState)
+        except FileNotFoundError:
+            return MemberState()
+        except msgspec.ValidationError as error:
+            raise ClusterError(f"{self._state_file} has an unsupported format: {error}") from error
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            # A counter of 0 is behind every witness, so the member rejoins.
+            _logger.warning("ignoring the corrupt file %s: %s", self._state_file, error)
+            return MemberState()
+
+    def write_state(self, state: MemberState) -> None:
+        if not self._directory.exists():
+            self._directory.mkdir(parents=True)
+            for parent in self._directory.parents[:2]:
+                sync_directory(parent)
+        content = msgspec.json.encode(state)
+        replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
+
+
+def request_bootstrap(config: CoordinatorConfig) -> None:
+    """Allow one start as a founding member. Has no effect on a member that has run before."""
+    if config.etcd_member is None:
+        # The systemd unit passes `--bootstrap` with an external etcd too.
+        return
+    directory = MemberDirectory(config)
+    state = directory.read_state()
+    if state.counter == 0 and not directory.has_etcd_data():
+        directory.write_state(msgspec.structs.replace(state, is_bootstrap_requested=True))

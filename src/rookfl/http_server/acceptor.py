@@ -1,0 +1,81 @@
+"""Accepts connections no faster than they can be served."""
+
+import asyncio
+import contextlib
+import select
+import socket
+import time
+from collections.abc import Callable
+
+from rookfl.http_server.handshakes import HandshakeQueue
+from rookfl.http_server.scheduler import Scheduler
+from rookfl.http_server.stream import Stream
+from rookfl.http_server.tls import TlsStream, create_tls_context
+from rookfl.node.config import ListenerConfig, TlsConfig
+from rookfl.node.listener import BACKLOG, open_listener
+from rookfl.system.retransmission import limit_retransmission_timeout
+
+_ACCEPTS_PER_TURN = 32
+# The accept queue is first in, first out. In a longer one every client would time out in a burst.
+_TLS_BACKLOG = 512
+_PAUSE_SECONDS = 0.01
+
+
+class Acceptor:
+    """Passes each connection at `address` to `add_stream`."""
+
+    def __init__(
+        self,
+        address: ListenerConfig,
+        tls: TlsConfig | None,
+        scheduler: Scheduler,
+        add_stream: Callable[[Stream], None],
+    ) -> None:
+        listener, policy = open_listener(address, tls)
+        self._listener = listener
+        self._context = create_tls_context(tls, policy) if tls and policy else None
+        self._scheduler = scheduler
+        self._add_stream = add_stream
+        self._handshakes = HandshakeQueue()
+        self._loop = asyncio.get_running_loop()
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        limit_retransmission_timeout(listener)
+        listener.setblocking(False)
+        listener.listen(_TLS_BACKLOG if tls else BACKLOG)
+        self._start_handle = self._loop.call_soon(self._start_accepting)
+
+    def close(self) -> None:
+        self._start_handle.cancel()
+        self._scheduler.requests.remove_socket(self._listener.fileno())
+        self._listener.close()
+        self._handshakes.close()
+
+    def measure_backlog_seconds(self) -> float:
+        """Return for how long handshakes or requests have been waiting without a break."""
+        # A poll ends the backlog of a queue that became idle right after a full batch.
+        self._scheduler.requests.poll_events()
+        now = time.monotonic()
+        start_times = (self._handshakes.backlogged_at, self._scheduler.requests.backlogged_at)
+        return now - min(start_time or now for start_time in start_times)
+
+    def _start_accepting(self) -> None:
+        # The listener takes turns with the requests, so that it cannot outpace them.
+        descriptor = self._listener.fileno()
+        self._scheduler.requests.add_socket(descriptor, select.EPOLLIN, self._accept_connections)
+
+    def _accept_connections(self, events: int) -> None:
+        if self._handshakes.is_full:
+            # The kernel ignores the excess at no cost. A reset would make its clients retry sooner.
+            self._scheduler.requests.remove_socket(self._listener.fileno())
+            self._start_handle = self._loop.call_later(_PAUSE_SECONDS, self._start_accepting)
+            return
+        # The event loop's own server accepts one connection per iteration, too few under load.
+        with contextlib.suppress(OSError):
+            for _ in range(_ACCEPTS_PER_TURN):
+                connection, _ = self._listener.accept()
+                connection.setblocking(False)
+                if self._context is None:
+                    self._add_stream(Stream(connection, self._scheduler))
+                else:
+                    arguments = connection, self._scheduler, self._context, self._handshakes
+                    self._add_stream(TlsStream(*arguments))

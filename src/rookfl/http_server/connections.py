@@ -1,0 +1,111 @@
+"""The open connections, and the limits on them in total and per device."""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from rookfl.http_server.stream import Stream
+from rookfl.protocol.errors import UnavailableError
+
+# Requests in progress, and separately idle connections. A device needs one of each, but a phone
+# whose address changes leaves the old ones open until they time out.
+MAX_COUNT_PER_DEVICE = 8
+# Enough for the connection pools of load balancers. Phones that connect directly exceed it.
+MAX_IDLE_COUNT = 4096
+
+
+class Connection:
+    """Belongs to the device of its latest request, since a proxy reuses it for many."""
+
+    def __init__(self, table: "ConnectionTable", stream: Stream) -> None:
+        self.stream = stream
+        self._table = table
+        self._device_id = ""
+        # The counts that include this connection.
+        self._counts: dict[str, int] | None = None
+
+    def admit_request(self, device_id: str) -> None:
+        """Count the current request against the limit of the authenticated `device_id`."""
+        self.release_device()
+        if not self._join_counts(self._table.request_counts, device_id):
+            raise UnavailableError(
+                f"the device already has {MAX_COUNT_PER_DEVICE} requests in progress, the limit"
+            )
+
+    def is_reusable(self) -> bool:
+        return self._table.idle_counts.get(self._device_id, 0) < MAX_COUNT_PER_DEVICE
+
+    def finish_request(self) -> None:
+        if self._counts is self._table.request_counts:
+            self.release_device()
+            self._join_counts(self._table.idle_counts, self._device_id)
+
+    def release_device(self) -> None:
+        if (counts := self._counts) is not None:
+            self._counts = None
+            if (count := counts.pop(self._device_id)) > 1:
+                counts[self._device_id] = count - 1
+            self._table.anonymous[self] = None
+
+    def _join_counts(self, counts: dict[str, int], device_id: str) -> bool:
+        count = counts.get(device_id, 0)
+        if count >= MAX_COUNT_PER_DEVICE:
+            return False
+        counts[device_id] = count + 1
+        self._counts, self._device_id = counts, device_id
+        self._table.anonymous.pop(self, None)
+        return True
+
+
+class ConnectionTable:
+    def __init__(self, max_count: int) -> None:
+        self.connections: set[Connection] = set()
+        # The connections that count against no device, oldest first.
+        self.anonymous: OrderedDict[Connection, None] = OrderedDict()
+        self.request_counts: dict[str, int] = {}
+        self.idle_counts: dict[str, int] = {}
+        self._max_count = max_count
+
+    def add_stream(
+        self, stream: Stream, serve: Callable[[Connection], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Run `serve` as a task, then close `stream`."""
+        if len(self.connections) >= self._max_count:
+            if not self.anonymous:
+                stream.close()
+                return
+            # Clients without a token must not lock the devices out.
+            self.anonymous.popitem(last=False)[0].stream.task.cancel()
+
+        def close_connection(task: asyncio.Task[None]) -> None:
+            connection.release_device()
+            self.anonymous.pop(connection, None)
+            self.connections.remove(connection)
+            stream.close()
+            # A task keeps its `CancelledError` until it is retrieved. The traceback refers to the
+            # task, and that cycle would keep a shard or a model until a garbage collection.
+            if task.cancelled():
+                with contextlib.suppress(asyncio.CancelledError):
+                    task.result()
+
+        connection = Connection(self, stream)
+        self.connections.add(connection)
+        self.anonymous[connection] = None
+        stream.task = asyncio.create_task(serve(connection))
+        stream.task.add_done_callback(close_connection)
+
+    def check_timeouts(self, now: float) -> None:
+        """Idle connections get their long timeout only while they are few and descriptors free."""
+        streams = [connection.stream for connection in self.connections]
+        idle_count = sum(stream.is_idle for stream in streams)
+        keeps_idle = idle_count <= MAX_IDLE_COUNT and len(streams) <= self._max_count // 2
+        for stream in streams:
+            stream.check_timeout(now, keeps_idle)
+
+    async def close(self) -> None:
+        tasks = [connection.stream.task for connection in self.connections]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)

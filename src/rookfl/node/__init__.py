@@ -1,0 +1,1 @@
+"""What aggregators and coordinators share: configuration, listeners and peer requests."""

@@ -1,0 +1,1 @@
+"""The logs, metrics and activity records of every node."""

@@ -1,0 +1,240 @@
+"""Requests between nodes. Each is one MessagePack POST, and each reply is bytes."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from typing import Protocol
+
+import aiohttp
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from rookfl.auth.key_rings import KeyRing
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.hedging import call_hedged
+from rookfl.storage.state.records import Node
+from rookfl.system.serialization.messagepack import encode_parts
+from rookfl.tensors import Buffer, IntVector, compute_digest
+
+PEER_PATH = "/v1/peer"
+HEDGE_SECONDS = 0.5
+_FETCH_BYTES_PER_SECOND = 16 * 2**20
+# A connection moves one buffer per loop iteration. With aiohttp's default size, a checkpoint takes
+# seconds on an aggregator that is busy with uploads.
+BUFFER_SIZE = 4 * 2**20
+
+_MIN_BYTES_PER_SECOND = 2**20
+
+
+class GetBlob(Struct, frozen=True, tag=True):
+    """To a coordinator, or to an aggregator for a model. Without a copy, the reply is empty."""
+
+    blob_id: BlobId
+
+
+class PutBlob(Struct, frozen=True, tag=True):
+    """To a coordinator. The reply is its instance, sent after the fsync."""
+
+    blob_id: BlobId
+    # A view is decoded without a copy.
+    content: memoryview
+
+
+class GetCheckpoint(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is empty if it has no copy."""
+
+    digest: str
+
+
+class GetReports(Struct, frozen=True, tag=True):
+    """To a holder. The reply is a digest, then its content: the checkpoint with an empty sum."""
+
+    digest: str
+
+
+class GetSlice(Struct, frozen=True, tag=True):
+    """To a holder. The reply is the int64 values `start:stop` of the checkpoint's sum."""
+
+    digest: str
+    start: int
+    stop: int
+
+
+class SumSlices(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is the sum of the `GetSlice` replies of several checkpoints."""
+
+    # By checkpoint digest: the instance of the holder to ask.
+    holders: dict[str, str]
+    start: int
+    stop: int
+
+
+class PutCheckpoint(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is its instance."""
+
+    job_id: str
+    round_id: int
+    index: int
+    epoch: int
+    sequence: int
+    digest: str
+    content: memoryview
+
+
+class GetCandidates(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply is a MessagePack map from pseudonym to stratum."""
+
+    job_id: str
+    round_id: int
+
+
+class ReadState(Struct, frozen=True, tag=True):
+    """To an aggregator: etcd has changed. This only saves it the wait for its next poll."""
+
+
+class GetActivity(Struct, frozen=True, tag=True):
+    """To any node. The reply has the monitoring records that changed after `sequence`."""
+
+    sequence: int
+
+
+class GetAttempts(Struct, frozen=True, tag=True):
+    """To a coordinator, for the archived attempts after `sequence`, or all if its ID differs."""
+
+    archive_id: str
+    sequence: int
+
+
+PeerRequest = (
+    GetBlob
+    | PutBlob
+    | GetCheckpoint
+    | GetReports
+    | GetSlice
+    | SumSlices
+    | PutCheckpoint
+    | GetCandidates
+    | ReadState
+    | GetActivity
+    | GetAttempts
+)
+
+
+class PeerTransport(Protocol):
+    async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        """Return the reply, or raise `UnavailableError`."""
+
+
+class HttpPeerTransport:
+    def __init__(
+        self, session: aiohttp.ClientSession, peer_token: KeyRing, timeout_seconds: float
+    ) -> None:
+        self._session = session
+        self._peer_token = peer_token
+        self._timeout_seconds = timeout_seconds
+
+    async def call(self, peer_url: str, request: PeerRequest) -> bytes:
+        parts = _encode_request(request)
+        size = sum(map(len, parts))
+        timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
+        # `sock_read` also limits the wait for the reply, which follows the fsync of a whole blob.
+        read_seconds = timeout_seconds if isinstance(request, PutBlob) else self._timeout_seconds
+        return await send_peer_request(
+            self._session,
+            self._peer_token,
+            peer_url + PEER_PATH,
+            parts,
+            aiohttp.ClientTimeout(sock_read=read_seconds),
+            head_timeout_seconds=timeout_seconds,
+        )
+
+
+async def send_peer_request(
+    session: aiohttp.ClientSession,
+    peer_token: KeyRing,
+    url: str,
+    body_parts: Sequence[memoryview],
+    client_timeout: aiohttp.ClientTimeout,
+    head_timeout_seconds: float | None = None,
+) -> bytes:
+    """POST `body_parts`, or GET if there are none. Raise `UnavailableError` without a 200 reply.
+
+    `head_timeout_seconds` limits the time until the head of the reply has arrived.
+    """
+    headers = {"Authorization": f"Bearer {peer_token.get_active_key()}"}
+    method, body = "GET", None
+    if body_parts:
+        method, body = "POST", _iterate_blocks(body_parts)
+        headers["Content-Length"] = str(sum(map(len, body_parts)))
+    try:
+        async with asyncio.timeout(head_timeout_seconds):
+            response = await session.request(
+                method,
+                url,
+                data=body,
+                headers=headers,
+                read_bufsize=BUFFER_SIZE,
+                timeout=client_timeout,
+            )
+        async with response:
+            content = await response.read()
+    except (aiohttp.ClientError, OSError) as error:
+        raise UnavailableError(f"{url}: {type(error).__name__} {error}") from error
+    if response.status != 200:
+        raise UnavailableError(f"{url}: {content[:200]!r}")
+    return content
+
+
+def _encode_request(request: PeerRequest) -> list[memoryview]:
+    if isinstance(request, PutBlob | PutCheckpoint):
+        return encode_parts(request)
+    return [memoryview(msgspec.msgpack.encode(request))]
+
+
+async def _iterate_blocks(parts: Sequence[memoryview]) -> AsyncIterator[memoryview]:
+    for part in parts:
+        for start in range(0, len(part), BUFFER_SIZE):
+            yield part[start : start + BUFFER_SIZE]
+
+
+async def receive_request(stream: aiohttp.StreamReader, body: memoryview) -> PeerRequest:
+    """Read the request into `body` with one copy. aiohttp's own `read` makes three."""
+    offset = 0
+    # `iter_chunks` would never end on the reader that aiohttp shares among all empty bodies.
+    while not stream.at_eof():
+        chunk, _ = await stream.readchunk()
+        body[offset : offset + len(chunk)] = chunk
+        offset += len(chunk)
+    request: PeerRequest = msgspec.msgpack.decode(body[:offset], type=PeerRequest)
+    return request
+
+
+async def fetch_content(
+    transport: PeerTransport,
+    nodes: Sequence[Node],
+    request: GetBlob | GetCheckpoint,
+    expected_size: int = 0,
+) -> bytes:
+    """Return the content from the first of `nodes` that has an intact copy."""
+    digest = request.blob_id.digest if isinstance(request, GetBlob) else request.digest
+
+    async def fetch_from(node: Node) -> bytes:
+        content = await transport.call(node.peer_url, request)
+        if await asyncio.to_thread(compute_digest, content) != digest:
+            raise UnavailableError(f"{node.name} has no intact copy of {digest}")
+        return content
+
+    return (await call_hedged(fetch_from, nodes, hedge_seconds=get_hedge_seconds(expected_size)))[0]
+
+
+def get_hedge_seconds(expected_size: int) -> float:
+    """A second copy of content that is merely large would halve the bandwidth of the first."""
+    return HEDGE_SECONDS + expected_size / _FETCH_BYTES_PER_SECOND
+
+
+def decode_slice(content: Buffer, value_count: int) -> IntVector:
+    """Return a view of the reply to `GetSlice` or `SumSlices`."""
+    if len(content) != 8 * value_count:
+        raise UnavailableError(f"a slice has {len(content)} bytes; expected {8 * value_count}")
+    return np.frombuffer(content, np.int64)

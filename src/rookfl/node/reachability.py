@@ -1,0 +1,58 @@
+"""Tells a node's network partition from the failure of one job."""
+
+import asyncio
+import contextlib
+
+from rookfl.node import peers
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import BlobId
+from rookfl.storage.state.records import Node
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+# No job has this ID, and every release answers these requests without an error.
+_PROBES: dict[str, peers.PeerRequest] = {
+    "coordinator": peers.GetBlob(BlobId("_probe", 0, "0")),
+    "aggregator": peers.GetCandidates("_probe", 0),
+}
+
+
+async def find_unreachable_peers(view: ClusterView, transport: peers.PeerTransport) -> set[str]:
+    """Return the instances that send heartbeats, but do not answer this node in time."""
+    nodes = [node for node in view.snapshot.live_nodes.values() if node != view.node]
+    unreachable = {node.instance for node in nodes}
+
+    async def probe_node(node: Node) -> None:
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(view.timeout_seconds):
+                await transport.call(node.peer_url, _PROBES[node.role])
+            unreachable.remove(node.instance)
+
+    await asyncio.gather(*map(probe_node, nodes))
+    return unreachable
+
+
+def is_leader_partitioned(
+    snapshot: Snapshot, unreachable: set[str], coordinator_count: int
+) -> bool:
+    """Return whether the leader cannot reach live nodes that a round needs."""
+    live_nodes = snapshot.live_nodes
+    coordinators = {key for key, node in live_nodes.items() if node.role == "coordinator"}
+    if len(coordinators - unreachable) <= coordinator_count // 2 < len(coordinators):
+        return True
+    groups = [live_nodes.keys() - coordinators]
+    for heads in snapshot.shard_heads.values():
+        groups += [live_nodes.keys() & head.holders for head in heads]
+    return _has_unreachable_group(groups, unreachable)
+
+
+def is_aggregator_partitioned(snapshot: Snapshot, unreachable: set[str], domain: str) -> bool:
+    """Return whether an aggregator in `domain` reaches no coordinator, or no other domain."""
+    nodes = snapshot.live_nodes.values()
+    coordinators = {node.instance for node in nodes if node.role == "coordinator"}
+    replicas = {node.instance for node in nodes if node.failure_domain != domain} - coordinators
+    return _has_unreachable_group([coordinators, replicas], unreachable)
+
+
+def _has_unreachable_group(groups: list[set[str]], unreachable: set[str]) -> bool:
+    return any(group and group <= unreachable for group in groups)

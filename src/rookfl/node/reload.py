@@ -1,0 +1,45 @@
+"""Reloading of the coordinators' addresses from a node file (journal/coordinator-changes.md)."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from rookfl.node.config import CoordinatorConfig, NodeConfig
+from rookfl.system.serialization.config_files import ConfigError, read_config
+
+_RELOAD_SECONDS = 1.0
+
+_logger = logging.getLogger(__name__)
+
+
+async def reload_addresses(config: NodeConfig, config_file: Path) -> None:
+    """Keep the addresses in `config` equal to those in `config_file`, until cancelled."""
+    last_error = None
+    while True:
+        await asyncio.sleep(_RELOAD_SECONDS)
+        try:
+            copy_addresses(await asyncio.to_thread(read_config, config_file, type(config)), config)
+            last_error = None
+        except ConfigError as error:
+            if str(error) != last_error:
+                _logger.warning("keeping the loaded addresses of the coordinators: %s", error)
+            last_error = str(error)
+
+
+def copy_addresses(source: NodeConfig, target: NodeConfig) -> None:
+    """Update the collections of `target` in place, because the node's components share them."""
+    if (source.name, source.peer_listener) != (target.name, target.peer_listener):
+        raise ConfigError("a change of name or peer_listener needs a restart")
+    if source.etcd_endpoints != target.etcd_endpoints:
+        _logger.info("etcd_endpoints is now %s", source.etcd_endpoints)
+        target.etcd_endpoints[:] = source.etcd_endpoints
+    if isinstance(source, CoordinatorConfig) and isinstance(target, CoordinatorConfig):
+        _replace_items(target.coordinators, source.coordinators)
+        if source.etcd_member and target.etcd_member:
+            _replace_items(target.etcd_member.members, source.etcd_member.members)
+
+
+def _replace_items(target: dict[str, str], source: dict[str, str]) -> None:
+    if target != source:
+        target.clear()
+        target.update(source)

@@ -1,0 +1,187 @@
+"""The connections and listeners that every node has."""
+
+import asyncio
+import contextlib
+import logging
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
+from dataclasses import dataclass
+
+import aiohttp
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from rookfl.auth.certificates import read_certificate_status
+from rookfl.auth.key_rings import KeyRing
+from rookfl.auth.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
+from rookfl.node.config import NodeConfig
+from rookfl.node.http import (
+    create_json_response,
+    create_token_middleware,
+    serve_routes,
+)
+from rookfl.node.peers import (
+    PEER_PATH,
+    HttpPeerTransport,
+    PeerRequest,
+    receive_request,
+    send_peer_request,
+)
+from rookfl.node.sessions import create_session
+from rookfl.protocol.administration import CertificateStatus, NodeCredentials
+from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.operator import Role
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.state.records import Node, create_instance
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.disk_space import DiskSpace
+from rookfl.system.serialization.config_files import ConfigError, read_secret
+from rookfl.tensors import MAX_MODEL_BYTES, Buffer
+
+logger = logging.getLogger(__name__)
+
+_DISK_POLL_SECONDS = 0.5
+# A checkpoint and Adam's state are each twice the size of the model.
+_MAX_PEER_BODY_SIZE = 3 * MAX_MODEL_BYTES
+_PEER_TIMEOUT_FACTOR = 3
+_CREDENTIALS_PATH = "/peer/credentials"
+
+
+@dataclass(frozen=True)
+class NodeRuntime:
+    config: NodeConfig
+    # The secrets of the node's role. A caller must keep the ring and not a key, which can rotate.
+    key_rings: Mapping[Secret, KeyRing]
+    view: ClusterView
+    transport: HttpPeerTransport
+    store: EtcdStore
+    session: aiohttp.ClientSession
+    certificate: CertificateStatus | None
+    disk_space: DiskSpace
+
+    @property
+    def cluster_key(self) -> bytes:
+        """Only aggregators hold it."""
+        return read_secret(self.config.secrets_directory / CLUSTER_KEY_FILE).encode()
+
+    @property
+    def peer_token(self) -> KeyRing:
+        return self.key_rings[Secret.PEER_TOKEN]
+
+    @property
+    def monitoring_token(self) -> KeyRing:
+        return self.key_rings[Secret.MONITORING_TOKEN]
+
+    def check_readiness(self) -> dict[str, str]:
+        """New work needs a ready view, disk space, and a heartbeat that says so in etcd."""
+        view, name = self.view, self.view.node.name
+        if self.store.is_out_of_space:
+            raise UnavailableError(f"{name} is not ready: etcd is out of space (NOSPACE alarm)")
+        if view.status.is_disk_low:
+            raise UnavailableError(
+                f"{name} is not ready: its disk is full up to min_free_disk_bytes"
+            )
+        view.check_readiness()
+        if view.node.instance not in view.snapshot.get_ready_nodes():
+            raise UnavailableError(f"{name} is not ready: etcd has no ready heartbeat from it")
+        return {"status": "ready"}
+
+    async def monitor_disk(self) -> None:
+        view, space = self.view, self.disk_space
+        while True:
+            try:
+                view.status.available_disk_bytes = await asyncio.to_thread(
+                    space.measure_available_bytes
+                )
+            except OSError as error:
+                logger.error("cannot measure the free space of data_directory: %s", error)
+            else:
+                is_low = view.status.available_disk_bytes < space.required_bytes
+                if is_low and not view.status.is_disk_low:
+                    logger.error(
+                        "short of disk, and taking no new work: %s has %d bytes free, and "
+                        "min_free_disk_bytes is %d",
+                        self.config.data_directory,
+                        view.status.available_disk_bytes + space.reserve_bytes,
+                        space.reserve_bytes,
+                    )
+                elif view.status.is_disk_low and not is_low:
+                    logger.info("no longer short of disk")
+                view.status.is_disk_low = is_low
+            await asyncio.sleep(_DISK_POLL_SECONDS)
+
+    async def fetch_credentials(self, node: Node) -> NodeCredentials | None:
+        """Return None if `node` does not answer."""
+        url = node.peer_url + _CREDENTIALS_PATH
+        timeout = aiohttp.ClientTimeout(self.config.node_timeout_seconds)
+        try:
+            content = await send_peer_request(self.session, self.peer_token, url, (), timeout)
+        except UnavailableError:
+            return None
+        return msgspec.json.decode(content, type=NodeCredentials)
+
+    def serve_peers(
+        self,
+        handle_peer_request: Callable[[PeerRequest], Awaitable[Buffer]],
+        routes: Iterable[web.AbstractRouteDef] = (),
+        create_buffer: Callable[[int], memoryview] = lambda size: np.empty(size, np.uint8).data,
+    ) -> contextlib.AbstractAsyncContextManager[None]:
+        async def post_peer_request(request: web.Request) -> web.Response:
+            size = request.content_length or 0
+            if size > _MAX_PEER_BODY_SIZE:
+                raise web.HTTPRequestEntityTooLarge(_MAX_PEER_BODY_SIZE, size)
+            message = await receive_request(request.content, create_buffer(size))
+            return web.Response(body=await handle_peer_request(message))
+
+        async def get_credentials(request: web.Request) -> web.Response:
+            key_ids = {secret.value: ring.get_key_ids() for secret, ring in self.key_rings.items()}
+            return create_json_response(NodeCredentials(key_ids, self.certificate))
+
+        return serve_routes(
+            self.config.peer_listener,
+            self.config.peer_tls,
+            [
+                web.post(PEER_PATH, post_peer_request),
+                web.get(_CREDENTIALS_PATH, get_credentials),
+                *routes,
+            ],
+            create_token_middleware(self.peer_token, "peer token"),
+            _MAX_PEER_BODY_SIZE,
+        )
+
+
+@contextlib.asynccontextmanager
+async def create_runtime(
+    config: NodeConfig, role: Role, failure_domain: str
+) -> AsyncIterator[NodeRuntime]:
+    key_rings = {
+        secret: load_key_ring(config.secrets_directory, secret) for secret in ROLE_SECRETS[role]
+    }
+    peer_token = key_rings[Secret.PEER_TOKEN]
+    try:
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise ConfigError(f"cannot create data_directory: {error}") from error
+    tls = config.peer_tls
+    certificate = read_certificate_status(tls.certificate_file, tls.ca_file) if tls else None
+    instance = create_instance(config.name, secrets.token_hex(8))
+    node = Node(
+        config.name, instance, role, failure_domain, config.listener.url, config.peer_listener.url
+    )
+    timeout_seconds = config.node_timeout_seconds
+    async with (
+        create_session(tls) as session,
+        create_session(config.etcd_tls or tls) as etcd_session,
+    ):
+        store = EtcdStore(etcd_session, config.etcd_endpoints, config.etcd_prefix, timeout_seconds)
+        yield NodeRuntime(
+            config,
+            key_rings,
+            ClusterView(store, node, timeout_seconds),
+            HttpPeerTransport(session, peer_token, _PEER_TIMEOUT_FACTOR * timeout_seconds),
+            store,
+            session,
+            certificate,
+            DiskSpace(config.data_directory, config.min_free_disk_bytes),
+        )

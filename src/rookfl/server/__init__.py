@@ -1,1 +1,0 @@
-"""Listeners and node start-up that aggregators and coordinators share."""

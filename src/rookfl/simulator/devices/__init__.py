@@ -1,0 +1,1 @@
+"""Simulated devices: their links, check-ins and updates."""

@@ -1,0 +1,36 @@
+"""One copy of a model version for all phones of a process."""
+
+from rookfl.protocol.device import ModelVersion
+from rookfl.protocol.encodings import decode_quantized
+from rookfl.tensors import Tensors
+
+
+class SharedModel:
+    """Every phone downloads and checks its own bytes, but does not keep its own copy of them.
+
+    The 6,000 phones of a round would otherwise hold 50 GB of an 8 MB model.
+    """
+
+    def __init__(self, version: ModelVersion) -> None:
+        self.digest = version.digest
+        self._buffer = bytearray(version.size)
+        self._filled_bytes = 0
+        self._tensors: Tensors | None = None
+
+    def deduplicate_chunk(self, offset: int, chunk: bytes) -> bytes | memoryview:
+        """Return bytes equal to `chunk`, which a phone received at `offset` of the model."""
+        end = offset + len(chunk)
+        # Filled bytes are never overwritten, because other phones hold views of them.
+        if offset <= self._filled_bytes < end <= len(self._buffer):
+            self._buffer[self._filled_bytes : end] = chunk[self._filled_bytes - offset :]
+            self._filled_bytes = end
+        # A corrupt chunk must reach the SDK's digest check, and must not reach other phones.
+        if self._buffer.startswith(chunk, offset, self._filled_bytes):
+            return memoryview(self._buffer)[offset:end]
+        return chunk
+
+    def decode_once(self, content: bytes) -> Tensors:
+        """Return the tensors of `content`, whose digest the SDK has checked."""
+        if self._tensors is None:
+            self._tensors = decode_quantized(content)
+        return self._tensors

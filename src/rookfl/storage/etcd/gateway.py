@@ -1,0 +1,182 @@
+"""The metadata store: transactions on etcd through its JSON gateway."""
+
+import asyncio
+from base64 import b64encode
+from collections.abc import Sequence
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.etcd.transactions import (
+    Entry,
+    KeyRange,
+    MetadataStore,
+    Reply,
+    Transaction,
+    get_prefix_end,
+)
+from rookfl.storage.hedging import call_hedged
+from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
+
+_ATTEMPT_COUNT = 6
+_ABSENT_KEY = "absent"
+# The gateway of etcd 3.4.16 refuses a reply above 4 MiB.
+_MAX_REPLY_SIZE = 4 * 2**20 - 4096
+# The size of a key without `etcd_prefix`, with its revisions and framing.
+_MAX_KEY_SIZE = 320
+
+
+class _KeyValue(Struct):
+    key: bytes
+    mod_revision: str
+    value: bytes = b""
+
+
+class _RangeResponse(Struct):
+    kvs: list[_KeyValue] = []
+    more: bool = False
+
+
+class _Response(Struct):
+    response_range: _RangeResponse = msgspec.field(default_factory=_RangeResponse)
+
+
+class _Header(Struct):
+    cluster_id: str
+    member_id: str
+    revision: str
+
+
+class _TransactionResponse(Struct):
+    header: _Header
+    responses: list[_Response]
+    succeeded: bool = False
+
+
+class EtcdStore(MetadataStore):
+    """Uses no lease or watch, which are unreliable in old etcd releases."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        endpoints: Sequence[str],
+        prefix: str,
+        timeout_seconds: float,
+    ) -> None:
+        # From a write that etcd's NOSPACE alarm refused until one succeeds. Reads still work.
+        self.is_out_of_space = False
+        self._session = session
+        self._endpoints = endpoints
+        self._prefix = prefix
+        self._timeout_seconds = timeout_seconds
+        self._preferred_index = 0
+        # A node of format 2 may have stored values that exceed `KeyRange.max_value_size`.
+        self._has_oversized_values = False
+
+    async def run_transaction(self, transaction: Transaction) -> Reply:
+        body = self._encode_transaction(transaction)
+        attempt_count = max(_ATTEMPT_COUNT, len(self._endpoints))
+        indices = [(self._preferred_index + i) % len(self._endpoints) for i in range(attempt_count)]
+        try:
+            async with asyncio.timeout(self._timeout_seconds):
+                # A member silently drops a proposal that it forwarded to a dead Raft leader.
+                [(index, content), *_] = await call_hedged(
+                    lambda index: self._post_request(index, "txn", body),
+                    indices,
+                    hedge_seconds=self._timeout_seconds / attempt_count,
+                )
+        except TimeoutError:
+            raise UnavailableError(f"etcd gave no answer in {self._timeout_seconds} s") from None
+        if transaction.puts:
+            self.is_out_of_space = False
+        self._preferred_index = index
+        response = msgspec.json.decode(content, type=_TransactionResponse)
+        header, ranges, items = response.header, transaction.read_ranges, []
+        for key_range, first in zip(ranges, response.responses[-len(ranges) :], strict=True):
+            page = first.response_range
+            items += page.kvs
+            while page.more:
+                remainder = key_range._replace(start=self._decode_key(page.kvs[-1].key) + "\0")
+                page = await self._read_page(index, remainder, header.revision)
+                items += page.kvs
+        self._has_oversized_values = False
+        entries = [Entry(self._decode_key(i.key), i.value, int(i.mod_revision)) for i in items]
+        origin = f"{header.cluster_id}/{header.member_id}"
+        return Reply(entries, int(header.revision), response.succeeded, origin)
+
+    async def _read_page(self, index: int, key_range: KeyRange, revision: str) -> _RangeResponse:
+        """Continue a transaction's read. The values at its revision cannot be stale or change."""
+        # It is not a transaction: a compacted revision inside one makes the members diverge.
+        request = self._encode_read(key_range, 1) | {"revision": revision, "serializable": True}
+        try:
+            async with asyncio.timeout(self._timeout_seconds):
+                _, content = await self._post_request(index, "range", msgspec.json.encode(request))
+        except TimeoutError:
+            raise UnavailableError(f"etcd sent no page in {self._timeout_seconds} s") from None
+        return msgspec.json.decode(content, type=_RangeResponse)
+
+    async def _post_request(self, index: int, method: str, body: bytes) -> tuple[int, bytes]:
+        # The list may have been reloaded since `index` was chosen.
+        endpoint = self._endpoints[index % len(self._endpoints)]
+        try:
+            async with self._session.post(f"{endpoint}/v3/kv/{method}", data=body) as response:
+                content = await response.read()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd at {endpoint}: {error}") from error
+        if response.status != 200:
+            self.is_out_of_space |= b"database space exceeded" in content
+            self._has_oversized_values |= b"received message larger than max" in content
+            raise UnavailableError(f"etcd at {endpoint}: {content[:200]!r}")
+        return index, content
+
+    def _encode_transaction(self, transaction: Transaction) -> bytes:
+        comparisons = [
+            {"key": self._encode_key(key), "target": "VERSION", "version": 0}
+            if value is None
+            else {"key": self._encode_key(key), "target": "VALUE", "value": value}
+            for key, value in transaction.expected.items()
+        ]
+        deletes = [
+            {"request_delete_range": self._encode_range(prefix, get_prefix_end(prefix))}
+            for prefix in transaction.delete_prefixes
+        ] + [
+            {"request_delete_range": {"key": self._encode_key(key)}}
+            for key in transaction.delete_keys
+        ]
+        puts = [
+            {"request_put": {"key": self._encode_key(key), "value": value}}
+            for key, value in transaction.puts.items()
+        ]
+        # The delete sends even a pure read through the Raft log. etcd's ReadIndex path returns
+        # stale values after a pause or a leader change in releases before 3.4.42, 3.5.28 and 3.6.9.
+        ranges = transaction.read_ranges
+        read = [
+            {"request_delete_range": {"key": self._encode_key(_ABSENT_KEY)}},
+            *({"request_range": self._encode_read(item, len(ranges))} for item in ranges),
+        ]
+        return msgspec.json.encode(
+            {"compare": comparisons, "success": [*deletes, *puts, *read], "failure": read}
+        )
+
+    def _encode_key(self, key: str) -> str:
+        return b64encode(f"{self._prefix}{key}".encode()).decode()
+
+    def _decode_key(self, key: bytes) -> str:
+        return key.decode().removeprefix(self._prefix)
+
+    def _encode_range(self, start: str, end: str) -> dict[str, object]:
+        return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
+
+    def _encode_read(self, key_range: KeyRange, range_count: int) -> dict[str, object]:
+        """Limit the range to its share of a reply that has `range_count` ranges."""
+        value_size = key_range.max_value_size
+        if value_size and self._has_oversized_values:
+            value_size = MAX_TRANSACTION_SIZE
+        entry_size = len(self._prefix.encode()) + _MAX_KEY_SIZE + value_size
+        return self._encode_range(key_range.start, key_range.end) | {
+            "limit": max(1, _MAX_REPLY_SIZE // range_count // entry_size),
+            "min_mod_revision": key_range.min_revision,
+            "keys_only": not value_size,
+        }

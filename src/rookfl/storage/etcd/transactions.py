@@ -1,0 +1,89 @@
+"""The interface of the metadata store."""
+
+import abc
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from rookfl.storage.state.records import (
+    MAX_TRANSACTION_SIZE,
+    OversizedRecordError,
+    get_max_value_size,
+)
+
+
+class KeyRange(NamedTuple):
+    """The keys in [`start`, `end`) that were last written at `min_revision` or later."""
+
+    start: str
+    end: str
+    # It determines the number of keys in one reply. With 0, no values are read.
+    max_value_size: int
+    min_revision: int = 0
+
+
+@dataclass(frozen=True)
+class Transaction:
+    """Writes that apply only if every key has its `expected` value (None: absent), then a read.
+
+    A transaction may be applied late or more than once, so a write that is not idempotent must
+    change an expected value to one that the key never had. The read shows the outcome.
+    """
+
+    # A prefix, or ranges.
+    read_keys: str | Sequence[KeyRange]
+    expected: Mapping[str, bytes | None] = field(default_factory=dict)
+    puts: Mapping[str, bytes] = field(default_factory=dict)
+    delete_prefixes: Sequence[str] = ()
+    delete_keys: Sequence[str] = ()
+
+    @property
+    def read_ranges(self) -> Sequence[KeyRange]:
+        if isinstance(prefix := self.read_keys, str):
+            return [KeyRange(prefix, get_prefix_end(prefix), get_max_value_size(prefix))]
+        return prefix
+
+    def check_size(self) -> None:
+        """etcd's own refusal would look like an outage, and stop the node's heartbeats."""
+        for key, value in self.puts.items():
+            if len(value) > (limit := get_max_value_size(key)):
+                raise OversizedRecordError(f"{key} has {len(value)} bytes; the limit is {limit}")
+        size = sum(len(value or b"") for value in (*self.expected.values(), *self.puts.values()))
+        if size > MAX_TRANSACTION_SIZE:
+            message = f"the transaction has {size} bytes; the limit is {MAX_TRANSACTION_SIZE}"
+            raise OversizedRecordError(message)
+
+
+class Entry(NamedTuple):
+    key: str
+    value: bytes
+    # Of the transaction that last wrote the key.
+    revision: int
+
+
+class Reply(NamedTuple):
+    """All entries of a transaction's ranges at `revision`, by range and then by key."""
+
+    entries: list[Entry]
+    revision: int
+    # Whether every expected value matched.
+    is_applied: bool
+    # Identifies the etcd cluster and member. Revisions of different origins are not comparable.
+    origin: str = ""
+
+
+class MetadataStore(abc.ABC):
+    @abc.abstractmethod
+    async def run_transaction(self, transaction: Transaction) -> Reply:
+        """`UnavailableError` means an unknown outcome."""
+
+    async def transact(self, transaction: Transaction) -> dict[str, bytes]:
+        """Like `run_transaction`, but return only the values by key."""
+        return {key: value for key, value, _ in (await self.run_transaction(transaction)).entries}
+
+    async def read_value(self, key: str) -> bytes | None:
+        return (await self.transact(Transaction(key))).get(key)
+
+
+def get_prefix_end(prefix: str) -> str:
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)

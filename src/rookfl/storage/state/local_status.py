@@ -1,0 +1,51 @@
+"""What a node reports about itself in its heartbeats."""
+
+import heapq
+from dataclasses import dataclass, field
+
+from rookfl.core.config import FORMAT_VERSION
+from rookfl.storage.state.records import Heartbeat
+
+# Every node reads every heartbeat, so its size must not grow with the number of jobs.
+_MAX_LISTED_JOB_COUNT = 64
+_MAX_FAILURE_COUNT = 16
+
+
+@dataclass(slots=True)
+class LocalStatus:
+    """The node's components set these fields. `Heartbeat` describes most of them."""
+
+    accepts_work: bool = False
+    # The node then gets no new work. It still leads and runs the commands that free space.
+    is_disk_low: bool = False
+    available_disk_bytes: int | None = None
+    jobs_with_candidates: list[str] = field(default_factory=list)
+    thinned_until: dict[str, float] = field(default_factory=dict)
+    job_failures: dict[str, str] = field(default_factory=dict)
+    min_quorum: int = 1
+    upload_url: str | None = None
+    cluster_key_id: str | None = None
+    _candidate_offset: int = 0
+
+    def create_heartbeat(self, instance: str, cluster_time: float, is_ready: bool) -> Heartbeat:
+        """Successive heartbeats list successive parts of a long `jobs_with_candidates`."""
+        self._candidate_offset += _MAX_LISTED_JOB_COUNT
+        if self._candidate_offset >= len(self.jobs_with_candidates):
+            self._candidate_offset = 0
+        job_ids = self.jobs_with_candidates[self._candidate_offset :][:_MAX_LISTED_JOB_COUNT]
+        thinned = (item for item in self.thinned_until.items() if item[1] > cluster_time)
+        return Heartbeat(
+            instance=instance,
+            cluster_time=cluster_time,
+            is_ready=is_ready and not self.is_disk_low,
+            jobs_with_candidates=job_ids,
+            thinned_until=dict(
+                heapq.nlargest(_MAX_LISTED_JOB_COUNT, thinned, lambda item: item[1])
+            ),
+            upload_url=self.upload_url,
+            format_version=FORMAT_VERSION,
+            job_failures=dict(list(self.job_failures.items())[-_MAX_FAILURE_COUNT:]),
+            available_disk_bytes=self.available_disk_bytes,
+            min_quorum=self.min_quorum,
+            cluster_key_id=self.cluster_key_id,
+        )

@@ -1,0 +1,215 @@
+"""One consistent read of the cluster's state."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import lru_cache
+from typing import TypeVar, cast
+
+from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
+from rookfl.core.records.outliers import merge_outlier_counts
+from rookfl.core.records.rounds import Progress
+from rookfl.core.rounds.blocking import format_reason
+from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.operator import Role
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Heartbeat, Job, Leader, Node, ShardHead
+
+Record = TypeVar("Record")
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    # The stored bytes by key, for use as the expected values of a transaction.
+    values: Mapping[str, bytes] = field(default_factory=dict)
+    leader: Leader = field(default_factory=Leader)
+    nodes: Mapping[str, Node] = field(default_factory=dict)
+    heartbeats: Mapping[str, Heartbeat] = field(default_factory=dict)
+    jobs: Mapping[str, Job] = field(default_factory=dict)
+    # The heads of each job's active round, in order of index.
+    shard_heads: Mapping[str, list[ShardHead]] = field(default_factory=dict)
+    # The nodes whose heartbeat has changed recently, by instance.
+    live_nodes: Mapping[str, Node] = field(default_factory=dict)
+    # By job ID: why this node cannot decode the job's records. Such a job is not in `jobs`.
+    unreadable_jobs: Mapping[str, str] = field(default_factory=dict)
+    # The jobs whose record or shard heads differ from those of the previous snapshot.
+    changed_job_ids: Sequence[str] = ()
+
+    @property
+    def format_version(self) -> int:
+        """The highest format that every registered node has. A dead node may return."""
+        versions = (heartbeat.format_version for heartbeat in self.heartbeats.values())
+        return min(versions, default=MIN_NODE_FORMAT_VERSION)
+
+    @property
+    def min_quorum(self) -> int:
+        """The highest of any coordinator, so that no election or crash lowers it."""
+        return max((heartbeat.min_quorum for heartbeat in self.heartbeats.values()), default=1)
+
+    def get_ready_nodes(self, role: Role | None = None) -> dict[str, Node]:
+        """Return the live nodes that accept work, by instance. `role` filters them."""
+        return {
+            instance: node
+            for instance, node in self.live_nodes.items()
+            if role in (None, node.role) and self.heartbeats[node.name].is_ready
+        }
+
+    def get_job(self, job_id: str) -> Job:
+        """Return a job that an earlier snapshot had. A retry learns why it is absent."""
+        if (job := self.jobs.get(job_id)) is None:
+            raise UnavailableError(f"job {job_id!r} was deleted or cannot be decoded")
+        return job
+
+    def get_job_aggregators(self, job_id: str) -> dict[str, Node]:
+        """Return the ready aggregators that accept shards of this job, by instance."""
+        return {
+            instance: node
+            for instance, node in self.get_ready_nodes("aggregator").items()
+            if job_id not in self.heartbeats[node.name].job_failures
+        }
+
+    def get_job_failures(self, job_id: str) -> dict[str, str]:
+        """Return the job's errors on the other ready aggregators, by node name."""
+        return {
+            node.name: reason
+            for node in self.get_ready_nodes("aggregator").values()
+            if (reason := self.heartbeats[node.name].job_failures.get(job_id))
+        }
+
+    def get_available_disk_bytes(self) -> dict[str, int]:
+        """Return what each live coordinator has reported, by name."""
+        return {
+            node.name: size
+            for node in self.live_nodes.values()
+            if node.role == "coordinator"
+            and (size := self.heartbeats[node.name].available_disk_bytes) is not None
+        }
+
+    def get_cluster_key_id(self) -> str | None:
+        """Return None unless every registered aggregator has reported the same ID."""
+        names = (name for name, node in self.nodes.items() if node.role == "aggregator")
+        key_ids = {self.heartbeats[name].cluster_key_id for name in names}
+        return key_ids.pop() if len(key_ids) == 1 else None
+
+    def get_progress(self, job_id: str) -> Progress:
+        heads = self.shard_heads.get(job_id, [])
+        return Progress(
+            update_count=sum(head.update_count for head in heads),
+            abort_count=sum(head.abort_count for head in heads),
+            outlier_counts=merge_outlier_counts(c for head in heads for c in head.outlier_counts),
+        )
+
+    def get_stratum_update_counts(self, job_id: str) -> Counter[str]:
+        """Return the committed updates of the active round, over all shards."""
+        update_counts: Counter[str] = Counter()
+        for head in self.shard_heads[job_id]:
+            update_counts.update(head.stratum_update_counts)
+        return update_counts
+
+    def get_holders(self, head: ShardHead) -> list[Node]:
+        """Return the holders of the checkpoint that have not restarted, live ones first."""
+        holders = [node for node in self.nodes.values() if node.instance in head.holders]
+        return sorted(holders, key=lambda node: node.instance not in self.live_nodes)
+
+    def get_coordinators(self) -> list[Node]:
+        """Return every registered coordinator, ready ones first."""
+        ready_nodes = self.get_ready_nodes("coordinator")
+        coordinators = [node for node in self.nodes.values() if node.role == "coordinator"]
+        return sorted(coordinators, key=lambda node: node.instance not in ready_nodes)
+
+    def get_model_sources(self, aggregator: Node) -> list[Node]:
+        """Return the nodes that `aggregator` asks for a model, in order.
+
+        Only the first aggregator of each failure domain starts with a coordinator, and the domains
+        use different ones. A relay has a lower name than its client, so requests form no cycle.
+        """
+        aggregators = [aggregator, *self.get_ready_nodes("aggregator").values()]
+        domain = aggregator.failure_domain
+        relay = min((n for n in aggregators if n.failure_domain == domain), key=lambda n: n.name)
+        sources = self.get_coordinators()
+        if ready_count := len(self.get_ready_nodes("coordinator")):
+            domain_index = sorted({node.failure_domain for node in aggregators}).index(domain)
+            sources.insert(0, sources.pop(domain_index % ready_count))
+        return sources if relay == aggregator else [relay, *sources]
+
+    def get_expected(self, *keys: str) -> dict[str, bytes | None]:
+        return {key: self.values.get(key) for key in keys}
+
+
+def decode_snapshot(values: Mapping[str, bytes]) -> Snapshot:
+    """Decode the values under `STATE_PREFIX`. `live_nodes` is left empty."""
+    return update_snapshot(Snapshot(), values)
+
+
+def update_snapshot(previous: Snapshot, changes: Mapping[str, bytes | None]) -> Snapshot:
+    """Decode only `changes`, in which None is a deleted key. `live_nodes` is left empty."""
+
+    def decode_changes(prefix: str, record_type: type[Record]) -> dict[str, Record | None]:
+        return {
+            key.removeprefix(prefix): None if value is None else _decode_record(value, record_type)
+            for key, value in changes.items()
+            if key.startswith(prefix)
+        }
+
+    values = _merge_changes(previous.values, changes)
+    job_prefixes = records.JOB_PREFIX, records.SHARD_PREFIX
+    job_ids = sorted({key.split("/")[2] for key in changes if key.startswith(job_prefixes)})
+    jobs: dict[str, Job | None] = dict.fromkeys(job_ids)
+    heads: dict[str, list[ShardHead] | None] = dict.fromkeys(job_ids)
+    errors: dict[str, str | None] = dict.fromkeys(job_ids)
+    for job_id in job_ids:
+        if (key := records.JOB_PREFIX + job_id) in values:
+            try:
+                job = None if key in changes else previous.jobs.get(job_id)
+                job = job or _decode_record(values[key], Job)
+                jobs[job_id], heads[job_id] = job, _decode_heads(values, job_id, job) or None
+            except Exception as error:
+                errors[job_id] = format_reason(f"its records cannot be decoded: {error!r}")
+    return Snapshot(
+        values=values,
+        leader=decode_changes(records.LEADER_KEY, Leader).get("", previous.leader) or Leader(),
+        nodes=_merge_changes(previous.nodes, decode_changes(records.NODE_PREFIX, Node)),
+        heartbeats=_merge_changes(
+            previous.heartbeats, decode_changes(records.HEARTBEAT_PREFIX, Heartbeat)
+        ),
+        jobs=_merge_changes(previous.jobs, jobs),
+        shard_heads=_merge_changes(previous.shard_heads, heads),
+        unreadable_jobs=_merge_changes(previous.unreadable_jobs, errors),
+        changed_job_ids=job_ids,
+    )
+
+
+def _decode_heads(values: Mapping[str, bytes], job_id: str, job: Job) -> list[ShardHead]:
+    """Also check the invariants on which every reader of a job relies."""
+    if job.job_id != job_id or not job.recent_versions:
+        raise ValueError("job_id differs from the key, or recent_versions is empty")
+    indices = range(job.active_round.shard_count if job.active_round else 0)
+    keys = (records.format_shard_key(job_id, index) for index in indices)
+    return [_decode_record(values[key], ShardHead) for key in keys]
+
+
+def _merge_changes(
+    items: Mapping[str, Record], changes: Mapping[str, Record | None]
+) -> Mapping[str, Record]:
+    """Return `items` with `changes`, in order of key. Without changes, snapshots share `items`."""
+    merged, has_new_key = None, False
+    for key, item in changes.items():
+        if items.get(key) is item:
+            continue
+        if merged is None:
+            merged = dict(items)
+        if item is None:
+            del merged[key]
+        else:
+            has_new_key |= key not in merged
+            merged[key] = item
+    if merged is None:
+        return items
+    return {key: merged[key] for key in sorted(merged)} if has_new_key else merged
+
+
+def _decode_record(content: bytes, record_type: type[Record]) -> Record:
+    return cast(Record, _decode_cached_record(content, cast(type, record_type)))
+
+
+_decode_cached_record = lru_cache(maxsize=256)(records.decode_record)

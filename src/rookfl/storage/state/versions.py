@@ -1,0 +1,94 @@
+"""A job's version records: recent ones in etcd, and earlier ones in blobs of one page each."""
+
+from collections.abc import Awaitable, Callable, Iterable
+
+import msgspec
+
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage.blobs import PAGES_VERSION, BlobId
+from rookfl.storage.etcd.transactions import MetadataStore, Transaction
+from rookfl.storage.state import records
+from rookfl.storage.state.records import Job
+from rookfl.system.serialization.unknown_fields import Fields, convert_fields, export_fields
+
+# The keys of one page of versions differ only in this many final digits.
+_PAGE_DIGIT_COUNT = 2
+PAGE_SIZE: int = 10**_PAGE_DIGIT_COUNT
+
+
+class VersionIndex:
+    """Methods raise `UnavailableError` if the job has been deleted since `job` was read."""
+
+    def __init__(
+        self, store: MetadataStore, read_blob: Callable[[BlobId], Awaitable[bytes]]
+    ) -> None:
+        self._store = store
+        self._read_blob = read_blob
+
+    async def read_version(self, job: Job, version: int) -> VersionRecord:
+        if not 0 <= version <= job.latest.version:
+            raise RefusalError(
+                ErrorCode.NOT_FOUND,
+                f"job {job.job_id!r} has no version {version}; the latest is {job.latest.version}",
+            )
+        if version >= job.recent_versions[0].version:
+            return job.recent_versions[version - job.recent_versions[0].version]
+        page_index, offset = divmod(version, PAGE_SIZE)
+        key = records.format_version_key(job.job_id, version)
+        if found := await self._read_unpaged_versions(job, page_index, key):
+            return found[0]
+        return convert_fields((await self._read_page_blob(job, page_index))[offset], VersionRecord)
+
+    async def read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
+        prefix = format_page_prefix(job.job_id, page_index)
+        versions = await self._read_unpaged_versions(job, page_index, prefix) or [
+            convert_fields(fields, VersionRecord)
+            for fields in await self._read_page_blob(job, page_index)
+        ]
+        # An interrupted restore can leave records of later versions.
+        return [record for record in versions if record.version <= job.latest.version]
+
+    async def read_all_versions(
+        self, job: Job, first_version: int = 0, max_count: int | None = None
+    ) -> list[VersionRecord]:
+        numbers = range(first_version, job.latest.version + 1)[:max_count]
+        return [
+            record
+            for page_index in range(numbers.start // PAGE_SIZE, (numbers.stop - 1) // PAGE_SIZE + 1)
+            for record in await self.read_page(job, page_index)
+            if record.version in numbers
+        ]
+
+    async def read_page_id(self, job: Job, page_index: int) -> BlobId:
+        key = format_page_key(job.job_id, page_index)
+        if (digest := await self._store.read_value(key)) is None:
+            raise UnavailableError(f"job {job.job_id!r} has no page {page_index} of versions")
+        return job.create_blob_id(PAGES_VERSION, records.decode_record(digest, str))
+
+    async def _read_unpaged_versions(
+        self, job: Job, page_index: int, prefix: str
+    ) -> list[VersionRecord]:
+        """Return no record if the page has left etcd, which `job` may be too old to show."""
+        if page_index < job.version_page_count:
+            return []
+        contents = (await self._store.transact(Transaction(prefix))).values()
+        return [records.decode_record(content, VersionRecord) for content in contents]
+
+    async def _read_page_blob(self, job: Job, page_index: int) -> list[Fields]:
+        content = await self._read_blob(await self.read_page_id(job, page_index))
+        return msgspec.json.decode(content, type=list[Fields])
+
+
+def encode_page(versions: Iterable[VersionRecord]) -> bytes:
+    return msgspec.json.encode([export_fields(record) for record in versions])
+
+
+def format_page_prefix(job_id: str, page_index: int) -> str:
+    """Return the common prefix of the keys of the page's versions."""
+    return records.format_version_key(job_id, PAGE_SIZE * page_index)[:-_PAGE_DIGIT_COUNT]
+
+
+def format_page_key(job_id: str, page_index: int) -> str:
+    """This key holds the digest of the page's blob."""
+    return f"{records.format_version_prefix(job_id)}pages/{page_index:014}"

@@ -1,0 +1,173 @@
+"""A node's connection to the cluster's state: heartbeats, linearizable reads and fenced writes."""
+
+import asyncio
+import dataclasses
+import logging
+import time
+from collections.abc import Callable, Mapping, Sequence
+
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage.etcd.transactions import MetadataStore, Transaction
+from rookfl.storage.state import records
+from rookfl.storage.state.events import SnapshotEvents
+from rookfl.storage.state.liveness import ClusterClock, FailureDetector
+from rookfl.storage.state.local_status import LocalStatus
+from rookfl.storage.state.records import Job, Node, encode_record
+from rookfl.storage.state.replica import Changes, StateReplica
+from rookfl.storage.state.snapshot import Snapshot, update_snapshot
+from rookfl.system.notifications import wait_for_event
+
+logger = logging.getLogger(__name__)
+
+_RETRY_SECONDS = 0.05
+_MAX_POLL_SECONDS = 0.25
+
+
+class ClusterView:
+    """Runs one transaction at a time, so `snapshot` never moves backward."""
+
+    def __init__(
+        self,
+        store: MetadataStore,
+        node: Node,
+        timeout_seconds: float,
+        get_unix_time: Callable[[], float] = time.time,
+    ) -> None:
+        self.node = node
+        self.timeout_seconds = timeout_seconds
+        self.poll_seconds = min(_MAX_POLL_SECONDS, timeout_seconds / 8)
+        self.snapshot = Snapshot()
+        self.events = SnapshotEvents()
+        self.status = LocalStatus()
+        self.clock = ClusterClock(asyncio.get_running_loop().time)
+        # Only for the times that operators read. No decision uses it.
+        self.get_unix_time = get_unix_time
+        self.store = store
+
+        self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
+        self._replica = StateReplica(store)
+        self._lock = asyncio.Lock()
+        # Commits queue here, so that a heartbeat waits for at most one of them.
+        self._commit_lock = asyncio.Lock()
+        self._read_requested = asyncio.Event()
+        self._started_count = 0
+        self._snapshot_number = 0
+        self._error: UnavailableError | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        return self._error is None and self._snapshot_number > 0
+
+    @property
+    def is_ready(self) -> bool:
+        return (
+            self.status.accepts_work and self.is_connected and self._detector.has_classified_all()
+        )
+
+    async def run(self) -> None:
+        while True:
+            self._read_requested.clear()
+            try:
+                await self._run_transaction(Transaction((), puts=self._create_heartbeat()))
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS)
+                continue
+            await wait_for_event(self._read_requested, self.poll_seconds)
+
+    def request_read(self) -> None:
+        self._read_requested.set()
+
+    def check_connection(self) -> None:
+        """Raise `UnavailableError` unless the last transaction succeeded."""
+        if not self.is_connected:
+            raise UnavailableError(f"{self.node.name} cannot reach an etcd majority")
+
+    def check_readiness(self) -> None:
+        """Raise `UnavailableError` with the cause unless `is_ready`."""
+        self.check_connection()
+        if not self.is_ready:
+            raise UnavailableError(f"{self.node.name} is catching up or accepts no work")
+
+    async def read(self) -> Snapshot:
+        """Return a snapshot from a transaction that starts after this call. Callers share it."""
+        started_count = self._started_count
+        self.request_read()
+        while self._snapshot_number <= started_count:
+            self.check_connection()
+            await self.events.changed.wait()
+        return self.snapshot
+
+    async def read_job(self, job_id: str) -> Job:
+        """Return the job, linearizably."""
+        snapshot = await self.read()
+        if reason := snapshot.unreadable_jobs.get(job_id):
+            raise UnavailableError(f"job {job_id!r} is blocked on {self.node.name}: {reason}")
+        if (job := snapshot.jobs.get(job_id)) is None:
+            raise RefusalError(ErrorCode.UNKNOWN_JOB, f"there is no job {job_id!r}")
+        return job
+
+    async def get_job(self, job_id: str) -> Job:
+        """Return the job from the last snapshot, which may be stale."""
+        return self.snapshot.jobs.get(job_id) or await self.read_job(job_id)
+
+    async def commit(
+        self,
+        expected: Mapping[str, bytes | None],
+        puts: Mapping[str, object],
+        delete_prefixes: Sequence[str] = (),
+        delete_keys: Sequence[str] = (),
+    ) -> Snapshot:
+        """Run a `Transaction`, and return the snapshot that shows its outcome."""
+        encoded = {key: encode_record(record) for key, record in puts.items()}
+        async with self._commit_lock:
+            return await self._run_transaction(
+                Transaction((), expected, encoded, delete_prefixes, delete_keys)
+            )
+
+    async def _run_transaction(self, writes: Transaction) -> Snapshot:
+        async with self._lock:
+            self._started_count += 1
+            try:
+                changes = await self._replica.run_transaction(writes, self.snapshot)
+            except UnavailableError as error:
+                if self._error is None:
+                    logger.warning("lost the connection to etcd: %s", error)
+                    self.events.publish_disconnection()
+                self._error = error
+                self.events.changed.notify()
+                raise
+            self._adopt_changes(changes)
+            return self.snapshot
+
+    def _create_heartbeat(self) -> dict[str, bytes]:
+        # Before the first read the cluster time is unknown, and writing it would overwrite this
+        # node's last heartbeat, which may hold the highest time. After an error, a node whose
+        # requests reach etcd but whose replies are lost must not look alive.
+        if not self.is_connected:
+            return {}
+        node = self.node
+        heartbeat = self.status.create_heartbeat(
+            node.instance, self.clock.get_time(), self.is_ready
+        )
+        puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
+        if self.snapshot.nodes.get(node.name) != node:
+            puts[records.NODE_PREFIX + node.name] = node
+        return {key: encode_record(record) for key, record in puts.items()}
+
+    def _adopt_changes(self, changes: Changes) -> None:
+        if self._error is not None:
+            logger.info("connected to etcd")
+            self._error = None
+        previous = self.snapshot
+        snapshot = update_snapshot(previous, changes)
+        for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
+            logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
+        self.clock.observe_heartbeats(snapshot.heartbeats.values())
+        self._detector.observe_heartbeats(snapshot.heartbeats, asyncio.get_running_loop().time())
+        live_instances = self._detector.get_live_instances()
+        live_nodes = {
+            n.instance: n for n in snapshot.nodes.values() if n.instance in live_instances
+        }
+        self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
+        self._snapshot_number = self._started_count
+        self.events.publish_snapshot(previous, self.snapshot)

@@ -1,0 +1,1 @@
+"""Files, sockets and serialization, with no knowledge of federated training."""

@@ -1,0 +1,1 @@
+"""The set-up of Numba and of its cache."""

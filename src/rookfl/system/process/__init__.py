@@ -1,0 +1,1 @@
+"""Child processes, and the limits and settings of this process."""

@@ -1,0 +1,1 @@
+"""Configuration files, JSON input and MessagePack records."""

@@ -1,0 +1,1 @@
+"""An independent float64 recomputation of published versions."""

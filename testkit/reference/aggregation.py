@@ -1,0 +1,277 @@
+"""An independent float64 implementation of the declared aggregation rule.
+
+It shares no arithmetic with `rookfl.core`, and never reads a stored sum or optimizer state. It
+keeps its own optimizer state from version 0, so a server that loses its state fails the check.
+"""
+
+import fnmatch
+import math
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import numpy as np
+import safetensors.numpy
+
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
+from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
+from testkit.reference.optimizers import compute_reference_step
+from testkit.reference.outliers import check_verdict, compute_reference_unit_scale
+
+_FLOAT32_EPSILON = 2.0**-23
+# Optimizer state may be stored in float32. Each rounding changes a step by 2**-24 of the largest
+# step, and the moment decay rates bound the total over all rounds to a few such errors.
+_STEP_TOLERANCE = 2.0**-20
+# The server may sum the squares of a delta in any order.
+_SCALE_TOLERANCE = 1e-9
+_CHUNK_LENGTH = 2**16
+_STATISTIC_PATTERNS = ("*running_mean", "*running_var")
+
+
+@dataclass(frozen=True)
+class SentUpdate:
+    """What a phone sent. `create_delta` returns the flat float32 delta."""
+
+    example_count: int
+    create_delta: Callable[[], np.ndarray]
+
+
+@dataclass(frozen=True)
+class Noise:
+    """What a private round adds to the sum, and the values that replace the realized weights."""
+
+    values: np.ndarray
+    total_weight: int
+    effective_update_count: float
+
+
+@dataclass(frozen=True)
+class Comparison:
+    """Both ratios are the largest per-parameter difference, in units of the tolerance."""
+
+    error_ratio: float
+    # The difference that leaving out the round's least influential update would make.
+    sensitivity_ratio: float
+    rule_errors: list[str]
+
+    @property
+    def is_verified(self) -> bool:
+        return self.error_ratio <= 1 < self.sensitivity_ratio and not self.rule_errors
+
+
+def decode_flat_model(content: bytes) -> np.ndarray:
+    tensors = safetensors.numpy.load(content)
+    return np.concatenate([tensors[name].ravel() for name in sorted(tensors)], dtype=np.float64)
+
+
+def _compute_norm(delta: np.ndarray) -> float:
+    return math.sqrt(np.einsum("i,i->", delta, delta, dtype=np.float64))
+
+
+def _map_in_threads(function: Callable, items: Sequence) -> list:
+    with ThreadPoolExecutor(len(items)) as executor:
+        return list(executor.map(function, items))
+
+
+class ReferenceModel:
+    """Follows one job. Call `compare_version` for versions 1, 2, ... in order."""
+
+    def __init__(
+        self,
+        config: JobConfig,
+        initial_model: bytes,
+        batch_count: int = 1,
+        map_batches: Callable[[Callable, Sequence], list] = _map_in_threads,
+    ) -> None:
+        self._config = config
+        self._batch_count = batch_count
+        self._map_batches = map_batches
+        self._spans, stop = {}, 0
+        for name, tensor in sorted(safetensors.numpy.load(initial_model).items()):
+            self._spans[name] = slice(stop, stop := stop + tensor.size)
+        self.restore_model(initial_model)
+
+    def restore_model(self, model: bytes) -> None:
+        """Continue from `model` with an empty optimizer state, as after a rollback."""
+        self._set_parent(model)
+        self._moments, self._step_count = {}, 0
+
+    def set_config(self, config: JobConfig) -> None:
+        if type(config.optimizer) is not type(self._config.optimizer):
+            self._moments, self._step_count = {}, 0
+        self._config = config
+
+    def compare_version(
+        self,
+        manifest: Manifest,
+        model: bytes,
+        sent_updates: Mapping[str, SentUpdate],
+        noise: Noise | None = None,
+    ) -> Comparison:
+        """Recompute `model` from `sent_updates`, which maps update ID to what the phone sent."""
+        plan, entries = manifest.plan, manifest.updates
+        batches = [entries[index :: self._batch_count] for index in range(self._batch_count)]
+        results = self._map_batches(
+            lambda batch: self._sum_updates(plan, batch, sent_updates), batches
+        )
+        total = sum(partial_sum for partial_sum, _ in results)
+        total_weight = sum(entry.weight for entry in entries)
+        count = total_weight**2 / sum(entry.weight**2 for entry in entries)
+        if noise:
+            total = np.where(self._is_float, total + noise.values, 0)
+            total_weight, count = noise.total_weight, noise.effective_update_count
+        factors = 1 if noise else self._get_factors(plan)
+        unit_scale = compute_reference_unit_scale(manifest)
+        mean = total / (total_weight * unit_scale) / factors
+        norms = [entry.norm * entry.scale / unit_scale for entry in entries]
+        mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
+        metrics = {name: summary.mean for name, summary in manifest.evaluation.items()}
+        statistics = (count, mean_norm, metrics)
+        step, moments = self._compute_step(mean, statistics)
+
+        served = decode_flat_model(model)
+        expected = self._parent + step
+        tolerance = _FLOAT32_EPSILON * np.abs(expected) + _STEP_TOLERANCE * np.abs(step).max()
+        error_ratio = float(
+            np.max(np.abs(served - expected) / tolerance, where=self._is_float, initial=0)
+        )
+        is_frozen = self._is_float & ~self._get_trainable_mask()
+        has_frozen_changes = np.any(served != self._parent, where=is_frozen)
+        if has_frozen_changes or not self._has_expected_integers(model, mean):
+            error_ratio = math.inf
+
+        smallest = min(entries, key=lambda entry: entry.weight * entry.norm * entry.scale)
+        contribution, _ = self._sum_updates(plan, [smallest], sent_updates)
+        remaining_weight = total_weight if noise else max(1, total_weight - smallest.weight)
+        step_without_smallest, _ = self._compute_step(
+            (total - contribution) / (remaining_weight * unit_scale) / factors, statistics
+        )
+
+        rule_errors = [error for _, errors in results for error in errors]
+        check_entry = self._create_verdict_check(plan)
+        for outlier in manifest.outliers:
+            delta = sent_updates[outlier.update_id].create_delta() * self._get_factors(plan)
+            rule_errors += check_entry(outlier, delta, _compute_norm(delta))
+
+        self._set_parent(model)
+        self._moments = moments
+        self._step_count += 1
+        return Comparison(
+            error_ratio=error_ratio,
+            sensitivity_ratio=float(np.max(np.abs(step - step_without_smallest) / tolerance)),
+            rule_errors=rule_errors,
+        )
+
+    def _get_trainable_mask(self) -> np.ndarray:
+        """Return True for the float parameters outside of `privacy.frozen_tensors`."""
+        is_trainable = self._is_float.copy()
+        for pattern in self._config.privacy.frozen_tensors if self._config.privacy else ():
+            for name in self._spans:
+                if fnmatch.fnmatchcase(name, pattern):
+                    is_trainable[self._spans[name]] = False
+        return is_trainable
+
+    def _get_factors(self, plan: RoundPlan) -> np.ndarray:
+        """A private job's factors follow from its configuration, whatever `plan` declares."""
+        if self._config.privacy:
+            return self._get_trainable_mask().astype(np.float32)
+        factors = np.ones(self._parent.size, np.float32)
+        for name, factor in plan.tensor_scales.items():
+            if not (factor <= 1 and math.frexp(factor)[0] == 0.5):
+                raise ValueError(
+                    f"tensor {name!r} has scale {factor}; expected a power of two <= 1"
+                )
+            factors[self._spans[name]] = factor
+        return factors
+
+    def _create_verdict_check(self, plan: RoundPlan) -> Callable[..., list[str]]:
+        """Return a function of an entry, its scaled delta and its norm. It skips frozen values."""
+        factors = self._get_factors(plan)
+        indices = slice(None) if factors.all() else factors != 0
+        rule, base = plan.outlier_rule, self._parent[indices] * factors[indices]
+        return lambda entry, delta, norm: check_verdict(rule, entry, delta[indices], norm, base)
+
+    def _set_parent(self, model: bytes) -> None:
+        self._tensors = dict(sorted(safetensors.numpy.load(model).items()))
+        self._parent = decode_flat_model(model)
+        self._is_float = np.concatenate(
+            [np.full(tensor.size, tensor.dtype.kind == "f") for tensor in self._tensors.values()]
+        )
+
+    def _has_expected_integers(self, model: bytes, mean: np.ndarray) -> bool:
+        """An integer or boolean tensor keeps its dtype and adds the rounded mean, saturating."""
+        served = safetensors.numpy.load(model)
+        for name, parent in self._tensors.items():
+            if parent.dtype.kind == "f":
+                continue
+            is_boolean = parent.dtype.kind == "b"
+            minimum = 0 if is_boolean else np.iinfo(parent.dtype).min
+            maximum = 1 if is_boolean else np.iinfo(parent.dtype).max
+            expected = [
+                min(max(int(value) + round(float(change)), minimum), maximum)
+                for value, change in zip(parent.ravel(), mean[self._spans[name]], strict=True)
+            ]
+            if (served[name].dtype, served[name].ravel().tolist()) != (parent.dtype, expected):
+                return False
+        return True
+
+    def _sum_updates(
+        self,
+        plan: RoundPlan,
+        entries: Sequence[UpdateEntry],
+        sent_updates: Mapping[str, SentUpdate],
+    ) -> tuple[np.ndarray, list[str]]:
+        """Return the sum of `weight * rint(delta * scale)`, and entries that break the rule."""
+        total = np.zeros_like(self._parent)
+        factors = self._get_factors(plan)
+        check_entry = self._create_verdict_check(plan)
+        errors = []
+        for entry in entries:
+            sent = sent_updates[entry.update_id]
+            delta = sent.create_delta()
+            if plan.tensor_scales or self._config.privacy:
+                delta = delta * factors
+            norm = _compute_norm(delta)
+            ratio = plan.clip_norm / norm
+            scale = plan.unit_scale * (ratio if plan.is_normalized else min(1.0, ratio))
+            errors += check_entry(entry, delta, norm)
+            example_count = min(sent.example_count, self._config.max_example_count)
+            weight = _compute_correction_weight(plan, entry) * example_count
+            if entry.weight != weight or weight <= 0:
+                errors.append(f"{entry.update_id} has weight {entry.weight}; expected {weight}")
+            if not math.isclose(entry.scale, scale, rel_tol=_SCALE_TOLERANCE):
+                errors.append(f"{entry.update_id} has scale {entry.scale}; expected {scale}")
+            # A last-bit difference in the scale flips a rounding, which Adam amplifies by up to
+            # learning_rate / epsilon, so the sum uses the declared scale that was just checked.
+            for start in range(0, len(delta), _CHUNK_LENGTH):
+                span = slice(start, start + _CHUNK_LENGTH)
+                total[span] += weight * np.rint(delta[span].astype(np.float64) * entry.scale)
+        return total, errors
+
+    def _compute_step(self, mean: np.ndarray, statistics: tuple) -> tuple[np.ndarray, dict]:
+        """Return the change to the float tensors, and the next moments."""
+        shapes, is_optimized = {}, self._get_trainable_mask()
+        averaged_patterns = *_STATISTIC_PATTERNS, *self._config.averaged_tensors
+        for name, tensor in self._tensors.items():
+            if any(fnmatch.fnmatchcase(name, item) for item in averaged_patterns):
+                is_optimized[self._spans[name]] = False
+            elif tensor.dtype.kind == "f" and is_optimized[self._spans[name]].all():
+                shapes[name] = tensor.shape
+        step = np.where(self._is_float, mean, 0)
+        step[is_optimized], moments = compute_reference_step(
+            self._config.optimizer,
+            shapes,
+            self._parent[is_optimized],
+            self._moments,
+            mean[is_optimized],
+            self._step_count + 1,
+            *statistics,
+        )
+        return np.where(self._get_trainable_mask(), step, 0), moments
+
+
+def _compute_correction_weight(plan: RoundPlan, entry: UpdateEntry) -> int:
+    stratum = plan.strata[entry.stratum]
+    arrival_class = sum(entry.arrival_seconds > bound for bound in plan.arrival_bounds)
+    weight = stratum.correction_weight * plan.arrival_factors[arrival_class]
+    return min(max(round(weight / stratum.mean_arrival_factor), 1), MAX_CORRECTION_WEIGHT)
