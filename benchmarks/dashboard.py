@@ -15,7 +15,6 @@ import psutil
 import typer
 from msgspec import structs
 
-from rookfl.coordinator import transitions
 from rookfl.coordinator.dashboard.archive import ARCHIVE_FILE, AttemptArchive, AttemptRecord
 from rookfl.coordinator.dashboard.archiver import AttemptArchiver
 from rookfl.coordinator.dashboard.history import VersionHistory
@@ -26,6 +25,8 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records import manifest as manifests
 from rookfl.core.records.evaluation import MetricMean, MetricSummary
 from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.rounds import transitions
+from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.node.monitoring.activity import Attempt, RequestCounts, StratumCounts
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply
@@ -133,9 +134,9 @@ async def measure_page(directory, versions, job_count):
         values[records.JOB_PREFIX + job_id] = structs.replace(
             job, job_id=job_id, recent_versions=versions[-4:], ended_rounds=rounds
         )
-    node = records.Node("coordinator-0", "coordinator-0:0", "coordinator", "", "", "")
+    node = Node("coordinator-0", "coordinator-0:0", "coordinator", "", "", "")
     values[records.NODE_PREFIX + node.name] = node
-    values[records.HEARTBEAT_PREFIX + node.name] = records.Heartbeat(
+    values[records.HEARTBEAT_PREFIX + node.name] = Heartbeat(
         node.instance, 0.0, True, [], available_disk_bytes=10**12
     )
     view = ClusterView(ReadOnlyStore(values), node, timeout_seconds=600)

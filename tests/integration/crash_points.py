@@ -15,8 +15,8 @@ from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.state import records
 from rookfl.storage.state.view import ClusterView
 
 METHOD_STEPS = {
@@ -34,10 +34,10 @@ CRASH_POINTS = [f"{side}_{step}" for step in STEPS for side in ("before", "after
 
 def get_commit_step(view, expected, puts, *arguments):
     for record in puts.values():
-        if isinstance(record, records.Job):
+        if isinstance(record, Job):
             phase = record.active_round.phase if record.active_round else "published"
             return f"commit_{phase}"
-        if isinstance(record, records.ShardHead):
+        if isinstance(record, ShardHead):
             return "commit_drained_shard" if record.is_drained else "commit_shard"
     return "commit_other"
 

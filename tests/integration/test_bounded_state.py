@@ -11,16 +11,19 @@ from msgspec import structs
 
 from rookfl.client import OperatorClient
 from rookfl.cluster.local import LocalCluster
-from rookfl.coordinator import transitions
 from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.config import MAX_COHORT_SIZE, MAX_SHARD_COUNT, JobConfig
 from rookfl.core.devices.selection import select_cohort
 from rookfl.core.records.manifest import LearningState, VersionRecord
 from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.rounds import transitions
 from rookfl.core.rounds.blocking import format_reason
+from rookfl.core.rounds.jobs import Invitation
+from rookfl.core.rounds.nodes import Node
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
+from rookfl.storage.state.records import format_head_key
 from testkit.jobs import Job, create_config, encode_values
 from testkit.releases import create_release_prefix
 from tests.integration.test_isolation import check_job_publishes, connect_store
@@ -88,9 +91,9 @@ async def test_largest_round_opens_and_is_read(cluster):
     candidates = {n.to_bytes(16): strata[n % len(strata)] for n in range(MAX_COHORT_SIZE)}
     cohort = select_cohort(candidates, MAX_COHORT_SIZE)
     counts = Counter(cohort.decode_members().values())
-    invitation = records.Invitation(cohort, create_plan(config, LearningState(1.0), counts))
+    invitation = Invitation(cohort, create_plan(config, LearningState(1.0), counts))
     instances = (f"{index:080}" for index in range(500))
-    nodes = {name: records.Node(name, name, "aggregator", name[-1], "", "") for name in instances}
+    nodes = {name: Node(name, name, "aggregator", name[-1], "", "") for name in instances}
     opened, heads = transitions.open_round(job, job.selecting_round, MAX_COHORT_SIZE, nodes, 0)
     key = records.JOB_PREFIX + job_id
     opening = {key: opened, records.format_invitation_key(job_id, 1): invitation}
@@ -99,8 +102,11 @@ async def test_largest_round_opens_and_is_read(cluster):
         writer, reader = Reader(store), Reader(store)
         for puts in (
             {key: job},
-            opening | {head.key: head for head in heads},
-            *({h.key: structs.replace(h, stratum_update_counts=dict(counts))} for h in heads),
+            opening | {format_head_key(head): head for head in heads},
+            *(
+                {format_head_key(h): structs.replace(h, stratum_update_counts=dict(counts))}
+                for h in heads
+            ),
         ):
             encoded = {name: records.encode_record(record) for name, record in puts.items()}
             await writer.commit(expected=writer.snapshot.get_expected(key), puts=encoded)

@@ -7,6 +7,7 @@ import signal
 
 from playwright.async_api import expect
 
+from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.jobs import Job, create_config
@@ -105,10 +106,10 @@ async def test_page_keeps_its_job_and_shows_the_problems_of_other_jobs_and_nodes
     for name in cluster.aggregator_names:
         await asyncio.to_thread(cluster.stop_node, name, signal.SIGKILL)
         cluster.start_node(name)
-    node = records.Node("old", "old:1", "aggregator", "domain-0", *2 * cluster.device_urls[:1])
+    node = Node("old", "old:1", "aggregator", "domain-0", *2 * cluster.device_urls[:1])
     puts = {
         records.NODE_PREFIX + node.name: node,
-        records.HEARTBEAT_PREFIX + node.name: records.Heartbeat(node.instance, 0.0, False, []),
+        records.HEARTBEAT_PREFIX + node.name: Heartbeat(node.instance, 0.0, False, []),
     }
     async with connect_store(cluster) as store:
         encoded = {key: records.encode_record(value) for key, value in puts.items()}

@@ -2,9 +2,9 @@
 
 import aiohttp
 
-from rookfl.coordinator.transitions import create_job
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds.transitions import create_job
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records

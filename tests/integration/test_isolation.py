@@ -8,6 +8,7 @@ import aiohttp
 import msgspec
 
 from rookfl.coordinator.dashboard.routes import CONTENT_PATH
+from rookfl.core.rounds.jobs import ShardHead
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
@@ -125,7 +126,7 @@ async def test_two_failure_domains_survive_the_loss_of_either(create_cluster, tr
         return await asyncio.gather(*(d.upload_values(*UPDATE) for d in devices[start : start + 3]))
 
     def has_two_copies(values):
-        heads = [records.decode_record(value, records.ShardHead) for value in values.values()]
+        heads = [records.decode_record(value, ShardHead) for value in values.values()]
         return all(len(head.holders) == 2 for head in heads)
 
     receipts = await upload_updates(0)

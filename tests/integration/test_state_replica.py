@@ -5,6 +5,7 @@ import secrets
 
 import pytest
 
+from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.etcd.transactions import MetadataStore, Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.replica import StateReplica
@@ -38,8 +39,8 @@ async def store(cluster):
 
 
 def create_registration(instance, format_version):
-    node = records.Node("node", instance, "aggregator", "", "", "")
-    heartbeat = records.Heartbeat(instance, 0.0, False, [], format_version=format_version)
+    node = Node("node", instance, "aggregator", "", "", "")
+    heartbeat = Heartbeat(instance, 0.0, False, [], format_version=format_version)
     puts = {records.NODE_PREFIX + "node": node, records.HEARTBEAT_PREFIX + "node": heartbeat}
     return {key: records.encode_record(record) for key, record in puts.items()}
 

@@ -21,9 +21,10 @@ from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.local import LOG_FILE, LocalCluster
 from rookfl.cluster.node_files import NODE_FILE, NodeAddress, write_cluster_files
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.rounds import Phase
 from rookfl.protocol.errors import ProtocolError
-from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.blobs import BlobStore
 from rookfl.system.serialization.config_files import read_table
 from testkit.network import Network
 

@@ -13,10 +13,10 @@ from rookfl.aggregator.service import Aggregator
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.auth.key_rings import KeyRing
 from rookfl.coordinator.service import Coordinator
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.rounds.nodes import Node, create_instance
 from rookfl.protocol.errors import ProtocolError, UnavailableError
-from rookfl.storage.blobs import BlobId
 from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply
-from rookfl.storage.state import records
 from rookfl.storage.state.view import ClusterView
 from tests.state_machine.virtual_loop import Process
 
@@ -168,9 +168,9 @@ class Environment:
             raise errors[0]
 
     async def _run_host(self, host):
-        instance = records.create_instance(host.name, str(next(self._instance_numbers)))
+        instance = create_instance(host.name, str(next(self._instance_numbers)))
         domain = FAILURE_DOMAINS.get(host.name, host.name)
-        node = records.Node(host.name, instance, host.role, domain, host.name, host.name)
+        node = Node(host.name, instance, host.role, domain, host.name, host.name)
         connection = Connection(self, host.name)
         host.view = view = ClusterView(
             connection, node, NODE_TIMEOUT_SECONDS, asyncio.get_running_loop().time

@@ -9,11 +9,11 @@ import msgspec
 import numpy as np
 
 from rookfl.core.config import JobConfig
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.rounds import NEXT_PHASES, Phase
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.errors import ErrorCode, UnavailableError
-from rookfl.storage.blobs import BlobId
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import decode_snapshot
 from rookfl.tensors import decode_tensors

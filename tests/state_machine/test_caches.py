@@ -17,9 +17,9 @@ def test_old_versions_are_evicted_and_still_served():
             await host.view.events.changed.wait()
         for task in tasks:
             task.cancel()
-        resources = host.service.check_ins._resources._get_cache(JOB_ID)
-        assert resources.load_model.cache_info().currsize <= 2
-        assert resources.load_round.cache_info().currsize <= 1
+        caches = host.service.check_ins._caches._get_cache(JOB_ID)
+        assert caches.load_model.cache_info().currsize <= 2
+        assert caches.load_round.cache_info().currsize <= 1
         digest = host.view.snapshot.jobs[JOB_ID].recent_versions[0].model_digest
         model = await environment.send(
             host.name,

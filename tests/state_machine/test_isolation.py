@@ -11,8 +11,8 @@ from rookfl.aggregator.caches import _Cache
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import decode_snapshot
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID, Device, History
@@ -116,11 +116,11 @@ def test_retries_back_off_and_keep_the_sealed_round():
 @pytest.mark.parametrize("role", ["coordinator", "aggregator"])
 def test_leader_that_reaches_no_peer_of_a_role_resigns(role):
     async def check_cluster(environment):
-        leader_name = records.get_node_name(get_snapshot(environment).leader.instance)
+        leader_name = get_node_name(get_snapshot(environment).leader.instance)
         environment.blocked_links |= {(leader_name, h.name) for h in environment.get_hosts(role)}
         async with run_jobs(environment, JOB_ID), asyncio.timeout(40):
             await wait_for_versions(environment, JOB_ID, 1)
-        assert records.get_node_name(get_snapshot(environment).leader.instance) != leader_name
+        assert get_node_name(get_snapshot(environment).leader.instance) != leader_name
 
     run_scenario(check_cluster)
 

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from rookfl.core.records.identifiers import BlobId
 from rookfl.node import peers
-from rookfl.storage.blobs import BlobId
 from rookfl.tensors import compute_digest
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID
@@ -51,7 +51,7 @@ def test_new_model_is_fetched_before_a_device_asks_for_it():
         aggregator = environment.hosts["aggregator-1"]
         await environment.hosts["coordinator-0"].service.commands.roll_back(JOB_ID, "key", 0)
         await asyncio.sleep(1)
-        assert aggregator.service.models._resources._get_cache(JOB_ID).load_model.cache_contains(
+        assert aggregator.service.models._caches._get_cache(JOB_ID).load_model.cache_contains(
             JOB_ID, aggregator.view.snapshot.jobs[JOB_ID].latest
         )
 

@@ -9,11 +9,11 @@ import pytest
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import reduction
 from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node import peers
 from rookfl.node.peers import PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state.records import get_node_name
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection, Environment
 from tests.state_machine.schedule import DEVICE_COUNT, create_job

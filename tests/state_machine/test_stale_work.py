@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from rookfl.aggregator.uploads.handler import Upload
+from rookfl.core.records.identifiers import BlobId
 from rookfl.protocol.device import CheckIn
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.blobs import BlobId
 from rookfl.tensors import encode_tensors
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History, SlowBody
 from tests.state_machine.environment import ETCD

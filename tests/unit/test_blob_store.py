@@ -1,6 +1,7 @@
 import pytest
 
-from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.core.records.identifiers import BlobId
+from rookfl.storage.blobs import BlobStore
 from rookfl.tensors import compute_digest
 
 

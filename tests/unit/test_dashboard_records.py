@@ -10,9 +10,9 @@ from rookfl.coordinator.dashboard.events import find_changes
 from rookfl.coordinator.dashboard.page import PageQuery
 from rookfl.coordinator.dashboard.routes import parse_page_query
 from rookfl.coordinator.dashboard.strata import list_strata
+from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.node.monitoring.activity import Activity, Attempt, Event, RequestCounts, StratumCounts
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.state.records import Heartbeat, Node
 from rookfl.storage.state.snapshot import Snapshot
 
 COUNTS = st.dictionaries(st.sampled_from("abc"), st.integers(1, 9))

@@ -6,11 +6,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import structs
 
-from rookfl.coordinator import transitions
 from rookfl.core.config import FORMAT_VERSION, AdamConfig, JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.records.rounds import Phase, advance_round
+from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 from rookfl.protocol.job_config import change_job_config, convert_job_config
 from rookfl.storage.state.records import decode_job, encode_record

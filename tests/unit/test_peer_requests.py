@@ -8,9 +8,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.auth.key_rings import KeyRing
+from rookfl.core.records.identifiers import BlobId
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.blobs import BlobId
 
 
 @given(st.binary(max_size=300), st.integers(0, 2**40))

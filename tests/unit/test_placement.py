@@ -6,8 +6,9 @@ from types import SimpleNamespace
 import pytest
 
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.core.rounds.jobs import ShardHead
+from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.state.events import SnapshotEvents
-from rookfl.storage.state.records import Heartbeat, Node, ShardHead
 from rookfl.storage.state.snapshot import Snapshot
 
 

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from rookfl.cluster.backup import write_backup
-from rookfl.coordinator import transitions
 from rookfl.coordinator.api.administration import _create_restored_job
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.protocol.administration import JobBackup, Restore

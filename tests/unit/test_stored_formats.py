@@ -8,10 +8,11 @@ import msgspec
 import numpy as np
 import pytest
 
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.versions.publication import Publication
 from rookfl.core.versions.verification import verify_version
-from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state import records
 from rookfl.tensors import count_parameters, decode_tensors, get_schema
 from tests.unit.builders import publish_updates

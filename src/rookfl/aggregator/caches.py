@@ -13,13 +13,13 @@ from rookfl.auth.key_rings import KeyRing, derive_key
 from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.config import JobConfig
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.core.rounds.jobs import Invitation, Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model
 from rookfl.node.peers import GetBlob, PeerTransport, fetch_content
 from rookfl.protocol.encodings import encode_model_copy, find_exact_tensors
-from rookfl.storage.blobs import BlobId
 from rookfl.storage.state.invitations import read_invitation
-from rookfl.storage.state.records import Invitation, Job
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
 

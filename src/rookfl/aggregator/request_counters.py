@@ -6,6 +6,7 @@ They are plain integers, because a Prometheus counter takes a lock and a label l
 import re
 from collections import defaultdict
 
+from rookfl.core.rounds.jobs import Job
 from rookfl.node.monitoring.activity import (
     MAX_ATTEMPT_COUNT,
     Activity,
@@ -16,7 +17,6 @@ from rookfl.node.monitoring.activity import (
     list_expired_attempts,
 )
 from rookfl.protocol import device
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.view import ClusterView
 
 _UPDATE_PATH_PATTERN = re.compile(

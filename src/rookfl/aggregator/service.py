@@ -33,16 +33,16 @@ class Aggregator:
         buffers: UploadBuffers,
         task_group: asyncio.TaskGroup,
     ) -> None:
-        resources = JobCaches(view, transport, cluster_key, ticket_keys)
+        caches = JobCaches(view, transport, cluster_key, ticket_keys)
         self.view = view
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
-        self._prefetcher = ModelPrefetcher(view, resources, task_group)
-        self.shards = ShardManager(view, transport, resources, self._checkpoints, task_group)
+        self._prefetcher = ModelPrefetcher(view, caches, task_group)
+        self.shards = ShardManager(view, transport, caches, self._checkpoints, task_group)
         self.counters = RequestCounters(view)
-        self.models = ModelService(view, resources)
-        self.check_ins = CheckInService(view, resources, self.models)
-        self.updates = UpdateService(view, resources, self.shards, buffers)
+        self.models = ModelService(view, caches)
+        self.check_ins = CheckInService(view, caches, self.models)
+        self.updates = UpdateService(view, caches, self.shards, buffers)
 
     async def handle_peer_request(self, request: peers.PeerRequest) -> Buffer:
         match request:

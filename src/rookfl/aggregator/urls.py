@@ -1,8 +1,8 @@
 """The URLs that devices should use for an update, and those that they should avoid."""
 
 from rookfl.auth.tickets import Ticket
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol import device
-from rookfl.storage.state.records import get_node_name
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 

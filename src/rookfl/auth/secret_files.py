@@ -5,7 +5,7 @@ from enum import StrEnum
 from pathlib import Path
 
 from rookfl.auth.key_rings import FileKeyRing, KeyRing, derive_key
-from rookfl.protocol.operator import Role
+from rookfl.core.records.identifiers import Role
 from rookfl.system.serialization.config_files import read_secret
 
 # Keys the pseudonyms, slots and shards of every job, so it never rotates.

@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.core.records.identifiers import BlobId
+from rookfl.storage.blobs import BlobStore
 
 
 class DirectoryArchive:

@@ -13,14 +13,16 @@ import msgspec
 from msgspec import Struct, structs
 
 from rookfl.client.operator import OperatorClient
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, apply_policy, prune_models
 from rookfl.core.versions.publication import derive_rollback
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import JobStatus
-from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.state.records import Job, decode_job, encode_record
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.storage.state.versions import PAGE_SIZE, encode_page
 from rookfl.system.errors import ClusterError
 from rookfl.system.file_lock import lock_file

@@ -13,9 +13,9 @@ from rookfl.auth.secret_files import (
     Secret,
     load_key_ring,
 )
+from rookfl.core.records.identifiers import Role
 from rookfl.core.settings.base import Settings
 from rookfl.node.config import AggregatorConfig, CoordinatorConfig, NodeConfig, NodeName
-from rookfl.protocol.operator import Role
 from rookfl.system.errors import ClusterError
 from rookfl.system.private_files import write_private_file
 from rookfl.system.serialization.config_files import read_config, read_secret

@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 
 from rookfl.cluster.backup import BackupFile, write_backup
 from rookfl.cluster.local import choose_loopback_address, find_free_ports
+from rookfl.core.records.identifiers import BlobId
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.etcd_supervisor.process import run_etcd
@@ -18,7 +19,7 @@ from rookfl.node.config import CoordinatorConfig, EtcdMemberConfig, format_url
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.blobs import BlobStore
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records

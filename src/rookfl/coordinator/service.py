@@ -14,12 +14,12 @@ from rookfl.coordinator.leader.term import LeaderTerm
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.coordinator.replication.recovery import BlobRecovery
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.rounds.nodes import Leader
 from rookfl.node import peers
 from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Leader
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)

@@ -10,10 +10,10 @@ import numpy as np
 from msgspec import Struct
 
 from rookfl.auth.key_rings import KeyRing
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.rounds.nodes import Node
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.blobs import BlobId
 from rookfl.storage.hedging import call_hedged
-from rookfl.storage.state.records import Node
 from rookfl.system.serialization.messagepack import encode_parts
 from rookfl.tensors import Buffer, IntVector, compute_digest
 

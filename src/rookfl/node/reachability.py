@@ -3,10 +3,10 @@
 import asyncio
 import contextlib
 
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.rounds.nodes import Node
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.blobs import BlobId
-from rookfl.storage.state.records import Node
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 

@@ -15,6 +15,8 @@ from aiohttp import web
 from rookfl.auth.certificates import read_certificate_status
 from rookfl.auth.key_rings import KeyRing
 from rookfl.auth.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
+from rookfl.core.records.identifiers import Role
+from rookfl.core.rounds.nodes import Node, create_instance
 from rookfl.node.config import NodeConfig
 from rookfl.node.http import (
     create_json_response,
@@ -31,9 +33,7 @@ from rookfl.node.peers import (
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import CertificateStatus, NodeCredentials
 from rookfl.protocol.errors import UnavailableError
-from rookfl.protocol.operator import Role
 from rookfl.storage.etcd.gateway import EtcdStore
-from rookfl.storage.state.records import Node, create_instance
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.disk_space import DiskSpace
 from rookfl.system.serialization.config_files import ConfigError, read_secret

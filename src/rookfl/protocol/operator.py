@@ -2,11 +2,12 @@
 
 import re
 from datetime import UTC, datetime
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from rookfl.core.config import JobConfig
+from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.records.rounds import Phase, Progress, Round
@@ -41,9 +42,6 @@ DEFAULT_LIST_COUNT = 20
 MAX_LIST_COUNT = 1000
 # Operators are warned of a lower `DiskForecast.seconds_until_full`.
 DISK_WARNING_SECONDS = 30 * 86_400
-
-Role = Literal["coordinator", "aggregator"]
-JobState = Literal["running", "blocked", "paused", "stopped", "finished"]
 
 
 class Rollback(Settings, frozen=True):

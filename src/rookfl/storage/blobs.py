@@ -9,8 +9,7 @@ import zlib
 from collections.abc import Collection
 from pathlib import Path
 
-from msgspec import Struct
-
+from rookfl.core.records.identifiers import BlobId
 from rookfl.system.disk_space import DiskSpace
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.tensors import Buffer, compute_digest
@@ -23,16 +22,6 @@ COMPRESSED_SUFFIX = ".gz"
 
 _PROGRESS_FILE = "progress"
 _STAT_BLOCK_SIZE = 512
-
-
-class BlobId(Struct, frozen=True):
-    """The version in the path lets a coordinator delete unpublished blobs without any timer."""
-
-    job_id: str
-    version: int
-    digest: str
-    # That of the job. It selects the directory of a write; a read looks in every generation.
-    generation: int = 0
 
 
 class BlobStore:

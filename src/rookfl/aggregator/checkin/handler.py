@@ -13,6 +13,7 @@ from rookfl.core.devices import selection
 from rookfl.core.devices.load_shedding import SLOT_STRIDE, get_retained_slots
 from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Round, is_accepting_updates
+from rookfl.core.rounds.jobs import Job
 from rookfl.protocol import device
 from rookfl.protocol.device import (
     Assignment,
@@ -23,7 +24,6 @@ from rookfl.protocol.device import (
     RetryWindow,
 )
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -39,9 +39,9 @@ _MIN_THINNED_RATE = 50
 
 
 class CheckInService:
-    def __init__(self, view: ClusterView, resources: JobCaches, models: ModelService) -> None:
+    def __init__(self, view: ClusterView, caches: JobCaches, models: ModelService) -> None:
         self._view = view
-        self._resources = resources
+        self._caches = caches
         self._models = models
         self._hold_limit = create_hold_limit()
         self._pools: dict[str, CandidatePool] = {}
@@ -83,7 +83,7 @@ class CheckInService:
         if job is None or job.is_finished or request.highest_version > job.latest.version:
             return None
         self._check_in_counts[job_id] += 1
-        job_key = self._resources.get_job_key(job)
+        job_key = self._caches.get_job_key(job)
         if round_ := job.active_round:
             round_id, context = self._rounds.get(job_id, (None, None))
             if context is None or round_id != round_.round_id:
@@ -107,7 +107,7 @@ class CheckInService:
             return assignment
 
         job = self._view.snapshot.get_job(job_id)
-        job_key = self._resources.get_job_key(job)
+        job_key = self._caches.get_job_key(job)
         last_slot, _ = self._get_slots(job, job_key, device_id)
         delay_seconds = self._get_candidate_delay(job, job_key, device_id, last_slot)
         if (pool := self._pools.get(job_id)) and delay_seconds is not None:
@@ -132,9 +132,9 @@ class CheckInService:
         round_ = self._get_open_round(job)
         if round_ is None or round_.round_id == request.completed_round_id:
             return None
-        context = await self._resources.load_round(job.job_id, round_.round_id)
+        context = await self._caches.load_round(job.job_id, round_.round_id)
         self._rounds[job.job_id] = round_.round_id, context
-        job_key = self._resources.get_job_key(job)
+        job_key = self._caches.get_job_key(job)
         pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
         stratum = context.members.get(pseudonym)
         if stratum is None:
@@ -161,7 +161,7 @@ class CheckInService:
         return Assignment(
             job_id=job.job_id,
             round_id=round_.round_id,
-            ticket=sign_ticket(self._resources.get_ticket_keys(job), ticket),
+            ticket=sign_ticket(self._caches.get_ticket_keys(job), ticket),
             model=self._models.describe_model(job.job_id, context.base),
             update_url=format_update_url(snapshot, ticket),
             remaining_seconds=max(0.0, round_.deadline - self._view.clock.get_time()),

@@ -1,19 +1,19 @@
 """The published versions that devices may read."""
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds.jobs import Job
 from rookfl.protocol import device
 from rookfl.protocol.device import ModelVersion
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
-from rookfl.storage.blobs import BlobId
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.view import ClusterView
 
 
 class ModelService:
-    def __init__(self, view: ClusterView, resources: JobCaches) -> None:
+    def __init__(self, view: ClusterView, caches: JobCaches) -> None:
         self._view = view
-        self._resources = resources
+        self._caches = caches
 
     async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
         job = await self.read_job(job_id, highest_version)
@@ -35,7 +35,7 @@ class ModelService:
             job = await self._view.read_job(job.job_id)
         for record in job.recent_versions:
             if blob_id == BlobId(job.job_id, record.version, record.model_digest):
-                return await self._resources.load_model(job.job_id, record)
+                return await self._caches.load_model(job.job_id, record)
         return b""
 
     async def read_job(self, job_id: str, highest_version: int) -> Job:
@@ -54,7 +54,7 @@ class ModelService:
     async def describe_quantized_model(
         self, job_id: str, record: VersionRecord
     ) -> ModelVersion | None:
-        quantized = await self._resources.load_quantized_model(job_id, record)
+        quantized = await self._caches.load_quantized_model(job_id, record)
         if quantized is None:
             return None
         url = self._format_model_url(job_id, quantized.digest)
@@ -66,9 +66,9 @@ class ModelService:
     async def _find_model(self, job: Job, digest: str) -> bytes | None:
         for record in reversed(job.recent_versions):
             if record.model_digest == digest:
-                return await self._resources.load_model(job.job_id, record)
+                return await self._caches.load_model(job.job_id, record)
         for record in reversed(job.recent_versions):
-            quantized = await self._resources.load_quantized_model(job.job_id, record)
+            quantized = await self._caches.load_quantized_model(job.job_id, record)
             if quantized and quantized.digest == digest:
                 return quantized.content
         return None

@@ -4,17 +4,15 @@ import asyncio
 import contextlib
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.events import isolate_errors
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.view import ClusterView
 
 
 class ModelPrefetcher:
-    def __init__(
-        self, view: ClusterView, resources: JobCaches, task_group: asyncio.TaskGroup
-    ) -> None:
-        self._resources = resources
+    def __init__(self, view: ClusterView, caches: JobCaches, task_group: asyncio.TaskGroup) -> None:
+        self._caches = caches
         self._task_group = task_group
         view.events.job_listeners.append(self._start_fetch)
 
@@ -24,5 +22,5 @@ class ModelPrefetcher:
 
     async def _load_model(self, job: Job) -> None:
         with isolate_errors(f"prefetching job {job.job_id}"), contextlib.suppress(UnavailableError):
-            await self._resources.load_model(job.job_id, job.latest)
-            await self._resources.load_quantized_model(job.job_id, job.latest)
+            await self._caches.load_model(job.job_id, job.latest)
+            await self._caches.load_quantized_model(job.job_id, job.latest)

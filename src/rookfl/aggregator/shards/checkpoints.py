@@ -7,6 +7,8 @@ import numpy as np
 from msgspec import structs
 
 from rookfl.aggregator.array_pool import ArrayPool
+from rookfl.core.rounds.jobs import ShardHead
+from rookfl.core.rounds.nodes import Node, get_domain_ranks
 from rookfl.node.peers import (
     HEDGE_SECONDS,
     GetCheckpoint,
@@ -16,7 +18,6 @@ from rookfl.node.peers import (
 )
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
-from rookfl.storage.state.records import Node, ShardHead, get_domain_ranks
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import Buffer

@@ -10,10 +10,11 @@ from rookfl.aggregator.shards.shard import Shard
 from rookfl.auth.tickets import Ticket
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.blocking import format_reason
+from rookfl.core.rounds.jobs import ShardHead
 from rookfl.node.peers import PeerTransport
 from rookfl.node.reachability import find_unreachable_peers, is_aggregator_partitioned
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state.records import ShardHead
+from rookfl.storage.state.records import format_head_key
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -33,13 +34,13 @@ class ShardManager:
         self,
         view: ClusterView,
         transport: PeerTransport,
-        resources: JobCaches,
+        caches: JobCaches,
         checkpoints: CheckpointStore,
         task_group: asyncio.TaskGroup,
     ) -> None:
         self._view = view
         self._transport = transport
-        self._resources = resources
+        self._caches = caches
         self._checkpoints = checkpoints
         self._task_group = task_group
         self._loop = asyncio.get_running_loop()
@@ -110,7 +111,7 @@ class ShardManager:
                 del self._shards[key]
         for key, (head, phase) in owned.items():
             if key not in self._shards:
-                shard = Shard(self._view, self._resources, self._checkpoints, head)
+                shard = Shard(self._view, self._caches, self._checkpoints, head)
                 self._shards[key] = shard, self._task_group.create_task(self._run_shard(key, shard))
             self._shards[key][0].observe_phase(phase)
 
@@ -118,7 +119,7 @@ class ShardManager:
         try:
             await shard.run()
         except Exception as error:
-            logger.exception("shard %s failed", shard.head.key)
+            logger.exception("shard %s failed", format_head_key(shard.head))
             self._suspend_job(shard, repr(error))
             shard.stop()
         # Unless the shard moves meanwhile, the next snapshot restarts it from its checkpoint.
@@ -144,7 +145,9 @@ class ShardManager:
         for shard, _ in self._shards.values():
             failing_since = shard.failing_since
             if failing_since and now - failing_since > _MAX_FAILURE_FACTOR * timeout_seconds:
-                logger.warning("giving up shard %s: %s", shard.head.key, shard.last_error)
+                logger.warning(
+                    "giving up shard %s: %s", format_head_key(shard.head), shard.last_error
+                )
                 shard.failing_since = None
                 self._suspend_job(shard, shard.last_error)
                 if self._probe_task is None or self._probe_task.done():

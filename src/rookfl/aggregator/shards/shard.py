@@ -21,9 +21,16 @@ from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
 from rookfl.core.rounds.blocking import get_retry_seconds
+from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
+from rookfl.core.rounds.jobs import ShardHead
 from rookfl.node.peers import PutCheckpoint
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state.records import ShardHead, decode_record, encode_record, format_gate_key
+from rookfl.storage.state.records import (
+    decode_record,
+    encode_record,
+    format_gate_key,
+    format_head_key,
+)
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import Signal, wait_for_event
 from rookfl.tensors import compute_digest, count_parameters
@@ -31,22 +38,6 @@ from rookfl.tensors import compute_digest, count_parameters
 logger = logging.getLogger(__name__)
 
 Result = TypeVar("Result")
-
-# A checkpoint is twice the size of a float32 update. It is sent at this average rate, or sooner
-# once a full batch waits or uploads have paused (journal/checkpoints.md).
-_CHECKPOINT_BYTES_PER_SECOND = 8 * 2**20
-_MAX_COMMIT_INTERVAL_SECONDS = 4.0
-_REPLACEMENT_INTERVAL_SECONDS = 1.0
-_BATCH_SIZE_PER_REPLICA = 128
-# The length of such a pause, as a fraction of the interval.
-_PAUSE_FRACTION = 1 / 16
-_MAX_PAUSE_SECONDS = 0.5
-# While checkpoints exceed this share of the upload bytes, the interval and the pause are longer.
-_MAX_TRAFFIC_SHARE = 0.1
-_BACKOFF_FACTOR = 4
-# A checkpoint lists every update, so a small model's frequent commits would have a quadratic cost.
-_SPACING_SECONDS_PER_UPDATE = 0.0005
-_MAX_SPACING_SECONDS = 0.25
 
 
 class Shard:
@@ -60,7 +51,7 @@ class Shard:
     def __init__(
         self,
         view: ClusterView,
-        resources: JobCaches,
+        caches: JobCaches,
         checkpoints: CheckpointStore,
         head: ShardHead,
     ) -> None:
@@ -72,7 +63,7 @@ class Shard:
         # Fires when the shard loads, commits or stops, and when etcd becomes unreachable.
         self.changed = Signal()
         self._view = view
-        self._resources = resources
+        self._caches = caches
         self._checkpoints = checkpoints
         self._loop = asyncio.get_running_loop()
         self._uncommitted: set[str] = set()
@@ -179,7 +170,7 @@ class Shard:
 
     async def _load_state(self) -> None:
         head = self.head
-        self.context = await self._resources.load_round(head.job_id, head.round_id)
+        self.context = await self._caches.load_round(head.job_id, head.round_id)
         schema, plan = self.context.schema, self.context.plan
         self._parser = UpdateParser(
             schema,
@@ -227,27 +218,23 @@ class Shard:
         return sum(node.instance in ready_instances for node in targets) >= len(replicas)
 
     def _get_commit_delay(self) -> float | None:
-        replica_count = self.context.config.checkpoint_replica_count
-        is_batch_full = len(self._uncommitted) >= _BATCH_SIZE_PER_REPLICA * replica_count
-        if is_batch_full or self._is_draining != self.head.is_drained or self._lacks_replica():
-            return 0.0
-        if not self._uncommitted:
-            # Without a delay, an unreachable replacement would cause checkpoints back to back.
-            due_at = self._last_commit_at + _REPLACEMENT_INTERVAL_SECONDS
-            return due_at - self._loop.time() if self._has_leaving_replica() else None
-        if self._accumulator.report_count == self._invited_count:
-            return 0.0
-        byte_count = 8 * self._value_count * replica_count
-        interval = min(byte_count / _CHECKPOINT_BYTES_PER_SECOND, _MAX_COMMIT_INTERVAL_SECONDS)
-        if self._replicated_size > _MAX_TRAFFIC_SHARE * self._uploaded_size:
-            interval *= _BACKOFF_FACTOR
-        due_at = self._batch_started_at + min(interval, _MAX_COMMIT_INTERVAL_SECONDS)
-        # An abort alone does not justify an early checkpoint.
-        if self._transfer_count == 0 and self._accumulator.update_count > self.head.update_count:
-            pause_seconds = min(_PAUSE_FRACTION * interval, _MAX_PAUSE_SECONDS)
-            due_at = min(due_at, self._last_transfer_at + pause_seconds)
-        spacing = min(_SPACING_SECONDS_PER_UPDATE * self.head.update_count, _MAX_SPACING_SECONDS)
-        return max(due_at, self._last_commit_at + spacing) - self._loop.time()
+        state = CommitState(
+            replica_count=self.context.config.checkpoint_replica_count,
+            checkpoint_size=8 * self._value_count,
+            is_urgent=self._is_draining != self.head.is_drained or self._lacks_replica(),
+            has_leaving_replica=not self._uncommitted and self._has_leaving_replica(),
+            uncommitted_report_count=len(self._uncommitted),
+            committed_update_count=self.head.update_count,
+            update_count=self._accumulator.update_count,
+            unreported_count=self._invited_count - self._accumulator.report_count,
+            transfer_count=self._transfer_count,
+            replicated_size=self._replicated_size,
+            uploaded_size=self._uploaded_size,
+            batch_started_at=self._batch_started_at,
+            last_transfer_at=self._last_transfer_at,
+            last_commit_at=self._last_commit_at,
+        )
+        return get_commit_delay(state, self._loop.time())
 
     async def _commit_batch(self) -> None:
         self._last_commit_at, self._batch_started_at = self._loop.time(), math.inf
@@ -257,20 +244,20 @@ class Shard:
             head = await self._create_checkpoint(head)
 
         # Another release may encode an equal head differently, so etcd compares the stored bytes.
-        content = self._view.snapshot.values.get(head.key)
+        content = self._view.snapshot.values.get(format_head_key(head))
         if content is None or decode_record(content, ShardHead) != self.head:
             self.stop()
             return
         # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
         expected = {
-            head.key: content,
+            format_head_key(head): content,
             format_gate_key(head.job_id): encode_record(head.round_id),
         }
         # Repeating the same transaction until etcd answers resolves an unknown outcome.
         snapshot = await self._retry_operation(
-            lambda: self._view.commit(expected, {head.key: head})
+            lambda: self._view.commit(expected, {format_head_key(head): head})
         )
-        if snapshot.values.get(head.key) != encode_record(head):
+        if snapshot.values.get(format_head_key(head)) != encode_record(head):
             self.stop()
             return
         self.head = head
@@ -315,7 +302,7 @@ class Shard:
                     # Without etcd this node cannot tell a dead peer from its own isolation.
                     self.failing_since = None
                 elif self.failing_since is None:
-                    logger.warning("shard %s: %s", self.head.key, error)
+                    logger.warning("shard %s: %s", format_head_key(self.head), error)
                     self.failing_since = started_at
                 self.last_error = error.detail or error.message
                 failing_seconds = started_at - (self.failing_since or started_at)

@@ -18,6 +18,7 @@ from rookfl.core.aggregation.outliers import format_outlier
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION
 from rookfl.core.records.rounds import is_accepting_updates
+from rookfl.core.rounds.jobs import Job
 from rookfl.http_server.bodies import Body
 from rookfl.protocol.device import Aborted, Missing, Receipt, UpdateStatus
 from rookfl.protocol.errors import (
@@ -28,7 +29,6 @@ from rookfl.protocol.errors import (
     RetryableError,
     UnavailableError,
 )
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -53,12 +53,12 @@ class UpdateService:
     def __init__(
         self,
         view: ClusterView,
-        resources: JobCaches,
+        caches: JobCaches,
         shards: ShardManager,
         buffers: UploadBuffers,
     ) -> None:
         self._view = view
-        self._resources = resources
+        self._caches = caches
         self._shards = shards
         self._buffers = buffers
         self._transfers: dict[Shard, dict[str, Transfer]] = {}
@@ -72,8 +72,8 @@ class UpdateService:
 
     async def verify_device_ticket(self, job_id: str, device_id: str, text: str) -> Ticket:
         job = await self._view.get_job(job_id)
-        job_key = self._resources.get_job_key(job)
-        ticket = verify_ticket(self._resources.get_ticket_keys(job), text)
+        job_key = self._caches.get_job_key(job)
+        ticket = verify_ticket(self._caches.get_ticket_keys(job), text)
         pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
         if ticket.pseudonym != pseudonym.hex():
             raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
@@ -179,9 +179,9 @@ class UpdateService:
 
     async def _find_published_update(self, job: Job, ticket: Ticket) -> Receipt:
         if job.latest.version > ticket.base_version:
-            record = await self._resources.versions.read_version(job, ticket.base_version + 1)
+            record = await self._caches.versions.read_version(job, ticket.base_version + 1)
             if record.round_id == ticket.round_id:
-                entries = await self._resources.load_entries(job.job_id, record)
+                entries = await self._caches.load_entries(job.job_id, record)
                 if entry := entries.get(ticket.pseudonym):
                     return _create_receipt(ticket, entry)
                 raise RefusalError(

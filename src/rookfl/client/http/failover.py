@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 from rookfl.client.http.outages import DeadNodeError, Watch, watch_request
 from rookfl.client.http.responses import check_status, get_retry_time, read_message
 from rookfl.client.http.transport import Request, Response, Transport, TransportError
+from rookfl.core.records.identifiers import Role
 from rookfl.protocol.device import OUTAGES_PATH, Outages
 from rookfl.protocol.errors import (
     ErrorCode,
@@ -21,7 +22,7 @@ from rookfl.protocol.errors import (
     RetryableError,
     UnavailableError,
 )
-from rookfl.protocol.operator import CLUSTER_PATH, JOB_ID_PATTERN, ClusterStatus, Role
+from rookfl.protocol.operator import CLUSTER_PATH, JOB_ID_PATTERN, ClusterStatus
 
 T = TypeVar("T")
 # A sequence of buffers is sent as their concatenation, without building it in memory.

@@ -7,10 +7,13 @@ import msgspec
 from aiohttp import web
 from msgspec import structs
 
-from rookfl.coordinator import transitions
 from rookfl.coordinator.api.commands import check_job_capacity
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds import transitions
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response
@@ -20,9 +23,8 @@ from rookfl.protocol import administration
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import parse_job_id
-from rookfl.storage.blobs import PAGES_VERSION, BlobId
+from rookfl.storage.blobs import PAGES_VERSION
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, read_tombstone
 from rookfl.storage.state.versions import PAGE_SIZE, format_page_key
@@ -69,7 +71,7 @@ class AdministrationRoutes:
             raise UnavailableError(f"{name} is running; stop it first")
         # Devices get the URL of their shard's owner from its registration.
         heads = [head for job_heads in snapshot.shard_heads.values() for head in job_heads]
-        if any(records.get_node_name(head.owner) == name for head in heads):
+        if any(get_node_name(head.owner) == name for head in heads):
             raise UnavailableError(f"{name} still owns a shard; wait until its round ends")
         if node.role == "coordinator":
             await self._remove_coordinator(config, name)

@@ -15,7 +15,6 @@ from typing import Any, Literal
 import msgspec
 from msgspec import structs
 
-from rookfl.coordinator import transitions
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.config import JobConfig, PluginConfig
@@ -25,12 +24,13 @@ from rookfl.core.privacy.floor import find_floor_violation
 from rookfl.core.privacy.rules import find_forbidden_change
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import check_config_format, downgrade_config, upgrade_config
+from rookfl.core.rounds import transitions
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
 from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView

@@ -5,11 +5,11 @@ import logging
 from msgspec import structs
 
 from rookfl.coordinator.api.commands import JobCommands
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, prune_models
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.tombstones import (
     Tombstone,
     compute_lineage_digest,

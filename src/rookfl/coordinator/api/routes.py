@@ -14,6 +14,8 @@ from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_record
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node.http import create_json_response
 from rookfl.node.listener import parse_integer
 from rookfl.protocol import operator
@@ -21,7 +23,6 @@ from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.protocol.messages import decode_message
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
-from rookfl.storage.state.records import Job, get_node_name
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata

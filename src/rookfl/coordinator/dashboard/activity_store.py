@@ -1,5 +1,6 @@
 """A coordinator's copy of the monitoring records. No I/O and no clock."""
 
+from rookfl.core.rounds.jobs import Job
 from rookfl.node.monitoring.activity import (
     MAX_ATTEMPT_COUNT,
     Activity,
@@ -9,7 +10,6 @@ from rookfl.node.monitoring.activity import (
     list_expired_attempts,
     merge_attempts,
 )
-from rookfl.storage.state.records import Job
 
 MAX_EVENT_COUNT = 200
 

@@ -17,10 +17,11 @@ from rookfl.coordinator.dashboard.archive import (
     merge_records,
 )
 from rookfl.core.records.rounds import NEXT_PHASES, Phase, Round
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import Node
 from rookfl.node.monitoring.activity import Attempt, AttemptKey, Event
 from rookfl.node.peers import GetAttempts, PeerTransport
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state.records import Job, Node
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.disk_space import DiskSpace

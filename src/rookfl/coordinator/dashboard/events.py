@@ -3,8 +3,9 @@
 from collections.abc import Container, Iterator
 from typing import NamedTuple
 
+from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node.monitoring.activity import EventKind
-from rookfl.storage.state.records import get_node_name
+from rookfl.storage.state.records import format_head_key
 from rookfl.storage.state.snapshot import Snapshot
 
 
@@ -63,4 +64,6 @@ def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterato
                 f"shard {new.index} of {job_id} round {new.round_id} moved from "
                 f"{get_node_name(old.owner)} to {get_node_name(new.owner)}"
             )
-            yield Change(f"{new.key}/{new.round_id}/{new.epoch}", "shard_moved", message, job_id)
+            yield Change(
+                f"{format_head_key(new)}/{new.round_id}/{new.epoch}", "shard_moved", message, job_id
+            )

@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from rookfl.storage.state.records import Job
+from rookfl.core.rounds.jobs import Job
 from rookfl.storage.state.snapshot import Snapshot
 
 # The most urgent status is first.

@@ -12,11 +12,12 @@ from msgspec import Raw, Struct
 
 from rookfl.coordinator.dashboard.series import summarize_version
 from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.weighting.round_statistics import RoundStatistics, compute_round_statistics
 from rookfl.protocol.errors import ProtocolError
-from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.state.records import Job
+from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
 

@@ -11,11 +11,11 @@ import msgspec
 
 from rookfl.coordinator.dashboard.activity_store import ActivityStore
 from rookfl.coordinator.dashboard.events import Change, find_changes
+from rookfl.core.rounds.nodes import Node
 from rookfl.node import peers
 from rookfl.node.monitoring.activity import Activity, Attempt, Event, EventKind, StratumCounts
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.invitations import read_invitation
-from rookfl.storage.state.records import Node
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 

@@ -19,10 +19,10 @@ from rookfl.coordinator.dashboard.strata import list_strata
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
 from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import format_budget
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, format_unix_time
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.view import ClusterView
 
 _ATTEMPTS_PER_PAGE = 20

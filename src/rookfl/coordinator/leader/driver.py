@@ -15,7 +15,6 @@ from functools import partial
 import msgspec
 
 from rookfl import tensors
-from rookfl.coordinator import transitions
 from rookfl.coordinator.leader.arrivals import ArrivalMonitor
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.reduction import ShardReducer
@@ -36,15 +35,17 @@ from rookfl.core.records import rounds
 from rookfl.core.records.evaluation import count_invalid_values, summarize_metrics
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.rounds import Phase, Round
-from rookfl.core.rounds import opening
+from rookfl.core.rounds import opening, transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
+from rookfl.core.rounds.jobs import Invitation, Job, ShardHead
+from rookfl.core.rounds.nodes import Node, count_domains
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import InvalidRoundError, Publication, derive_version
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.invitations import read_invitation
-from rookfl.storage.state.records import Invitation, Job, Node, ShardHead
+from rookfl.storage.state.records import format_head_key
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -156,7 +157,7 @@ class JobDriver:
         plan = create_plan(config, latest.learning_state, invited_counts, relaxation)
         plan = remove_tensor_rules(plan, config)
         aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
-        domain_counts = map(records.count_domains, (snapshot.nodes.values(), aggregators.values()))
+        domain_counts = map(count_domains, (snapshot.nodes.values(), aggregators.values()))
         if reason := opening.find_domain_shortage(config, *domain_counts):
             await self._report_wait(snapshot, job, selecting, reason)
             # The aggregators' own errors name the cause, and `JobSupervisor` stores those.
@@ -169,7 +170,7 @@ class JobDriver:
         puts = {
             records.format_gate_key(job.job_id): selecting.round_id,
             records.format_invitation_key(job.job_id, selecting.round_id): Invitation(cohort, plan),
-            **{head.key: head for head in heads},
+            **{format_head_key(head): head for head in heads},
         }
         self._quorum_reached_at = None
         return await self.commit_job(snapshot, opened, puts)
@@ -247,8 +248,13 @@ class JobDriver:
         for head in heads:
             if aggregators and head.owner not in aggregators and _has_live_holder(snapshot, head):
                 heads[head.index] = transitions.reassign_shard(head, heads, aggregators)
-                moved[head.key] = heads[head.index]
-                logger.info("moving %s from %s to %s", head.key, head.owner, moved[head.key].owner)
+                moved[format_head_key(head)] = heads[head.index]
+                logger.info(
+                    "moving %s from %s to %s",
+                    format_head_key(head),
+                    head.owner,
+                    moved[format_head_key(head)].owner,
+                )
         if moved:
             # The old owner may have committed since the snapshot, so its head must be unchanged.
             await self.commit_job(snapshot, job, moved, snapshot.get_expected(*moved))

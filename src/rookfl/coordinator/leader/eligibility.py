@@ -5,8 +5,8 @@ import logging
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.privacy.mechanism import decode_state
-from rookfl.storage.blobs import BlobId
-from rookfl.storage.state.records import Job
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.rounds.jobs import Job
 
 logger = logging.getLogger(__name__)
 

@@ -8,11 +8,11 @@ from msgspec import structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import PAGES_VERSION
 from rookfl.storage.state import records, versions
 from rookfl.storage.state.events import isolate_errors
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest
 

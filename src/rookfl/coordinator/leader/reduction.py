@@ -9,12 +9,13 @@ import logging
 from collections.abc import Sequence
 from functools import partial
 
-from rookfl.coordinator.transitions import interleave_domains
 from rookfl.core.aggregation.accumulator import Accumulator, is_checksum_valid
+from rookfl.core.rounds.jobs import ShardHead
+from rookfl.core.rounds.nodes import Node
+from rookfl.core.rounds.transitions import interleave_domains
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_all, call_hedged
-from rookfl.storage.state.records import Node, ShardHead
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest
 

@@ -9,9 +9,9 @@ from msgspec import structs
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.rounds import blocking
 from rookfl.core.rounds.blocking import JobBlockedError
+from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.events import isolate_errors
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import wait_for_event

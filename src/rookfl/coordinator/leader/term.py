@@ -5,9 +5,10 @@ from collections.abc import Callable
 
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.coordinator.leader.supervisor import JobSupervisor
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import Leader
 from rookfl.node.peers import PeerTransport
 from rookfl.node.reachability import find_unreachable_peers, is_leader_partitioned
-from rookfl.storage.state.records import Job, Leader
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 

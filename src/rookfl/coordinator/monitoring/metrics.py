@@ -9,10 +9,10 @@ from prometheus_client.registry import Collector
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
 from rookfl.coordinator.monitoring.outlier_metrics import OutlierMetrics
+from rookfl.core.records.identifiers import JobState
 from rookfl.core.records.rounds import Phase
 from rookfl.node.monitoring.activity import EventKind
 from rookfl.node.monitoring.metrics import create_metric
-from rookfl.protocol.operator import JobState
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 

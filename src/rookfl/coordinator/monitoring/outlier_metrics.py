@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from prometheus_client.core import Metric
 
 from rookfl.core.records.outliers import POOLED_APP_VERSION
+from rookfl.core.rounds.jobs import Job
 from rookfl.node.monitoring.metrics import create_metric
-from rookfl.storage.state.records import Job
 
 # Devices that declare new versions in every round would otherwise create series without bound.
 MAX_LABEL_COUNT = 32

@@ -4,11 +4,11 @@ import asyncio
 import math
 from collections.abc import Iterable
 
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.versions import forecast
 from rookfl.core.versions.forecast import SECONDS_PER_DAY, JobUsage, VersionSizes
 from rookfl.protocol.operator import DiskForecast
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.view import ClusterView
 
 

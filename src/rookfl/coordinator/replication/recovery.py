@@ -10,12 +10,13 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.coordinator.replication.replicator import BlobReplicator, BlobWriteError
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.blocking import get_retry_seconds
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import RetainedBlobs
 from rookfl.protocol.errors import RefusalError, UnavailableError
-from rookfl.storage.blobs import BlobId, BlobStore
-from rookfl.storage.state.records import Job
+from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.storage.state.view import ClusterView

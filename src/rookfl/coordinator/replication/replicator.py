@@ -5,15 +5,16 @@ import logging
 from collections.abc import Iterable, Mapping
 
 from rookfl.core.config import JobConfig
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.versions.forecast import estimate_version_sizes
 from rookfl.core.versions.publication import Publication
 from rookfl.node.peers import GetBlob, PeerTransport, PutBlob, fetch_content
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.blobs import BlobId, BlobStore
+from rookfl.storage.blobs import BlobStore
 from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Job
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import Buffer

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.core.records.rounds import Round
-from rookfl.storage.state.records import Job
+from rookfl.core.rounds.jobs import Job
 from rookfl.storage.state.snapshot import Snapshot
 
 EventKind = Literal[

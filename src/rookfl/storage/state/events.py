@@ -4,7 +4,7 @@ import contextlib
 import logging
 from collections.abc import Callable, Iterator
 
-from rookfl.storage.state.records import Job
+from rookfl.core.rounds.jobs import Job
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.system.notifications import Signal
 

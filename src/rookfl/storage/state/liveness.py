@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 
-from rookfl.storage.state.records import Heartbeat
+from rookfl.core.rounds.nodes import Heartbeat
 
 
 class ClusterClock:

@@ -4,7 +4,7 @@ import heapq
 from dataclasses import dataclass, field
 
 from rookfl.core.config import FORMAT_VERSION
-from rookfl.storage.state.records import Heartbeat
+from rookfl.core.rounds.nodes import Heartbeat
 
 # Every node reads every heartbeat, so its size must not grow with the number of jobs.
 _MAX_LISTED_JOB_COUNT = 64

@@ -6,14 +6,15 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import TypeVar, cast
 
+from rookfl.core.records.identifiers import Role
 from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.records.outliers import merge_outlier_counts
 from rookfl.core.records.rounds import Progress
 from rookfl.core.rounds.blocking import format_reason
+from rookfl.core.rounds.jobs import Job, ShardHead
+from rookfl.core.rounds.nodes import Heartbeat, Leader, Node
 from rookfl.protocol.errors import UnavailableError
-from rookfl.protocol.operator import Role
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Heartbeat, Job, Leader, Node, ShardHead
 
 Record = TypeVar("Record")
 

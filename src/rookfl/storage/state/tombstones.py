@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from rookfl.core.rounds.jobs import Job
 from rookfl.storage.etcd.transactions import MetadataStore
 from rookfl.storage.state import records
 from rookfl.tensors import compute_digest
@@ -21,7 +22,7 @@ class Tombstone(Struct, frozen=True):
     last_version: int = 0
 
 
-def compute_lineage_digest(job: records.Job) -> str:
+def compute_lineage_digest(job: Job) -> str:
     """Return `Tombstone.salt_digest`. A private job keeps it, like its budget, across restores."""
     return compute_digest((job.pseudonym_salt or job.salt).encode())
 

@@ -4,12 +4,13 @@ from collections.abc import Awaitable, Callable, Iterable
 
 import msgspec
 
+from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.storage.blobs import PAGES_VERSION, BlobId
+from rookfl.storage.blobs import PAGES_VERSION
 from rookfl.storage.etcd.transactions import MetadataStore, Transaction
 from rookfl.storage.state import records
-from rookfl.storage.state.records import Job
 from rookfl.system.serialization.unknown_fields import Fields, convert_fields, export_fields
 
 # The keys of one page of versions differ only in this many final digits.

@@ -6,13 +6,15 @@ import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.nodes import Node
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.etcd.transactions import MetadataStore, Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.events import SnapshotEvents
 from rookfl.storage.state.liveness import ClusterClock, FailureDetector
 from rookfl.storage.state.local_status import LocalStatus
-from rookfl.storage.state.records import Job, Node, encode_record
+from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import Changes, StateReplica
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from rookfl.system.notifications import wait_for_event

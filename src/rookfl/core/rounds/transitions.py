@@ -9,8 +9,9 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.records.rounds import Phase, Progress, Round, advance_round, get_next_cohort_size
+from rookfl.core.rounds.jobs import Job, ShardHead
+from rookfl.core.rounds.nodes import Node, get_domain_ranks
 from rookfl.core.settings.retention import SERVED_VERSION_COUNT, apply_policy
-from rookfl.storage.state.records import Job, Node, ShardHead, get_domain_ranks
 
 _ENDED_ROUND_COUNT = 16
 # One transaction writes all heads, so their size must not grow with the number of aggregators.

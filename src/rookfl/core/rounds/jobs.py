@@ -1,0 +1,175 @@
+"""The records of a job and of its active round."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.config import FORMAT_VERSION, MAX_COHORT_SIZE, JobConfig
+from rookfl.core.devices.selection import Cohort, compute_pseudonym
+from rookfl.core.records.identifiers import BlobId, JobState
+from rookfl.core.records.manifest import RoundPlan, VersionRecord
+from rookfl.core.records.outliers import OutlierCount
+from rookfl.core.records.rounds import Round
+from rookfl.core.rounds.opening import get_earliest_selection_time
+from rookfl.core.settings.retention import RetainedBlobs
+from rookfl.system.serialization.unknown_fields import (
+    ExtensibleRecord,
+)
+from rookfl.tensors import compute_digest
+
+
+class Job(ExtensibleRecord, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+    job_id: str
+    # Makes the job's keys differ from those of an earlier job with the same ID and cluster key.
+    # It is also the secret behind a private job's noise.
+    salt: str
+    config: JobConfig
+    # The versions that aggregators serve, oldest first.
+    recent_versions: list[VersionRecord]
+    selecting_round: Round | None
+    # How many devices the next round invites.
+    cohort_size: int
+    active_round: Round | None = None
+    ended_rounds: list[Round] = msgspec.field(default_factory=list)
+    requested_state: Literal["running", "paused", "stopped"] = "running"
+    # Replaces `config` when the active round ends.
+    next_config: JobConfig | None = None
+    # The fields of `RetainedBlobs`.
+    first_model_version: int = 0
+    kept_versions: tuple[int, ...] = ()
+    first_sum_version: int = 0
+    first_manifest_version: int = 0
+    last_erased_version: int = 0
+    is_privacy_state_erased: bool = False
+    pinned_versions: tuple[int, ...] = ()
+    # This many pages of version records have moved from etcd to blobs.
+    version_page_count: int = 0
+    # The number of deleted jobs that had this ID.
+    generation: int = 0
+    # The first `salt` of a restored private job, which keeps the tags of its devices.
+    pseudonym_salt: str | None = None
+    # Those of the most recent operator commands, oldest first. `format_command_key` has all.
+    idempotency_keys: tuple[str, ...] = ()
+    blocked_reason: str | None = None
+    # Identifies each change of `state`, so that its observers record one event for it.
+    state_change_count: int = 0
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "format_version", self.config.format_version)
+
+    @property
+    def latest(self) -> VersionRecord:
+        return self.recent_versions[-1]
+
+    @property
+    def state(self) -> JobState:
+        max_version = self.config.max_version
+        budget, account = self.config.privacy, self.latest.privacy
+        is_complete = (max_version and self.latest.version >= max_version) or (
+            budget and account and account.spent_round_count >= budget.round_count
+        )
+        if self.requested_state != "stopped" and is_complete:
+            return "finished"
+        if self.requested_state == "running" and self.blocked_reason:
+            return "blocked"
+        return self.requested_state
+
+    @property
+    def is_running(self) -> bool:
+        """Whether the job starts further rounds. A blocked job keeps trying to."""
+        return self.state in ("running", "blocked")
+
+    @property
+    def is_private(self) -> bool:
+        return self.config.privacy is not None
+
+    @property
+    def candidate_limit(self) -> int:
+        """How many candidates an aggregator offers. Only the leader knows the excluded ones."""
+        return MAX_COHORT_SIZE if self.is_private else self.cohort_size
+
+    @property
+    def is_finished(self) -> bool:
+        return self.state in ("stopped", "finished")
+
+    @property
+    def last_round_id(self) -> int:
+        """The last round that has opened, or 0."""
+        if self.active_round is not None:
+            return self.active_round.round_id
+        return self.ended_rounds[-1].round_id if self.ended_rounds else 0
+
+    @property
+    def next_round_id(self) -> int | None:
+        """The round that opens next, even if its selection has not started."""
+        return self.last_round_id + 1 if self.is_running else None
+
+    def compute_pseudonym(self, job_key: bytes, round_id: int, device_id: str) -> bytes:
+        """A private job's pseudonyms have the device tag that its participation limit needs."""
+        return compute_pseudonym(job_key, round_id, device_id, has_tag=self.is_private)
+
+    @property
+    def earliest_selection_time(self) -> float:
+        """The cluster time before which `round_interval_seconds` allows no next selection."""
+        previous = self.active_round or next(reversed(self.ended_rounds), None)
+        return get_earliest_selection_time(self.next_config or self.config, previous)
+
+    @property
+    def salt_digest(self) -> str:
+        """Tells this job from every other with its ID, and is no secret."""
+        return compute_digest(self.salt.encode())
+
+    @property
+    def retained(self) -> RetainedBlobs:
+        return msgspec.convert(self, RetainedBlobs, from_attributes=True)
+
+    def replace_retained(self, retained: RetainedBlobs) -> "Job":
+        return msgspec.structs.replace(self, **msgspec.structs.asdict(retained))
+
+    def get_retained_digests(self, record: VersionRecord) -> list[str]:
+        """Re-deriving a version needs its sum, and its parent's model and optimizer state."""
+        version = record.version
+        is_recent = version >= max(self.first_model_version, self.first_sum_version)
+        has_privacy_state = version >= self.last_erased_version and not self.is_privacy_state_erased
+        conditions = [
+            (record.manifest_digest, version >= self.first_manifest_version),
+            (record.model_digest, self.retained.has_model(version) and not record.is_lost),
+            (record.sum_digest, is_recent and version > self.last_erased_version),
+            (record.optimizer_digest, is_recent),
+            (record.privacy_digest, is_recent and has_privacy_state),
+        ]
+        return [digest for digest, is_retained in conditions if digest and is_retained]
+
+    def create_blob_id(self, version: int, digest: str) -> BlobId:
+        return BlobId(self.job_id, version, digest, self.generation)
+
+    def has_round_ended(self, round_id: int) -> bool:
+        return bool(self.ended_rounds) and round_id <= self.ended_rounds[-1].round_id
+
+
+class Invitation(Struct, frozen=True):
+    """The active round's cohort and plan. They are written by the transaction that opens it."""
+
+    cohort: Cohort
+    plan: RoundPlan
+
+
+class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
+    """A shard's owner and its last committed checkpoint."""
+
+    job_id: str
+    round_id: int
+    index: int
+    epoch: int = 0
+    owner: str
+    sequence: int = 0
+    digest: str | None = None
+    # The instances that hold the checkpoint. Before the first one: some that were ready.
+    holders: list[str]
+    update_count: int = 0
+    stratum_update_counts: dict[str, int] = msgspec.field(default_factory=dict)
+    abort_count: int = 0
+    outlier_counts: tuple[OutlierCount, ...] = ()
+    is_drained: bool = False

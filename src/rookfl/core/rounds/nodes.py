@@ -1,0 +1,71 @@
+"""The records of the cluster's nodes and of its leader."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from rookfl.core.records.identifiers import Role
+from rookfl.core.records.migrations import (
+    MIN_NODE_FORMAT_VERSION,
+)
+
+
+class Leader(Struct, frozen=True):
+    """Every write by a leader compares this record, so a deposed leader changes nothing."""
+
+    term: int = 0
+    instance: str | None = None
+
+
+class Node(Struct, frozen=True):
+    """`instance` names one run of a process: a restarted node has lost its memory."""
+
+    name: str
+    instance: str
+    role: Role
+    failure_domain: str
+    url: str
+    peer_url: str
+
+
+class Heartbeat(Struct, frozen=True):
+    instance: str
+    cluster_time: float
+    is_ready: bool
+    jobs_with_candidates: list[str]
+    # By job: the cluster time until which an overload has thinned the check-in slots.
+    thinned_until: dict[str, float] = {}
+    # Of an aggregator's `upload_listener`. It is not in `Node`, which older releases must read.
+    upload_url: str | None = None
+    # The highest format that the node reads and writes.
+    format_version: int = MIN_NODE_FORMAT_VERSION
+    # By job: why this aggregator takes none of its shards.
+    job_failures: dict[str, str] = {}
+    # The free space above `min_free_disk_bytes`.
+    available_disk_bytes: int | None = None
+    min_quorum: int = 1
+    # Identifies an aggregator's `cluster.key`, on which a private job's device tags depend.
+    cluster_key_id: str | None = None
+
+
+def create_instance(node_name: str, nonce: str) -> str:
+    return f"{node_name}:{nonce}"
+
+
+def get_node_name(instance: str) -> str:
+    return instance.partition(":")[0]
+
+
+def count_domains(nodes: Iterable[Node]) -> int:
+    return len({node.failure_domain for node in nodes if node.role == "aggregator"})
+
+
+def get_domain_ranks(nodes: Iterable[Node]) -> dict[str, int]:
+    """Return each instance's index among the `nodes` of its failure domain."""
+    domain_counts: Counter[str] = Counter()
+    ranks = {}
+    for node in nodes:
+        ranks[node.instance] = domain_counts[node.failure_domain]
+        domain_counts[node.failure_domain] += 1
+    return ranks

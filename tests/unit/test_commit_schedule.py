@@ -1,0 +1,41 @@
+"""The table in docs/architecture.md, "Checkpoints", for an 8 MiB model."""
+
+import pytest
+from msgspec import structs
+
+from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
+
+STATE = CommitState(
+    replica_count=1,
+    checkpoint_size=16 * 2**20,
+    is_urgent=False,
+    has_leaving_replica=False,
+    uncommitted_report_count=1,
+    committed_update_count=0,
+    update_count=1,
+    unreported_count=500,
+    transfer_count=1,
+    replicated_size=0,
+    uploaded_size=100,
+    batch_started_at=10,
+    last_transfer_at=10,
+    last_commit_at=10,
+)
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_seconds"),
+    [
+        ({}, 2),
+        ({"replicated_size": 11}, 4),
+        ({"transfer_count": 0}, 0.125),
+        ({"transfer_count": 0, "replicated_size": 11}, 0.5),
+        ({"uncommitted_report_count": 128}, 0),
+        ({"unreported_count": 0}, 0),
+        ({"is_urgent": True}, 0),
+        ({"uncommitted_report_count": 0}, None),
+        ({"uncommitted_report_count": 0, "has_leaving_replica": True}, 1),
+    ],
+)
+def test_commit_delay(changes, expected_seconds):
+    assert get_commit_delay(structs.replace(STATE, **changes), now=10) == expected_seconds
