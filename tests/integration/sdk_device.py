@@ -9,7 +9,7 @@ import sys
 from importlib import metadata
 
 SDK_DISTRIBUTIONS = ["aiohttp", "msgspec", "numpy", "safetensors"]
-SERVER_PACKAGES = ["aggregator", "cli", "cluster", "coordinator", "server", "storage"]
+SERVER_PACKAGES = ["aggregator", "cli", "cluster", "coordinator", "node", "storage"]
 
 
 def normalize_name(name):

@@ -1,9 +1,11 @@
 """The installed package runs without the checkout."""
 
+import asyncio
 import json
 import os
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -43,3 +45,32 @@ def test_installed_package_runs_the_demo(tmp_path, source):
     assert subprocess.check_output(command, **options).startswith(str(target))
     command = [target / "bin" / "rookfl", "demo", "--rounds=1", "--json"]
     assert json.loads(subprocess.check_output(command, **options))["verified_count"] == 1
+
+
+IMPORT_ALL_MODULES = """
+import importlib, pkgutil, sys, rookfl
+sys.modules.update(numba=None, opendp=None, cryptography=None)
+for module in pkgutil.walk_packages(rookfl.__path__, "rookfl."):
+    print(importlib.import_module(module.name).__file__)
+"""
+
+
+async def test_client_distribution_is_complete_and_trains(tmp_path, create_job):
+    directory, target = ROOT / "clients" / "python", tmp_path / "site-packages"
+    projects = [tomllib.loads((path / "pyproject.toml").read_text()) for path in (ROOT, directory)]
+    assert projects[0]["project"]["version"] == projects[1]["project"]["version"]
+    run_pip("install", directory, f"--target={target}")
+    packages = {path.parent.name for path in target.glob("rookfl/*/__init__.py")}
+    assert packages == {"auth", "client", "core", "protocol", "system", "tensors"}
+
+    async def run_python(*arguments):
+        options = {"env": {**os.environ, "PYTHONPATH": str(target)}, "text": True}
+        command = [sys.executable, *arguments]
+        return await asyncio.to_thread(subprocess.check_output, command, **options)
+
+    paths = (await run_python("-c", IMPORT_ALL_MODULES)).splitlines()
+    assert {path.startswith(str(target)) for path in paths} == {True}
+    job = await create_job(1, 1, model={"w": [2]})
+    arguments = "blocking", job.job_id, job.devices[0].token, *job.cluster.device_urls
+    await run_python(Path(__file__).with_name("sdk_device.py"), *arguments)
+    assert await job.wait_for_values(1) == {"w": [2 + 1]}
