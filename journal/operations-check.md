@@ -53,6 +53,17 @@ Defragmentation and the change log were read, and no fault was found.
 
 Faults 4 to 7 were found by reading. Each of the eight has a regression test.
 
+## After the fixes
+
+The same seeds had 267 faults and 867 versions with fixes 1 to 7. A first check reported P1 everywhere,
+because the machines had an outdated copy of the reference optimizer. With the matching one, the same
+histories had one violation.
+
+In seed 8105, no round of one job published for 44.8 s; the limit of P18 is 35 s. Rollbacks abandoned
+rounds 63 and 64 after 13.3 and 7.8 s, before their 15 s deadline. Round 65 published 0.3 s after its
+deadline. The checker excuses pauses but not attempts that a rollback abandons, so it seems wrong here.
+It is unchanged, and the violation stands until a replacement has been reviewed.
+
 ## Left
 
 - Deleting a job deletes its idempotency keys. A `stop` that was repeated after a deletion and a new
