@@ -71,3 +71,10 @@ The largest gap and the largest deficit to FedAdam per family, on seed 1:
 pass 31, with rounds of 37 s instead of 23 s on average. All nine failures are LSTMs, transformers or
 residual networks, and FedAdam is more than 3 points behind in each of them too. Such unconverged runs
 are also noisy: faulty phones changed `hidden-0-lstm` by −0.4 to +0.5 points.
+
+Seed 2 was first run after the tuning, and 33 cases pass. Four transformers miss only the gap. Three
+cases miss the deficit, and have not been diagnosed: `converged-4-lstm` (1.35), `aliases-3-perceptron`
+(1.19) and `aliases-0-residual` (1.02).
+
+The accuracy benchmark became slower: 26 and 29 rounds and 1,146 s to its target, where 0.3.0 took 24
+rounds and 731 s.
