@@ -98,3 +98,17 @@ An early version of the adaptive optimizer, one change at a time, validation acc
 | float32 uploads | 15.83, 16.97 | 14.71, 16.04 |
 
 At round 300 that version was 1.1 and 1.3 points behind.
+
+## Result
+
+The goals were half of 0.3.0's rounds, a third of FedAdam's, and a final gap of 1 point. **All three were
+missed**: at commit 67b5e2c the ratios are 1.46 and 1.53, and the transformer's gap is 1.39
+([the table](../docs/real-text.md#results)). The LSTM's gap is below 1, and every source's below 3.
+
+On the mail corpus (490,000 training tokens, one source, one seed, a 12-epoch baseline), the LSTM and
+the transformer needed 10 and 14 rounds, against 15 and 21 for 0.3.0.
+
+The 8 MB transformer learns more slowly than the quick one: 14.6 on validation authors at round 30, in
+process. Its start is unstable. On the real cluster it fell from 4.9 to 1.7 at version 5, one round
+after an aggregator was killed, but the in-process run has the same fall without any failure. At version
+12 they were at 11.8 (test) and 11.9 (validation).
