@@ -65,7 +65,7 @@ export class DeviceClient {
     this.#jobPath = `/v1/jobs/${encodeURIComponent(jobId)}`;
     this.#profile = { locale, link_class: linkClass, attributes, encodings };
     this.#appVersion = profile.appVersion ?? "";
-    this.state = { highest_version: 0, completed_round_id: 0, ...state };
+    this.state = { highest_version: 0, highest_release: 0, completed_round_id: 0, ...state };
   }
 
   /**
@@ -132,8 +132,29 @@ export class DeviceClient {
     const path = `${this.#jobPath}/latest?highest_version=${this.state.highest_version}`;
     const file = await this.#retryJsonRequest(path, deadline, {});
     this.#recordVersion(file.version);
-    const model = removeControls(decodeModel(await this.#downloadFile(file, deadline)));
+    const model = await this.downloadModel(file, deadline - getMonotonicSeconds());
     return { version: file.version, model };
+  }
+
+  /** Returns `{release, model}`. `model` is null, or the argument for `downloadModel`. */
+  async getRelease(timeoutSeconds = 300) {
+    const path = `${this.#jobPath}/released?highest_release=${this.state.highest_release}`;
+    const deadline = getMonotonicSeconds() + timeoutSeconds;
+    return this.#transport.retryRequest(this.#transport.getEntryUrl(path), deadline, async (url) => {
+      const reply = await this.#transport.sendRequest(url, {});
+      if (reply.release < this.state.highest_release) {
+        const message = `release ${reply.release} is below highest_release`;
+        throw new RequestError({ code: "version_behind", message, retryable: true });
+      }
+      this.state.highest_release = reply.release;
+      return reply;
+    });
+  }
+
+  /** Returns the tensors of a released or published model. */
+  async downloadModel(file, timeoutSeconds = 300) {
+    const deadline = getMonotonicSeconds() + timeoutSeconds;
+    return removeControls(decodeModel(await this.#downloadFile(file, deadline)));
   }
 
   #recordVersion(version) {

@@ -120,6 +120,11 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
         await command(job_id)
     for _ in range(3):
         await client.roll_back_job(job_id, 0)
+    await first.client.get_release()
+    await client.release_version(job_id, 1, percentage=5)
+    await client.extend_rollout(job_id, 1, 100)
+    await first.client.get_release()
+    await client.withdraw_release(job_id, 1)
     await client.pin_version(job_id, 0)
     await client.unpin_version(job_id, 0)
     await client.archive_manifests(job_id, 1, DirectoryArchive(tmp_path))

@@ -15,6 +15,7 @@ from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.core.records.releases import MAX_RELEASE_COUNT, ReleasedModel
 from rookfl.core.rounds.jobs import Invitation, Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model
 from rookfl.node.peers import GetBlob, PeerTransport, fetch_content
@@ -78,6 +79,9 @@ class JobCaches:
         self._ticket_keys = ticket_keys
         self._job_caches: dict[str, _Cache] = {}
         self._shared_cache = _Cache(view, transport)
+        # Apps download a release long after the job's cache has evicted its version.
+        cache = alru_cache(2 * MAX_RELEASE_COUNT, ttl=_CACHE_TTL_SECONDS)
+        self.load_released_model = cache(self._fetch_released_model)
         view.events.job_listeners.append(self._update_cache)
 
     def get_job_key(self, job: Job) -> bytes:
@@ -105,6 +109,11 @@ class JobCaches:
 
     async def load_round(self, job_id: str, round_id: int) -> RoundContext:
         return await self._get_cache(job_id).load_round(job_id, round_id)
+
+    async def _fetch_released_model(self, model: ReleasedModel) -> bytes:
+        request = GetBlob(BlobId(model.job_id, model.version, model.digest))
+        sources = self._view.snapshot.get_coordinators()
+        return await fetch_content(self._transport, sources, request, model.size)
 
     def _get_cache(self, job_id: str) -> "_Cache":
         return self._job_caches.get(job_id, self._shared_cache)

@@ -53,6 +53,7 @@ class DeviceRoutes:
         routes: list[tuple[str, str, Callable[..., Awaitable[Response]]]] = [
             ("POST", device.CHECK_IN_PATH, self._post_check_in),
             ("GET", device.LATEST_VERSION_PATH, self._get_latest_version),
+            ("GET", device.RELEASED_PATH, self._get_release),
             ("GET", device.MODEL_PATH, self._get_model),
             ("PUT", device.UPDATE_PATH, self._put_update),
             ("GET", device.UPDATE_PATH, self._get_update),
@@ -101,10 +102,14 @@ class DeviceRoutes:
 
     async def _get_latest_version(self, request: Request, job_id: str) -> Response:
         self._authenticate_device(request)
-        name = device.HIGHEST_VERSION_PARAMETER
-        parameters = dict(parse_qsl(request.query, keep_blank_values=True))
-        highest_version = parse_integer(parameters.get(name, "0"), name)
+        highest_version = _parse_query_integer(request, device.HIGHEST_VERSION_PARAMETER)
         return create_json_response(await self._models.read_latest_version(job_id, highest_version))
+
+    async def _get_release(self, request: Request, job_id: str) -> Response:
+        device_id = self._authenticate_device(request)
+        highest_release = _parse_query_integer(request, device.HIGHEST_RELEASE_PARAMETER)
+        release = await self._models.read_release(job_id, device_id, highest_release)
+        return create_json_response(release)
 
     async def _get_model(self, request: Request, job_id: str, digest: str) -> Response:
         self._authenticate_device(request)
@@ -172,6 +177,11 @@ class DeviceRoutes:
             device_id,
             _get_header(request, device.TICKET_HEADER),
         )
+
+
+def _parse_query_integer(request: Request, name: str) -> int:
+    parameters = dict(parse_qsl(request.query, keep_blank_values=True))
+    return parse_integer(parameters.get(name, "0"), name)
 
 
 def _parse_upload(request: Request, update_id: str) -> Upload:

@@ -124,13 +124,17 @@ async def restore_backup(
         list[int] | None,
         typer.Option("--pin", min=0, help="Pin this saved version, so that no policy omits it."),
     ] = None,
+    last_release: Annotated[
+        int | None,
+        typer.Option(min=0, max=2**48, help="The highest release number that it may have served."),
+    ] = None,
 ) -> None:
     """Restore one job, paused. No version number or round ID up to the given ones is reused."""
     from rookfl.cluster.backup import read_backup, restore_job
 
     saved_version = read_backup(directory, job_id).backup.versions[-1].version
     job = await restore_job(
-        client, job_id, directory, last_version, last_round_id, added_pins or ()
+        client, job_id, directory, last_version, last_round_id, added_pins or (), last_release
     )
     if last_version > saved_version:
         typer.echo(f"Versions {saved_version + 1} to {last_version} are recorded as lost")

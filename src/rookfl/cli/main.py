@@ -21,6 +21,7 @@ from rookfl.cli import (
 )
 from rookfl.cli.cluster import cluster_app
 from rookfl.cli.common.options import CommandError
+from rookfl.cli.job import release
 from rookfl.cli.node import node_app, start_aggregator, start_coordinator
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.text.records import CorpusError
@@ -43,6 +44,7 @@ app.add_typer(backup.app, name="backup")
 app.command("coordinator")(start_coordinator)
 app.command("aggregator")(start_aggregator)
 app.add_typer(job.app, name="job")
+app.add_typer(release.app, name="release")
 app.command("verify")(verify.verify_job)
 app.command("token")(token.print_token)
 app.command("openapi")(openapi.print_description)

@@ -14,7 +14,7 @@ from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
 from rookfl.client.http.transport import HttpTransport
 from rookfl.client.training import TrainingFunction, TrainingResult
 from rookfl.core.config import TrainingSettings
-from rookfl.protocol.device import ModelVersion
+from rookfl.protocol.device import ModelVersion, ServedRelease
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import Tensors
 
@@ -36,6 +36,7 @@ class DeviceClient:
         attributes: Mapping[str, str | None] | None = None,
         app_version: str | None = None,
         highest_version: int = 0,
+        highest_release: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
         self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
@@ -52,6 +53,7 @@ class DeviceClient:
             attributes=attributes,
             app_version=app_version,
             highest_version=highest_version,
+            highest_release=highest_release,
             retry_timeout_seconds=retry_timeout_seconds,
         )
 
@@ -64,6 +66,10 @@ class DeviceClient:
     @property
     def highest_version(self) -> int:
         return self._client.highest_version
+
+    @property
+    def highest_release(self) -> int:
+        return self._client.highest_release
 
     def run_round(self, train: TrainingFunction) -> RoundResult:
         """Wait for an assignment and complete it. `train` runs on the calling thread."""
@@ -80,6 +86,9 @@ class DeviceClient:
 
     def get_latest_version(self) -> ModelVersion:
         return self._run_coroutine(self._client.get_latest_version())
+
+    def get_release(self) -> ServedRelease:
+        return self._run_coroutine(self._client.get_release())
 
     def download_tensors(self, model: ModelVersion) -> Tensors:
         return decode_quantized(self._run_coroutine(self._client.download_model(model)))

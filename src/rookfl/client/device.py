@@ -96,8 +96,8 @@ class RoundResult:
 class AsyncDeviceClient:
     """One device in one job. Construction does no I/O, and `transport` can be shared.
 
-    An application persists `highest_version` and passes it to the next instance. Methods raise
-    `RefusalError`, or `RetryableError` once their retries have timed out.
+    An application persists `highest_version` and `highest_release` for the next instance. Methods
+    raise `RefusalError`, or `RetryableError` once their retries have timed out.
     """
 
     def __init__(
@@ -112,6 +112,7 @@ class AsyncDeviceClient:
         attributes: Mapping[str, str | None] | None = None,
         app_version: str | None = None,
         highest_version: int = 0,
+        highest_release: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
         if app_version and not re.fullmatch(wire.APP_VERSION_PATTERN, app_version):
@@ -125,6 +126,7 @@ class AsyncDeviceClient:
         self.link_class = link_class
         self.attributes = dict(attributes or {})
         self.highest_version = highest_version
+        self.highest_release = highest_release
         self.completed_round_id = 0
         # The longest delay after the next check-in that times out. A reply resets it.
         self.overload_backoff_seconds = 0.0
@@ -234,6 +236,23 @@ class AsyncDeviceClient:
 
         path = format_job_path(wire.LATEST_VERSION_PATH, self.job_id)
         target = f"{path}?{wire.HIGHEST_VERSION_PARAMETER}={self.highest_version}"
+        return await self._client.retry_request(target, attempt_read, self._retry_timeout_seconds)
+
+    async def get_release(self) -> wire.ServedRelease:
+        """Return the model that the app should use. Its number is at least `highest_release`."""
+
+        async def attempt_read(url: str) -> wire.ServedRelease:
+            reply = await self._client.send_message("GET", url, wire.ServedRelease)
+            if reply.release < self.highest_release:
+                message = (
+                    f"highest_release is {self.highest_release}; the release is {reply.release}"
+                )
+                raise RetryableError(ErrorCode.VERSION_BEHIND, message)
+            self.highest_release = reply.release
+            return reply
+
+        path = format_job_path(wire.RELEASED_PATH, self.job_id)
+        target = f"{path}?{wire.HIGHEST_RELEASE_PARAMETER}={self.highest_release}"
         return await self._client.retry_request(target, attempt_read, self._retry_timeout_seconds)
 
     async def download_model(

@@ -92,6 +92,27 @@ class OperatorClient:
         """Publish the model of `version` as a new version."""
         return await self._send_command("POST", wire.ROLLBACK_PATH, job_id, wire.Rollback(version))
 
+    async def release_version(
+        self,
+        job_id: str,
+        version: int,
+        *,
+        source_job_id: str | None = None,
+        percentage: float = 100,
+    ) -> JobStatus:
+        """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`."""
+        request = wire.NewRelease(version, source_job_id, percentage)
+        return await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
+
+    async def extend_rollout(self, job_id: str, release: int, percentage: float) -> JobStatus:
+        request = wire.Rollout(release, percentage)
+        return await self._send_command("POST", wire.ROLLOUT_PATH, job_id, request)
+
+    async def withdraw_release(self, job_id: str, release: int) -> JobStatus:
+        """Serve the previous model to all devices, under a new release number."""
+        request = wire.Withdrawal(release)
+        return await self._send_command("POST", wire.WITHDRAW_PATH, job_id, request)
+
     async def prune_job(self, job_id: str, before_version: int) -> JobStatus:
         """Delete the unpinned models below `before_version`. Their manifests stay."""
         return await self._send_command("POST", wire.PRUNE_PATH, job_id, wire.Prune(before_version))

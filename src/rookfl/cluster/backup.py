@@ -207,7 +207,7 @@ def _adopt_saved_blobs(
     older_versions = [version for version in model_versions if version < first_model_version]
     kept_versions = {
         *older_versions[-_MAX_RESTORED_KEPT_COUNT:],
-        *{*job.kept_versions[:_MAX_RESTORED_KEPT_COUNT], *job.pinned_versions}.intersection(
+        *{*job.kept_versions[:_MAX_RESTORED_KEPT_COUNT], *job.protected_versions}.intersection(
             older_versions
         ),
     }
@@ -230,7 +230,7 @@ def _select_restored_models(
     if len(job.pinned_versions) > MAX_PINNED_VERSION_COUNT:
         raise ClusterError(f"a job can have {MAX_PINNED_VERSION_COUNT} pinned versions")
     if policy := (job.next_config or job.config).retention:
-        retained = apply_policy(job.retained, policy, job.pinned_versions, versions[-1].version)
+        retained = apply_policy(job.retained, policy, job.protected_versions, versions[-1].version)
         return job.replace_retained(retained)
     return job
 
@@ -267,6 +267,7 @@ async def restore_job(
     last_version: int,
     last_round_id: int,
     added_pins: Collection[int] = (),
+    last_release: int | None = None,
 ) -> JobStatus:
     """Create the job, paused. No number up to `last_version` or `last_round_id` is used again."""
     backup_file = read_backup(directory, job_id)
@@ -276,6 +277,11 @@ async def restore_job(
         raise ClusterError(
             f"last_version is {last_version} and last_round_id is {last_round_id}, but the backup "
             f"already knows of version {job.latest.version} and round {job.last_round_id}"
+        )
+    if job.releases and last_release is None:
+        raise ClusterError(
+            f"the backup knows of release {job.releases[-1].number}; set --last-release to the "
+            "highest release number that the lost cluster may have served"
         )
     if last_version - saved.version > MAX_LOST_VERSION_COUNT:
         raise ClusterError(
@@ -319,5 +325,5 @@ async def restore_job(
     page_digests = await _upload_pages(client, job_id, versions)
     del versions[: PAGE_SIZE * len(page_digests)]
     backup = structs.replace(backup_file.backup, job_record=encode_record(job), versions=versions)
-    request = Restore(backup, last_round_id, secrets.token_hex(16), page_digests)
+    request = Restore(backup, last_round_id, secrets.token_hex(16), page_digests, last_release or 0)
     return await client.restore_job(job_id, request)

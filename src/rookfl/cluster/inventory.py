@@ -73,6 +73,8 @@ def write_deployment(inventory: Inventory, directory: Path) -> None:
         settings = {"data_directory": f"{inventory.data_directory}/{name}", **inventory.settings}
         if isinstance(node, CoordinatorHost):
             settings.setdefault("min_quorum", inventory.min_quorum)
+        else:
+            settings.pop("webhook", None)
         return NodeAddress(
             name,
             _normalize_host(node.host),

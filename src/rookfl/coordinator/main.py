@@ -12,6 +12,7 @@ from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring.endpoints import Monitoring
+from rookfl.coordinator.releases.webhook import WebhookSender
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.aggregation.kernels import compile_kernels
 from rookfl.core.optimizers.dispatch import compile_optimizers
@@ -47,6 +48,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
         history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
         monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
+        webhook = WebhookSender(runtime.view, config.webhook) if config.webhook else None
         is_compiled = asyncio.Event()
 
         async def handle_peer_request(request: PeerRequest) -> bytes:
@@ -87,6 +89,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         ):
             if member:
                 task_group.create_task(member.run())
+            if webhook:
+                task_group.create_task(webhook.run())
             task_group.create_task(runtime.monitor_disk())
             task_group.create_task(monitoring.run())
             task_group.create_task(_compile_loops(runtime.view, is_compiled))

@@ -11,6 +11,7 @@ from rookfl.coordinator.api.retention_commands import RetentionCommands
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.coordinator.leader.maintenance import JobMaintenance
 from rookfl.coordinator.leader.term import LeaderTerm
+from rookfl.coordinator.releases.commands import ReleaseCommands
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.coordinator.replication.recovery import BlobRecovery
 from rookfl.coordinator.replication.replicator import BlobReplicator
@@ -41,6 +42,7 @@ class Coordinator:
         self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
         self.retention = RetentionCommands(view, self.replicator.versions, self.commands)
+        self.releases = ReleaseCommands(view, self.replicator.versions, self.commands)
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport
         self._create_driver = partial(

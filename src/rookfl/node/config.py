@@ -2,8 +2,10 @@
 
 import ipaddress
 import ssl
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
+from urllib.parse import urlsplit
 
 from msgspec import Meta
 from msgspec.structs import astuple
@@ -134,6 +136,20 @@ class EtcdMemberConfig(Settings, frozen=True):
     quota_bytes: Annotated[int, Meta(ge=2**24, le=2**33)] = 2**31
 
 
+class WebhookConfig(Settings, frozen=True):
+    """It is no job setting, so that no operator token can direct a coordinator's requests."""
+
+    url: str
+    secret_file: Path
+
+    def __post_init__(self) -> None:
+        with suppress(ValueError):
+            url = urlsplit(self.url)
+            if url.scheme in ("http", "https") and url.hostname and url.port != 0:
+                return
+        raise ValueError("webhook.url must be an http or https URL with a host and a valid port")
+
+
 class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     # Coordinator name to its `peer_listener.url`. A version is stored on a majority of these.
     coordinators: dict[NodeName, Url]
@@ -142,6 +158,7 @@ class CoordinatorConfig(NodeConfig, frozen=True, kw_only=True):
     # No job may have a lower quorum. `rookfl deployment generate` sets it.
     min_quorum: PositiveInt = 1
     plugin_timeout_seconds: Annotated[float, Meta(ge=1, le=86_400)] = PLUGIN_TIMEOUT_SECONDS
+    webhook: WebhookConfig | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()

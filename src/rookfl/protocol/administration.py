@@ -54,3 +54,5 @@ class Restore(Struct, frozen=True):
     salt: Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
     # The stored pages of the versions that precede `backup.versions`, from version 0 on.
     page_digests: list[str] = []
+    # No device is served a release number below this one, or another model under it.
+    last_release: Annotated[int, Meta(ge=0, le=2**48)] = 0

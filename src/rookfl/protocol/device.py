@@ -11,6 +11,7 @@ from rookfl.protocol.errors import ErrorCode, ErrorReply, RefusalError
 
 CHECK_IN_PATH = "/v1/jobs/{job_id}/check-in"
 LATEST_VERSION_PATH = "/v1/jobs/{job_id}/latest"
+RELEASED_PATH = "/v1/jobs/{job_id}/released"
 MODEL_PATH = "/v1/jobs/{job_id}/models/{digest}"
 UPDATE_PATH = "/v1/jobs/{job_id}/rounds/{round_id}/update"
 OUTAGES_PATH = "/v1/outages"
@@ -25,6 +26,7 @@ METRICS_HEADER = "Rookfl-Metrics"
 APP_VERSION_HEADER = "Rookfl-App-Version"
 APP_VERSION_PATTERN = r"[!-~]([ -~]{0,62}[!-~])?"
 HIGHEST_VERSION_PARAMETER = "highest_version"
+HIGHEST_RELEASE_PARAMETER = "highest_release"
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.
 MAX_HOLD_SECONDS = 8.0
@@ -58,6 +60,14 @@ class ModelVersion(Struct, frozen=True):
     digest: str
     size: int
     url: str
+
+
+class ServedRelease(Struct, frozen=True):
+    """`release` never decreases for a device, although `model.version` may."""
+
+    release: int
+    # None before the first release, and once every released model is withdrawn.
+    model: ModelVersion | None
 
 
 class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):

@@ -49,6 +49,7 @@ _UPLOAD = [
     _describe_parameter(device.UPLOAD_OFFSET_HEADER, "header", _COUNT, is_required=False),
 ]
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
+_RELEASE = [_describe_parameter(device.HIGHEST_RELEASE_PARAMETER, "query", _COUNT, False)]
 _FIRST = [_describe_parameter(admin.FIRST_VERSION_PARAMETER, "query", _COUNT, False)]
 _ROUND_QUERY = [
     _describe_parameter("before", "query", _COUNT, False),
@@ -78,6 +79,7 @@ class _Operation:
 _DEVICE_OPERATIONS = [
     _Operation("checkIn", "post", device.CHECK_IN_PATH, device.CheckInReply, device.CheckIn),
     _Operation("getLatest", "get", device.LATEST_VERSION_PATH, device.ModelVersion, None, _HIGHEST),
+    _Operation("getReleased", "get", device.RELEASED_PATH, device.ServedRelease, None, _RELEASE),
     _Operation("downloadModel", "get", device.MODEL_PATH, bytes, None, _RANGE),
     _Operation("uploadUpdate", "put", device.UPDATE_PATH, device.Receipt, bytes, _UPLOAD),
     _Operation("getUpdateStatus", "get", device.UPDATE_PATH, device.UpdateStatus, None, _TICKET),
@@ -101,6 +103,13 @@ _OPERATOR_OPERATIONS = [
     _Operation("unpinVersion", "post", operator.UNPIN_PATH, JobStatus, operator.Pin, _KEY),
     _Operation(
         "archiveManifests", "post", operator.ARCHIVE_PATH, JobStatus, operator.Archive, _KEY
+    ),
+    _Operation(
+        "releaseVersion", "post", operator.RELEASES_PATH, JobStatus, operator.NewRelease, _KEY
+    ),
+    _Operation("extendRollout", "post", operator.ROLLOUT_PATH, JobStatus, operator.Rollout, _KEY),
+    _Operation(
+        "withdrawRelease", "post", operator.WITHDRAW_PATH, JobStatus, operator.Withdrawal, _KEY
     ),
     _Operation("deleteJob", "delete", operator.JOB_PATH, Json, None, _KEY),
     _Operation("listRounds", "get", operator.ROUNDS_PATH, list[Round], None, _ROUND_QUERY),

@@ -10,6 +10,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
+from rookfl.core.records.releases import History
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.settings.base import PositiveInt, Settings
 from rookfl.protocol.device import NonNegativeInt
@@ -29,6 +30,9 @@ PRUNE_PATH = "/v1/jobs/{job_id}/prune"
 ARCHIVE_PATH = "/v1/jobs/{job_id}/archive"
 PIN_PATH = "/v1/jobs/{job_id}/pin"
 UNPIN_PATH = "/v1/jobs/{job_id}/unpin"
+RELEASES_PATH = "/v1/jobs/{job_id}/releases"
+ROLLOUT_PATH = "/v1/jobs/{job_id}/releases/rollout"
+WITHDRAW_PATH = "/v1/jobs/{job_id}/releases/withdraw"
 ROUNDS_PATH = "/v1/jobs/{job_id}/rounds"
 VERSION_PATH = "/v1/jobs/{job_id}/versions/{version}"
 BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
@@ -42,6 +46,8 @@ DEFAULT_LIST_COUNT = 20
 MAX_LIST_COUNT = 1000
 # Operators are warned of a lower `DiskForecast.seconds_until_full`.
 DISK_WARNING_SECONDS = 30 * 86_400
+
+Percentage = Annotated[float, Meta(gt=0, le=100)]
 
 
 class Rollback(Settings, frozen=True):
@@ -62,6 +68,22 @@ class Archive(Settings, frozen=True):
     before_version: PositiveInt
     # That of the last stored manifest. It names all earlier ones through its parents.
     manifest_digest: str
+
+
+class NewRelease(Settings, frozen=True):
+    version: NonNegativeInt
+    # The job that has `version`, if it is not the releasing one.
+    source_job_id: Annotated[str, Meta(pattern=rf"\A{JOB_ID_PATTERN}\Z")] | None = None
+    percentage: Percentage = 100.0
+
+
+class Rollout(Settings, frozen=True):
+    release: NonNegativeInt
+    percentage: Percentage
+
+
+class Withdrawal(Settings, frozen=True):
+    release: NonNegativeInt
 
 
 class RoundQuery(Settings, frozen=True):
@@ -111,6 +133,8 @@ class JobStatus(Struct, frozen=True):
     # The manifests of earlier versions are archived off the cluster.
     first_manifest_version: int = 0
     disk: DiskForecast | None = None
+    # The most recent ones, oldest first.
+    releases: History = ()
 
 
 class NodeStatus(Struct, frozen=True):

@@ -3,6 +3,7 @@
 from rookfl.aggregator.caches import JobCaches
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.releases import list_pinned_models, select_release
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol import device
 from rookfl.protocol.device import ModelVersion
@@ -19,12 +20,26 @@ class ModelService:
         job = await self.read_job(job_id, highest_version)
         return self.describe_model(job_id, job.latest)
 
+    async def read_release(
+        self, job_id: str, device_id: str, highest_release: int
+    ) -> device.ServedRelease:
+        release = select_release((await self._view.read_job(job_id)).releases, job_id, device_id)
+        if highest_release > release.number:
+            message = f"highest_release is {highest_release}; the release is {release.number}"
+            raise RetryableError(ErrorCode.VERSION_BEHIND, message)
+        if (model := release.model) is None:
+            return device.ServedRelease(release.number, None)
+        url = self._format_model_url(job_id, model.digest)
+        return device.ServedRelease(
+            release.number, ModelVersion(model.version, model.digest, model.size, url)
+        )
+
     async def load_published_model(self, job_id: str, digest: str) -> bytes:
-        """Return a recent version's model, or its quantized copy."""
+        """Return a released model, or a recent version's model or its quantized copy."""
         content = await self._find_model(await self._view.get_job(job_id), digest)
         content = content or await self._find_model(await self._view.read_job(job_id), digest)
         if content is None:
-            message = f"no recent version of job {job_id!r} has this digest"
+            message = f"no release or recent version of job {job_id!r} has this digest"
             raise RefusalError(ErrorCode.NOT_FOUND, message)
         return content
 
@@ -67,6 +82,9 @@ class ModelService:
         for record in reversed(job.recent_versions):
             if record.model_digest == digest:
                 return await self._caches.load_model(job.job_id, record)
+        for model in list_pinned_models(reversed(job.releases)):
+            if model.digest == digest:
+                return await self._caches.load_released_model(model)
         for record in reversed(job.recent_versions):
             quantized = await self._caches.load_quantized_model(job.job_id, record)
             if quantized and quantized.digest == digest:

@@ -15,6 +15,7 @@ from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import create_progress, format_size, print_json
 from rookfl.core.records.evaluation import format_invalid_values
 from rookfl.core.records.outliers import OutlierCount
+from rookfl.core.records.releases import describe_release, list_served_releases
 from rookfl.core.settings.privacy import format_budget
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, DiskForecast, JobStatus, format_unix_time
 
@@ -98,6 +99,8 @@ def print_job(job: JobStatus, as_json: bool) -> None:
     print(f"Version  {job.latest.version} (model digest {job.latest.model_digest})")
     if job.latest.published_unix_time:
         print(f"         published at {format_unix_time(job.latest.published_unix_time)}")
+    for release in list_served_releases(job.releases) if job.releases else ():
+        print(f"Serves   {describe_release(release)}")
     print(f"Cohort   {job.config.cohort_size} devices, quorum {job.config.quorum}")
     print(f"State    {_format_state(job)}")
     _print_outliers(job.progress.outlier_counts)

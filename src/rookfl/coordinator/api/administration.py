@@ -8,9 +8,11 @@ from aiohttp import web
 from msgspec import structs
 
 from rookfl.coordinator.api.commands import check_job_capacity
+from rookfl.coordinator.releases.pins import restore_pins, update_source_pins
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import get_node_name
@@ -195,7 +197,11 @@ class AdministrationRoutes:
             puts.append((records.format_version_key(job.job_id, record.version), record))
         for start in range(0, len(puts), _KEYS_PER_TRANSACTION):
             await self._view.commit(expected, dict(puts[start : start + _KEYS_PER_TRANSACTION]))
-        await self._view.commit(expected, {job_key: job}, [fence_key])
+        snapshot = self._view.snapshot
+        job = restore_pins(snapshot.jobs, job)
+        sources = update_source_pins(snapshot.jobs, job.job_id, job.releases)
+        expected |= snapshot.get_expected(*sources)
+        await self._view.commit(expected, {job_key: job, **sources}, [fence_key])
 
     async def _read_snapshot(self) -> Snapshot:
         self._runtime.check_readiness()
@@ -251,6 +257,10 @@ def _create_restored_job(
         version_page_count=len(restore.page_digests),
         requested_state="paused" if is_paused else "stopped",
         idempotency_keys=(),
+        releases=skip_release_numbers(
+            job.releases, max(restore.last_release, tombstone.last_release)
+        ),
+        webhook_event_count=0,
         blocked_reason=None,
     )
     last_round_id = max(restore.last_round_id, tombstone.last_round_id)

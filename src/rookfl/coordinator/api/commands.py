@@ -16,6 +16,8 @@ import msgspec
 from msgspec import structs
 
 from rookfl.coordinator.plugin_process import PluginProcess
+from rookfl.coordinator.releases.outbox import enqueue_events
+from rookfl.coordinator.releases.pins import update_source_pins
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.optimizer_interface import OptimizerError
@@ -24,6 +26,7 @@ from rookfl.core.privacy.floor import find_floor_violation
 from rookfl.core.privacy.rules import find_forbidden_change
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import check_config_format, downgrade_config, upgrade_config
+from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
@@ -100,7 +103,8 @@ class JobCommands:
             )
             job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
             if tombstone.next_generation:
-                job = structs.replace(job, generation=tombstone.next_generation)
+                releases = skip_release_numbers((), tombstone.last_release)
+                job = structs.replace(job, generation=tombstone.next_generation, releases=releases)
                 reason = "the IDs up to this one belong to a deleted job"
                 job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
             expected |= await self._replicator.store_publication(job, publication)
@@ -161,7 +165,7 @@ class JobCommands:
             return structs.replace(job, next_config=None if config == job.config else config)
 
         job = await self._view.read_job(job_id)
-        if not await self._is_applied(job, key):
+        if not await self.is_applied(job, key):
             await self._check_plugin(change(job).next_config or job.config)
             if changes.keys() & ROLE_SETTINGS:
                 await self._check_roles(change(job))
@@ -170,7 +174,7 @@ class JobCommands:
     async def roll_back(self, job_id: str, key: str, version: int) -> None:
         """Publish the model of `version` as the next version, and abandon the active round."""
         job = await self._view.read_job(job_id)
-        if await self._is_applied(job, key):
+        if await self.is_applied(job, key):
             return
         restored = await self._replicator.versions.read_version(job, version)
         if restored.is_lost:
@@ -211,7 +215,7 @@ class JobCommands:
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
 
-    async def _is_applied(self, job: Job, key: str) -> bool:
+    async def is_applied(self, job: Job, key: str) -> bool:
         command_key = records.format_command_key(job.job_id, key)
         return key in job.idempotency_keys or bool(await self._view.store.read_value(command_key))
 
@@ -246,7 +250,7 @@ class JobCommands:
             expected |= await self._replicator.store_publication(job, publication)
         await self._view.read_job(job_id)
         for _ in range(_MAX_ATTEMPT_COUNT):
-            is_applied = await self._is_applied(await self._view.get_job(job_id), key)
+            is_applied = await self.is_applied(await self._view.get_job(job_id), key)
             job, snapshot = await self._view.get_job(job_id), self._view.snapshot
             if is_applied or key in job.idempotency_keys:
                 logger.info("job %s: %s", job_id, description)
@@ -258,6 +262,8 @@ class JobCommands:
                 blocked_reason=None,
             )
             changed = transitions.count_state_change(job, changed)
+            changed, events = enqueue_events(job, changed, self._view.get_unix_time())
+            sources = update_source_pins(snapshot.jobs, job_id, changed.releases)
             if publication:
                 puts[records.format_version_key(job_id, changed.latest.version)] = changed.latest
             # A coordinator of format 2 stores its keys only in the job record.
@@ -267,7 +273,9 @@ class JobCommands:
             if job.active_round and not changed.active_round:
                 prefixes = records.format_round_prefixes(job_id, job.active_round.round_id)
             await self._view.commit(
-                {**snapshot.get_expected(job_key), **expected}, {job_key: changed, **puts}, prefixes
+                {**snapshot.get_expected(job_key, *sources), **expected},
+                {job_key: changed, **sources, **events, **puts},
+                prefixes,
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")
 

@@ -5,6 +5,8 @@ import logging
 from msgspec import structs
 
 from rookfl.coordinator.api.commands import JobCommands
+from rookfl.coordinator.releases.pins import remove_references
+from rookfl.core.records.releases import get_last_release
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, prune_models
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
@@ -36,14 +38,14 @@ class RetentionCommands:
     async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
         def change(job: Job) -> Job:
             _check_before_version(job, before_version)
-            retained = prune_models(job.retained, before_version, job.pinned_versions)
+            retained = prune_models(job.retained, before_version, job.protected_versions)
             return job.replace_retained(retained)
 
         await self._commit_change(job_id, key, f"pruned before version {before_version}", change)
 
     async def pin_version(self, job_id: str, key: str, version: int) -> None:
         record = await self._versions.read_version(await self._view.read_job(job_id), version)
-        self._check_format("pinning a version")
+        self._view.snapshot.check_format("pinning a version")
 
         def change(job: Job) -> Job:
             if record.is_lost or not job.retained.has_model(version):
@@ -67,7 +69,7 @@ class RetentionCommands:
 
     async def archive_manifests(self, job_id: str, key: str, archive: Archive) -> None:
         checked, before_version = await self._view.read_job(job_id), archive.before_version
-        self._check_format("archiving manifests")
+        self._view.snapshot.check_format("archiving manifests")
         _check_before_version(checked, before_version)
         record = await self._versions.read_version(checked, before_version - 1)
 
@@ -89,7 +91,7 @@ class RetentionCommands:
                 logger.info("job %s: deleted", job_id)
                 return
             job = await self._view.read_job(job_id)
-            self._check_format("deleting a job")
+            self._view.snapshot.check_format("deleting a job")
             if not job.is_finished or job.active_round:
                 message = f"job {job_id!r} is {job.state}; stop it first with `rookfl job stop`"
                 raise RefusalError(ErrorCode.INVALID_REQUEST, message)
@@ -99,19 +101,20 @@ class RetentionCommands:
                 idempotency_keys=(*previous.idempotency_keys, key)[-_IDEMPOTENCY_KEY_COUNT:],
                 salt_digest=compute_lineage_digest(job),
                 last_version=job.latest.version,
+                last_release=get_last_release(job.releases).number,
             )
+            related_jobs = remove_references(self._view.snapshot.jobs, job_id)
             await self._view.commit(
-                expected | self._view.snapshot.get_expected(job_key),
-                {format_tombstone_key(job_id): tombstone},
-                [records.format_version_prefix(job_id), records.format_command_prefix(job_id)],
+                expected | self._view.snapshot.get_expected(job_key, *related_jobs),
+                {format_tombstone_key(job_id): tombstone, **related_jobs},
+                [
+                    records.format_version_prefix(job_id),
+                    records.format_outbox_prefix(job_id),
+                    records.format_command_prefix(job_id),
+                ],
                 [job_key],
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to delete it")
-
-    def _check_format(self, action: str) -> None:
-        if self._view.snapshot.format_version < 3:
-            message = f"{action} needs every node to be upgraded; see `rookfl node list`"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
 
 def _check_before_version(job: Job, before_version: int) -> None:

@@ -41,6 +41,7 @@ class OperatorRoutes:
         self._view = coordinator.view
         self._versions = coordinator.replicator.versions
         self._retention = coordinator.retention
+        self._releases = coordinator.releases
 
     def create_routes(self) -> list[web.RouteDef]:
         return [
@@ -57,6 +58,9 @@ class OperatorRoutes:
             web.post(operator.PIN_PATH, self._post_pin),
             web.post(operator.UNPIN_PATH, self._post_unpin),
             web.post(operator.ARCHIVE_PATH, self._post_archive),
+            web.post(operator.RELEASES_PATH, self._post_release),
+            web.post(operator.ROLLOUT_PATH, self._post_rollout),
+            web.post(operator.WITHDRAW_PATH, self._post_withdrawal),
             web.delete(operator.JOB_PATH, self._delete_job),
             web.get(operator.VERSION_PATH, self._get_version),
             web.get(operator.BLOB_PATH, self._get_blob),
@@ -133,6 +137,18 @@ class OperatorRoutes:
     async def _post_archive(self, request: web.Request) -> web.Response:
         message = await _read_message(request, operator.Archive)
         return await self._run_command(request, self._retention.archive_manifests, message)
+
+    async def _post_release(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.NewRelease)
+        return await self._run_command(request, self._releases.release_version, message)
+
+    async def _post_rollout(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Rollout)
+        return await self._run_command(request, self._releases.extend_rollout, message)
+
+    async def _post_withdrawal(self, request: web.Request) -> web.Response:
+        message = await _read_message(request, operator.Withdrawal)
+        return await self._run_command(request, self._releases.withdraw_release, message)
 
     async def _delete_job(self, request: web.Request) -> web.Response:
         key = _get_idempotency_key(request)
@@ -248,5 +264,6 @@ def _get_status(snapshot: Snapshot, job: Job, disk: operator.DiskForecast) -> di
         pinned_versions=job.pinned_versions,
         first_manifest_version=job.first_manifest_version,
         disk=disk,
+        releases=job.releases,
     )
     return export_record(status)

@@ -18,6 +18,7 @@ from rookfl.coordinator.dashboard.series import compute_group_means
 from rookfl.coordinator.dashboard.strata import list_strata
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
+from rookfl.core.records.releases import get_release_state
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import format_budget
@@ -84,6 +85,7 @@ class DashboardPage:
         }
         environment.globals.update(
             format_budget=format_budget,
+            get_release_state=get_release_state,
             stage_names=STAGE_NAMES,
             disk_warning_seconds=DISK_WARNING_SECONDS,
         )

@@ -19,6 +19,7 @@ from rookfl.coordinator.leader.arrivals import ArrivalMonitor
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.reduction import ShardReducer
 from rookfl.coordinator.plugin_process import PluginProcess
+from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import choose_relaxation
 from rookfl.core.aggregation.planning import create_plan
@@ -373,9 +374,10 @@ class JobDriver:
         """Write `job` if the leader and the job record are still those of `snapshot`."""
         job_key = records.JOB_PREFIX + job.job_id
         job = transitions.count_state_change(snapshot.jobs[job.job_id], job)
+        job, events = enqueue_events(snapshot.jobs[job.job_id], job, self._view.get_unix_time())
         result = await self._view.commit(
             {**snapshot.get_expected(records.LEADER_KEY, job_key), **(expected or {})},
-            {job_key: job, **(puts or {})},
+            {job_key: job, **events, **(puts or {})},
             delete_prefixes,
         )
         if stored := result.jobs.get(job.job_id):

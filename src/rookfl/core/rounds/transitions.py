@@ -50,7 +50,7 @@ def apply_requests(job: Job, now: float) -> Job:
     """Act on `requested_state` and `next_config`. An active round keeps its configuration."""
     # A new policy applies at once, because the active round may be waiting for disk space.
     if policy := (job.next_config or job.config).retention:
-        retained = apply_policy(job.retained, policy, job.pinned_versions, job.latest.version)
+        retained = apply_policy(job.retained, policy, job.protected_versions, job.latest.version)
         job = job.replace_retained(retained)
     if job.active_round is not None:
         return job if job.is_running else update_selection(job, now)

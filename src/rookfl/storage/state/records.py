@@ -36,6 +36,7 @@ _MAX_VALUE_SIZES = {
     SHARD_PREFIX: 48 * 1024,
     NODE_PREFIX: 48 * 1024,
     "versions/": 2 * 1024,
+    "outbox/": 4 * 1024,
     "invitations/": MAX_TRANSACTION_SIZE,
     "": 128 * 1024,
 }
@@ -112,6 +113,10 @@ def format_version_prefix(job_id: str) -> str:
 
 def format_version_key(job_id: str, version: int) -> str:
     return f"{format_version_prefix(job_id)}{version:016}"
+
+
+def format_outbox_prefix(job_id: str) -> str:
+    return f"outbox/{job_id}/"
 
 
 def format_command_prefix(job_id: str) -> str:

@@ -13,7 +13,7 @@ from rookfl.core.records.rounds import Progress
 from rookfl.core.rounds.blocking import format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.nodes import Heartbeat, Leader, Node
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state import records
 
 Record = TypeVar("Record")
@@ -46,6 +46,12 @@ class Snapshot:
     def min_quorum(self) -> int:
         """The highest of any coordinator, so that no election or crash lowers it."""
         return max((heartbeat.min_quorum for heartbeat in self.heartbeats.values()), default=1)
+
+    def check_format(self, action: str) -> None:
+        """Refuse `action` while a node of format 2 is registered."""
+        if self.format_version < 3:
+            message = f"{action} needs every node to be upgraded; see `rookfl node list`"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
     def get_ready_nodes(self, role: Role | None = None) -> dict[str, Node]:
         """Return the live nodes that accept work, by instance. `role` filters them."""

@@ -20,6 +20,8 @@ class Tombstone(Struct, frozen=True):
     # These let a restore of the deleted job detect the versions that its backup lacks.
     salt_digest: str = ""
     last_version: int = 0
+    # A new job continues the release numbers, because devices refuse lower ones.
+    last_release: int = 0
 
 
 def compute_lineage_digest(job: Job) -> str:

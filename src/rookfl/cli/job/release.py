@@ -1,0 +1,101 @@
+"""`rookfl release`: choose the model that apps are served."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from rookfl.cli.common.operator_session import (
+    JobIdArgument,
+    NamedJobArgument,
+    operator_command,
+    resolve_job_id,
+)
+from rookfl.cli.common.options import JsonOption
+from rookfl.cli.common.output import print_json, print_table
+from rookfl.core.records.releases import describe_release, get_release_state, list_served_releases
+from rookfl.protocol.operator import JobStatus, format_unix_time
+
+if TYPE_CHECKING:
+    from rookfl.client.operator import OperatorClient
+
+app = typer.Typer(help="Choose the model that apps are served.", no_args_is_help=True)
+
+PercentageOption = Annotated[float, typer.Option(help="The share of the devices, up to 100.")]
+ReleaseOption = Annotated[int, typer.Option(min=1, help="The number of the job's last release.")]
+
+
+@app.command("create")
+@operator_command
+async def release_version(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    version: Annotated[int, typer.Option(min=0)],
+    source_job_id: Annotated[
+        str | None, typer.Option("--from", help="The job that has the version, if it is another.")
+    ] = None,
+    percentage: PercentageOption = 100,
+    as_json: JsonOption = False,
+) -> None:
+    """Serve a version as the job's release."""
+    job = await client.release_version(
+        job_id, version, source_job_id=source_job_id, percentage=percentage
+    )
+    _print_served_releases(job, as_json)
+
+
+@app.command("rollout")
+@operator_command
+async def extend_rollout(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    release: ReleaseOption,
+    percentage: PercentageOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Serve a staged release to more devices."""
+    _print_served_releases(await client.extend_rollout(job_id, release, percentage), as_json)
+
+
+@app.command("withdraw")
+@operator_command
+async def withdraw_release(
+    client: "OperatorClient",
+    job_id: NamedJobArgument,
+    release: ReleaseOption,
+    as_json: JsonOption = False,
+) -> None:
+    """Serve the previous model again, under a new release number."""
+    _print_served_releases(await client.withdraw_release(job_id, release), as_json)
+
+
+@app.command("list")
+@operator_command
+async def list_releases(
+    client: "OperatorClient", job_id: JobIdArgument = None, as_json: JsonOption = False
+) -> None:
+    """List a job's recent releases, oldest first."""
+    history = (await client.get_job(await resolve_job_id(client, job_id))).releases
+    if as_json:
+        print_json(history)
+        return
+    rows = [
+        (
+            item.number,
+            get_release_state(history, item),
+            f"{item.percentage:g}%",
+            item.model and item.model.job_id,
+            item.model and str(item.model.version),
+            format_unix_time(item.unix_time),
+            item.evaluation_id,
+        )
+        for item in history
+    ]
+    print_table(["RELEASE", "STATE", "ROLLOUT", "JOB", "VERSION", "TIME", "GATE"], rows)
+
+
+def _print_served_releases(job: JobStatus, as_json: bool) -> None:
+    if as_json:
+        print_json(job.releases[-1])
+        return
+    for release in list_served_releases(job.releases):
+        print(f"Job {job.job_id} serves {describe_release(release)}")

@@ -1,0 +1,67 @@
+"""The operator commands that change what devices are served as a job's release."""
+
+from collections.abc import Callable
+
+from msgspec import structs
+
+from rookfl.coordinator.api.commands import JobCommands
+from rookfl.core.records import releases
+from rookfl.core.records.releases import History, ReleasedModel, ReleaseError
+from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
+from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.view import ClusterView
+
+
+class ReleaseCommands:
+    """Each method returns once its change is committed. `key` is the idempotency key."""
+
+    def __init__(self, view: ClusterView, versions: VersionIndex, commands: JobCommands) -> None:
+        self._view = view
+        self._versions = versions
+        self._commands = commands
+
+    async def release_version(self, job_id: str, key: str, request: NewRelease) -> None:
+        # After the first attempt took effect, a withdrawal may have let the source be deleted.
+        if await self._commands.is_applied(await self._view.read_job(job_id), key):
+            return
+        source = await self._view.get_job(request.source_job_id or job_id)
+        record = await self._versions.read_version(source, request.version)
+        model = ReleasedModel(source.job_id, record.version, record.model_digest, record.model_size)
+        subject = f"version {model.version} of job {model.job_id}"
+
+        def change(history: History) -> History:
+            current = self._view.snapshot.get_job(source.job_id)
+            has_model = current.salt == source.salt and current.retained.has_model(model.version)
+            if record.is_lost or not has_model:
+                raise RefusalError(ErrorCode.NOT_FOUND, f"the model of {subject} is pruned or lost")
+            unix_time = self._view.get_unix_time()
+            return releases.add_release(history, model, unix_time, request.percentage)
+
+        await self._commit_history(job_id, key, f"released {subject}", change)
+
+    async def extend_rollout(self, job_id: str, key: str, request: Rollout) -> None:
+        def change(history: History) -> History:
+            return releases.extend_rollout(history, request.release, request.percentage)
+
+        description = f"extended release {request.release} to {request.percentage:g}%"
+        await self._commit_history(job_id, key, description, change)
+
+    async def withdraw_release(self, job_id: str, key: str, request: Withdrawal) -> None:
+        def change(history: History) -> History:
+            return releases.withdraw_release(history, request.release, self._view.get_unix_time())
+
+        await self._commit_history(job_id, key, f"withdrew release {request.release}", change)
+
+    async def _commit_history(
+        self, job_id: str, key: str, description: str, change: Callable[[History], History]
+    ) -> None:
+        def change_job(job: Job) -> Job:
+            self._view.snapshot.check_format("a release")
+            try:
+                return structs.replace(job, releases=change(job.releases))
+            except ReleaseError as error:
+                raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
+
+        await self._commands.commit_change(job_id, key, description, change_job)

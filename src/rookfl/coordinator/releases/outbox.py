@@ -1,0 +1,51 @@
+"""Webhook events, which are stored by the transaction that they report. No I/O and no clock."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+from msgspec import Struct, structs
+
+from rookfl.core.records.releases import describe_release, get_last_release
+from rookfl.core.rounds.jobs import Job
+from rookfl.storage.state.records import format_outbox_prefix
+
+# Each job has a ring of this many keys, so a later event overwrites an undelivered one.
+OUTBOX_CAPACITY = 128
+
+
+class WebhookEvent(Struct, frozen=True):
+    # Counts the job's events from 1.
+    sequence: int
+    unix_time: float
+    type: str
+    text: str
+    data: dict[str, Any]
+
+
+def enqueue_events(before: Job, after: Job, unix_time: float) -> tuple[Job, dict[str, object]]:
+    """Return the record to write in place of `after`, and the events to write with it, by key."""
+    sequence, puts = before.webhook_event_count, dict[str, object]()
+    for event_type, text, data in _describe_changes(before, after):
+        sequence += 1
+        key = f"{format_outbox_prefix(after.job_id)}{sequence % OUTBOX_CAPACITY:03}"
+        text, data = f"Job {after.job_id} {text}", {"job_id": after.job_id, **data}
+        puts[key] = WebhookEvent(sequence, unix_time, event_type, text, msgspec.to_builtins(data))
+    return structs.replace(after, webhook_event_count=sequence), puts
+
+
+def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[str, object]]]:
+    if after.state == "paused" and before.state != "paused":
+        version = after.latest.version
+        yield "job.paused", f"is paused at version {version}", {"version": version}
+    old, new = get_last_release(before.releases), get_last_release(after.releases)
+    if new == old:
+        return
+    text = f"serves {describe_release(new)}"
+    if new.number == old.number:
+        yield "release.extended", text, {"release": new}
+    elif structs.replace(old, is_withdrawn=True) in after.releases:
+        text = f"has withdrawn release {old.number}, and {text}"
+        yield "release.withdrawn", text, {"release": new, "withdrawn_release": old.number}
+    else:
+        yield "release.created", text, {"release": new}

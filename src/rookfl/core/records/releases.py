@@ -1,0 +1,144 @@
+"""A job's releases, and which of them a device is served (docs/releases.md).
+
+A history is ordered by number. Its last release is served to `percentage` of the devices. The
+others get the one before it, whose `percentage` is always 100. No function here lowers the number
+that a device is served, or changes the model of a number.
+"""
+
+import hashlib
+from collections.abc import Iterable
+
+from msgspec import Struct, structs
+
+# The job record lists this many releases, and their models are pinned.
+MAX_RELEASE_COUNT = 16
+
+
+class ReleaseError(ValueError):
+    """A command does not apply to the job's current releases."""
+
+
+class ReleasedModel(Struct, frozen=True):
+    """A version of the releasing job, or of another one."""
+
+    job_id: str
+    version: int
+    digest: str
+    size: int
+
+
+class Release(Struct, frozen=True):
+    number: int
+    # None tells the app to use its bundled model.
+    model: ReleasedModel | None = None
+    unix_time: float | None = None
+    percentage: float = 100.0
+    # Selects the devices of a staged rollout. Unlike `number`, it survives a restore.
+    rollout_seed: int = 0
+    is_withdrawn: bool = False
+    # The comparison with which the release passed its gate.
+    evaluation_id: int | None = None
+
+
+History = tuple[Release, ...]
+
+
+def get_last_release(history: History) -> Release:
+    return history[-1] if history else Release(0)
+
+
+def list_served_releases(history: History) -> History:
+    """Return the complete release, and then the staged one if there is any."""
+    last = get_last_release(history)
+    return (last,) if last.percentage == 100 else (get_last_release(history[:-1]), last)
+
+
+def list_pinned_models(history: Iterable[Release]) -> list[ReleasedModel]:
+    return [release.model for release in history if release.model and not release.is_withdrawn]
+
+
+def list_pinned_versions(history: Iterable[Release], job_id: str) -> tuple[int, ...]:
+    return tuple(sorted({m.version for m in list_pinned_models(history) if m.job_id == job_id}))
+
+
+def select_release(history: History, job_id: str, device_id: str) -> Release:
+    """Each rollout orders the devices anew, so that no device is always among the first."""
+    served = list_served_releases(history)
+    content = f"rollout/{job_id}/{served[-1].rollout_seed}/{device_id}"
+    digest = hashlib.sha256(content.encode(errors="surrogatepass")).digest()
+    is_included = 100 * int.from_bytes(digest[:4]) < served[-1].percentage * 2**32
+    return served[-1] if is_included else served[0]
+
+
+def add_release(
+    history: History,
+    model: ReleasedModel,
+    unix_time: float,
+    percentage: float = 100.0,
+    evaluation_id: int | None = None,
+) -> History:
+    last = get_last_release(history)
+    if last.model == model:
+        raise ReleaseError(f"this version is already {describe_release(last)}")
+    if last.percentage < 100 and percentage < 100:
+        raise ReleaseError(
+            f"release {last.number} is staged at {last.percentage:g}%; "
+            "complete or withdraw it before another staged rollout"
+        )
+    number = last.number + 1
+    release = Release(number, model, unix_time, percentage, number, evaluation_id=evaluation_id)
+    return (*history, release)[-MAX_RELEASE_COUNT:]
+
+
+def extend_rollout(history: History, number: int, percentage: float) -> History:
+    last, _ = _get_changeable_release(history, number)
+    if percentage < last.percentage:
+        raise ReleaseError(
+            f"percentage is {percentage:g}; expected at least {last.percentage:g}, because no "
+            "device may return to a lower release number; withdraw the release instead"
+        )
+    return (*history[:-1], structs.replace(last, percentage=percentage))
+
+
+def withdraw_release(history: History, number: int, unix_time: float) -> History:
+    """Serve the last other model that reached all devices, under a new number."""
+    _, model = _get_changeable_release(history, number)
+    marked = [
+        structs.replace(item, is_withdrawn=True) if item.model == model else item
+        for item in history
+    ]
+    candidates = list_pinned_models(item for item in marked if item.percentage == 100)
+    replacement = Release(number + 1, candidates[-1] if candidates else None, unix_time)
+    return (*marked, replacement)[-MAX_RELEASE_COUNT:]
+
+
+def skip_release_numbers(history: History, last_number: int) -> History:
+    """Serve the same models to devices that may have seen any number up to `last_number`."""
+    served = list_served_releases(history)
+    # A staged rollout may have reached further devices, so it is renumbered in any case.
+    if served[0].number >= (last_number := max(last_number, served[-1].number)):
+        return history
+    renumbered = (structs.replace(r, number=n) for n, r in enumerate(served, last_number + 1))
+    return (*history, *renumbered)[-MAX_RELEASE_COUNT:]
+
+
+def get_release_state(history: History, release: Release) -> str:
+    if release in list_served_releases(history):
+        return "served" if release.percentage == 100 else "staged"
+    return "withdrawn" if release.is_withdrawn else "superseded"
+
+
+def describe_release(release: Release) -> str:
+    model = release.model
+    content = f"version {model.version} of job {model.job_id}" if model else "no model"
+    share = f", staged at {release.percentage:g}%" if release.percentage < 100 else ""
+    return f"release {release.number} ({content}{share})"
+
+
+def _get_changeable_release(history: History, number: int) -> tuple[Release, ReleasedModel]:
+    last = get_last_release(history)
+    if last.model is None:
+        raise ReleaseError("no model is released")
+    if number != last.number:
+        raise ReleaseError(f"release is {number}; only the last, {last.number}, can be changed")
+    return last, last.model

@@ -1,0 +1,178 @@
+"""Releases on a real cluster: rollouts, withdrawal, pins, backups and the JavaScript client."""
+
+import asyncio
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from rookfl.client import DeviceClient, RefusalError, RetryableError
+from rookfl.cluster.backup import back_up_job, expire_blobs
+from testkit.jobs import Device, decode_values, send_request
+from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_retention import list_etcd_keys, run_command
+from tests.programs import require_program
+
+RETENTION = {"retention": {"recent_version_count": 4, "versions_per_doubling": 0}}
+JAVASCRIPT_CLIENT = Path(__file__).parents[2] / "examples/javascript/client.mjs"
+
+
+async def fetch_release(job):
+    """Return the release number, and the version that the downloaded model shows."""
+    client = Device(job, "app").client
+    reply = await client.get_release()
+    return reply.release, decode_values(await client.download_model(reply.model))["b"][0] - 10
+
+
+async def test_staged_rollout_and_withdrawal_only_raise_numbers(create_job):
+    job = await create_job(1, 1)
+    await publish_versions(job, 2)
+    devices = [Device(job, f"app-{index}") for index in range(100)]
+
+    async def read_releases():
+        replies = await asyncio.gather(*(device.client.get_release() for device in devices))
+        return [(reply.release, reply.model and reply.model.version) for reply in replies]
+
+    async def run_release(name, *options, expected_code=0):
+        arguments = "release", name, job.job_id, *options
+        return await run_command(job, *arguments, expected_code=expected_code)
+
+    assert set(await read_releases()) == {(0, None)}
+    assert "serves release 1 (version 1" in await run_release("create", "--version=1")
+    assert set(await read_releases()) == {(1, 1)}
+    await run_release("create", "--version=2", "--percentage=25")
+    staged = await read_releases()
+    assert set(staged) == {(1, 1), (2, 2)}
+    await run_release("rollout", "--release=2", "--percentage=75")
+    assert staged.count((2, 2)) < (await read_releases()).count((2, 2)) < 100
+    assert "staged at 75%" in await run_command(job, "job", "status", job.job_id)
+    assert "only the last, 2" in await run_release("withdraw", "--release=1", expected_code=1)
+    await run_release("withdraw", "--release=2")
+    assert set(await read_releases()) == {(3, 1)}
+    states = [line.split()[1] for line in (await run_release("list")).splitlines()[1:]]
+    assert states == ["superseded", "withdrawn", "served"]
+    assert (await devices[0].client.get_latest_version()).version == 2
+
+    arguments = job.cluster.device_urls, job.job_id, devices[0].token
+    with DeviceClient(*arguments) as client:
+        assert client.download_tensors(client.get_release().model)["b"] == [11]
+        assert (client.highest_release, client.highest_version) == (3, 0)
+    with (
+        DeviceClient(*arguments, highest_release=4, retry_timeout_seconds=1) as client,
+        pytest.raises(RetryableError, match="highest_release is 4"),
+    ):
+        client.get_release()
+
+
+async def test_invalid_commands_are_refused_and_a_retry_has_no_effect(create_job):
+    job = await create_job(1, 1)
+    await publish_versions(job, 1)
+
+    async def post_command(path, body, headers=None):
+        url = f"{job.cluster.operator_urls[0]}/v1/jobs/{job.job_id}/releases{path}"
+        token, content = job.cluster.operator_token, json.dumps(body).encode()
+        return await send_request(job.transport, "POST", url, token, headers, content)
+
+    for _ in range(2):
+        reply = await post_command("", {"version": 0, "percentage": 50}, {"Idempotency-Key": "k"})
+        assert [item["number"] for item in reply.json["releases"]] == [1]
+    for path, body, status, code, message in [
+        ("", {"version": 2}, 404, "not_found", "has no version 2"),
+        ("", {"version": 0, "source_job_id": "absent"}, 404, "unknown_job", "absent"),
+        ("", {"version": 0}, 400, "invalid_request", "already release 1"),
+        ("", {"version": 1, "percentage": 0}, 400, "invalid_request", "percentage"),
+        ("", {"version": 1, "percentage": 101}, 400, "invalid_request", "percentage"),
+        ("", {"version": 1, "percent": 5}, 400, "invalid_request", "percent"),
+        ("", {"version": 1, "percentage": 5}, 400, "invalid_request", "complete or withdraw"),
+        ("/rollout", {"release": 1, "percentage": 49}, 400, "invalid_request", "at least 50"),
+        ("/withdraw", {}, 400, "invalid_request", "release"),
+    ]:
+        (await post_command(path, body)).assert_refusal(status, code, message)
+    [release] = (await job.operator.get_job(job.job_id)).releases
+    assert release.percentage == 50
+
+
+async def test_released_versions_survive_pruning_retention_and_deletion(create_job):
+    job, source = await create_job(1, 1), await create_job(1, 1)
+    await asyncio.gather(publish_versions(job, 8), publish_versions(source, 8))
+    operator = job.operator
+    await operator.release_version(job.job_id, 1)
+    await operator.release_version(job.job_id, 2, source_job_id=source.job_id)
+    for job_id, version in [(job.job_id, 1), (source.job_id, 2)]:
+        assert (await operator.prune_job(job_id, 4)).kept_versions == (version,)
+        assert (await operator.update_config(job_id, RETENTION)).kept_versions == (version,)
+    with pytest.raises(RefusalError, match="is pruned"):
+        await operator.release_version(job.job_id, 3, source_job_id=source.job_id)
+    with pytest.raises(RefusalError, match="serves version 2"):
+        await delete_job(source)
+    assert await fetch_release(job) == (2, 2)
+
+    withdrawn = (await job.devices[0].client.get_release()).model
+    await operator.withdraw_release(job.job_id, 2)
+    assert await fetch_release(job) == (3, 1)
+    assert (await operator.prune_job(source.job_id, 5)).kept_versions == ()
+    with pytest.raises(RefusalError, match="not_found"):
+        await job.devices[0].client.download_model(withdrawn)
+
+    await operator.release_version(job.job_id, 6, source_job_id=source.job_id)
+    await operator.release_version(job.job_id, 7)
+    await delete_job(source)
+    await operator.withdraw_release(job.job_id, 5)
+    assert await fetch_release(job) == (6, 1)
+
+    config = (await operator.get_job(job.job_id)).config
+    await delete_job(job)
+    assert await list_etcd_keys(job.cluster, f"outbox/{job.job_id}/") == []
+    await job.create(config)
+    await operator.release_version(job.job_id, 0)
+    assert await fetch_release(job) == (8, 0)
+
+
+async def test_restore_serves_the_release_above_every_lost_number(create_job, tmp_path):
+    job, source = await create_job(1, 1), await create_job(1, 1)
+    await publish_versions(source, 7)
+    operator = job.operator
+    # This backup of the source has no pin.
+    await back_up_job(operator, source.job_id, tmp_path)
+    await operator.release_version(job.job_id, 1, source_job_id=source.job_id)
+    await back_up_job(operator, job.job_id, tmp_path)
+    await operator.release_version(job.job_id, 2, source_job_id=source.job_id)
+
+    async def restore_job(restored, *options, expected_code=0):
+        limits = f"--last-version={7 if restored is source else 0}", "--last-round=999"
+        arguments = "backup", "restore", tmp_path, restored.job_id, *limits, *options
+        return await run_command(job, *arguments, expected_code=expected_code)
+
+    assert "--last-release" in await restore_job(job, expected_code=1)
+    for last_release, order in [(10, (job, source)), (20, (source, job))]:
+        await delete_job(job)
+        await delete_job(source)
+        for restored in order:
+            expire_blobs(tmp_path, restored.job_id)
+            await restore_job(restored, f"--last-release={last_release}")
+        assert (await operator.update_config(source.job_id, RETENTION)).kept_versions == (1,)
+        assert await fetch_release(job) == (last_release + 1, 1)
+
+
+async def test_javascript_client_fetches_the_release(create_job):
+    job = await create_job(1, 1)
+    await publish_versions(job, 2)
+    options = {"entryUrls": job.cluster.device_urls, "jobId": job.job_id}
+    options["token"] = job.devices[0].token
+    script = f"""
+        import {{ DeviceClient }} from {json.dumps(JAVASCRIPT_CLIENT.as_uri())};
+        const client = new DeviceClient({json.dumps(options)});
+        const {{ release, model }} = await client.getRelease();
+        const values = model && [...(await client.downloadModel(model)).get("b").values];
+        console.log(JSON.stringify([release, client.state.highest_release, values]));
+    """
+
+    async def run_script():
+        command = require_program("node"), "--input-type=module", "-e", script
+        return json.loads(await asyncio.to_thread(subprocess.check_output, command, timeout=120))
+
+    assert await run_script() == [0, 0, None]
+    await job.operator.release_version(job.job_id, 1)
+    assert await run_script() == [1, 1, [11]]

@@ -1,0 +1,112 @@
+"""Webhook deliveries to a local receiver that hangs, fails and outlives a leader."""
+
+import asyncio
+import base64
+import hmac
+import json
+import signal
+
+import pytest
+import tomli_w
+from aiohttp import test_utils, web
+
+from rookfl.cluster.directory import NODE_FILE
+from rookfl.cluster.local import LocalCluster
+from rookfl.coordinator.releases.outbox import OUTBOX_CAPACITY
+from rookfl.coordinator.releases.webhook import WebhookSender
+from rookfl.node.config import WebhookConfig
+from rookfl.system.serialization.config_files import ConfigError
+from testkit.jobs import Job, create_config
+from testkit.waiting import wait_until
+from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_retention import list_etcd_keys
+
+KEY = bytes(range(32))
+
+
+class Receiver:
+    """With a `status` of None it never replies."""
+
+    def __init__(self):
+        self.status = None
+        self.attempt_count = 0
+        self.events = {}
+
+    async def handle_request(self, request):
+        body, headers, status = await request.read(), request.headers, self.status
+        content = f"{headers['webhook-id']}.{headers['webhook-timestamp']}.".encode() + body
+        signature = base64.b64encode(hmac.digest(KEY, content, "sha256")).decode()
+        assert headers["webhook-signature"] == f"v1,{signature}"
+        self.attempt_count += 1
+        if status is None:
+            await asyncio.Event().wait()
+        if status == 204:
+            self.events[headers["webhook-id"]] = json.loads(body)
+        return web.Response(status=status)
+
+
+@pytest.fixture
+def receiver():
+    return Receiver()
+
+
+@pytest.fixture
+async def job(receiver, transport, tmp_path):
+    async with test_utils.RawTestServer(receiver.handle_request) as server:
+        cluster = LocalCluster.create(tmp_path / "cluster", aggregator_count=2)
+        (tmp_path / "webhook.key").write_text(f"whsec_{base64.b64encode(KEY).decode()}\n")
+        table = {"url": str(server.make_url("/hook")), "secret_file": str(tmp_path / "webhook.key")}
+        for name in cluster.coordinator_names:
+            with (cluster.directory / name / NODE_FILE).open("a") as file:
+                file.write("\n" + tomli_w.dumps({"webhook": table}))
+        with cluster:
+            job = Job(cluster, transport)
+            await job.create(create_config(1, 1))
+            yield job
+
+
+async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, receiver):
+    operator, job_id = job.operator, job.job_id
+    await operator.release_version(job_id, 0)
+    await wait_until(lambda: receiver.attempt_count)
+    await publish_versions(job, 2)
+    await operator.release_version(job_id, 2, percentage=10)
+    await operator.extend_rollout(job_id, 2, 50)
+    await operator.withdraw_release(job_id, 2)
+    await operator.pause_job(job_id)
+
+    job.cluster.stop_node((await operator.get_cluster()).leader, signal.SIGKILL)
+    receiver.status, receiver.attempt_count = 500, 0
+    await wait_until(lambda: receiver.attempt_count >= 2)
+    receiver.status = 204
+    await wait_until(lambda: len(receiver.events) == 5)
+    events = list(receiver.events.values())
+    assert [
+        (event["type"], event["data"].get("release", {}).get("number")) for event in events
+    ] == [
+        ("release.created", 1),
+        ("release.created", 2),
+        ("release.extended", 2),
+        ("release.withdrawn", 3),
+        ("job.paused", None),
+    ]
+    assert events[-1]["text"].startswith(f"Job {job_id} is paused at version 2")
+
+    receiver.status = 500
+    await operator.release_version(job_id, 1, percentage=1)
+    for index in range(OUTBOX_CAPACITY):
+        await operator.extend_rollout(job_id, 4, 2 + index / OUTBOX_CAPACITY)
+    assert len(await list_etcd_keys(job.cluster, "outbox/")) == OUTBOX_CAPACITY + 1
+    await operator.withdraw_release(job_id, 4)
+    receiver.status = 204
+    await wait_until(lambda: [*receiver.events.values()][-1]["data"].get("withdrawn_release") == 4)
+    assert len(receiver.events) >= 5 + OUTBOX_CAPACITY
+
+
+def test_invalid_settings_are_refused(tmp_path):
+    (tmp_path / "key").write_text("not base64! " * 4)
+    with pytest.raises(ConfigError, match="24 bytes in base64"):
+        WebhookSender(None, WebhookConfig("http://127.0.0.1/", tmp_path / "key"))
+    for url in ("127.0.0.1/hook", "ftp://127.0.0.1/", "http:///hook", "http://127.0.0.1:x/"):
+        with pytest.raises(ValueError, match=r"webhook\.url"):
+            WebhookConfig(url, tmp_path / "key")

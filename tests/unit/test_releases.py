@@ -1,0 +1,77 @@
+"""Release histories under arbitrary commands."""
+
+import contextlib
+
+import pytest
+from hypothesis import given, strategies
+
+from rookfl.core.records import releases
+from rookfl.core.records.releases import ReleasedModel, ReleaseError
+
+COMMANDS = strategies.tuples(
+    strategies.sampled_from(["add", "add", "extend", "withdraw", "restore"]),
+    strategies.integers(0, 5),
+    strategies.sampled_from([10, 50, 100]),
+)
+
+
+def create_model(version):
+    return ReleasedModel("job", version, f"{version:064}", 1)
+
+
+def create_history(*steps):
+    history = ()
+    for version, percentage in steps:
+        history = releases.add_release(history, create_model(version), 0, percentage)
+    return history
+
+
+def select_releases(history, device_count):
+    return [releases.select_release(history, "job", str(index)) for index in range(device_count)]
+
+
+@given(strategies.lists(COMMANDS, min_size=30, max_size=60))
+def test_no_device_gets_a_lower_number_or_an_unpinned_model(commands):
+    histories, models = [()], {}
+    for name, version, percentage in commands:
+        history = histories[-1]
+        last = releases.get_last_release(history)
+        with contextlib.suppress(ReleaseError):
+            if name == "add":
+                history = releases.add_release(history, create_model(version), 0, percentage)
+            elif name == "extend":
+                history = releases.extend_rollout(history, last.number, percentage)
+            elif name == "withdraw":
+                history = releases.withdraw_release(history, last.number, 0)
+                assert last.model not in releases.list_pinned_models(history)
+            else:
+                history = releases.skip_release_numbers(histories[-1 - version :][0], last.number)
+        assert len(history) <= releases.MAX_RELEASE_COUNT
+        pairs = zip(select_releases(histories[-1], 20), select_releases(history, 20), strict=True)
+        for old, new in pairs:
+            assert new.number >= old.number
+            assert models.setdefault(new.number, new.model) == new.model
+            assert new.model in (None, *releases.list_pinned_models(history))
+        histories.append(history)
+
+
+def test_rollout_reaches_its_share_and_differs_between_releases():
+    def list_included_devices(history):
+        return {i for i, item in enumerate(select_releases(history, 10_000)) if item == history[-1]}
+
+    history = create_history((1, 10))
+    first = list_included_devices(history)
+    extended = list_included_devices(releases.extend_rollout(history, 1, 50))
+    second = list_included_devices(create_history((1, 100), (2, 10)))
+    assert first < extended
+    assert (len(first), len(extended)) == pytest.approx((1000, 5000), abs=150)
+    assert len(first & second) == pytest.approx(100, abs=40)
+
+
+def test_withdrawal_skips_withdrawn_and_partly_rolled_out_models():
+    history = create_history((1, 100), (2, 100), (3, 100), (4, 10), (2, 100))
+    for expected in (create_model(3), create_model(1), None):
+        history = releases.withdraw_release(history, history[-1].number, 0)
+        assert history[-1].model == expected
+    with pytest.raises(ReleaseError, match="no model is released"):
+        releases.withdraw_release(history, 8, 0)
