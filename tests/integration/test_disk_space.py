@@ -191,6 +191,7 @@ async def test_nodes_short_of_disk_say_so_and_get_no_work(stopped_cluster, trans
 
         await restart_without_space(*cluster.coordinator_names[1:])
         assert "min_free_disk_bytes" in (await wait_for_state(job, "blocked")).blocked_reason
+        assert len((await job.operator.get_backup(job.job_id)).versions) == 2
         await job.operator.stop_job(job.job_id)
         await job.operator.delete_job(job.job_id)
         await wait_until(lambda: not list(cluster.directory.glob("*/data/blobs/job-*")))

@@ -89,3 +89,11 @@ async def test_statistics_whose_names_exceed_an_etcd_request_are_averaged(create
     await job.open_round()
     await job.report_updates((dict.fromkeys(names, 0.5), 1))
     assert await job.wait_for_values(1) == dict.fromkeys(names, 1.5)
+
+
+async def test_update_of_averaged_tensors_must_match_a_tensor(create_job):
+    job = await create_job(1, 1)
+    with pytest.raises(RefusalError, match="no tensor matches 'A' of averaged_tensors"):
+        await job.operator.update_config(job.job_id, {"averaged_tensors": ["A"]})
+    status = await job.operator.update_config(job.job_id, {"averaged_tensors": ["A", "a"]})
+    assert status.config.averaged_tensors == ("A", "a")

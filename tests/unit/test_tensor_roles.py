@@ -33,6 +33,8 @@ VARIANCE_AND_SCALE_NAMES = [
     "batch_norm/~/var_ema/average",
     "fc.weight_fake_quant.scale",
     "fc.input_scale",
+    "layers/batch_normalization_2/vars/3",
+    "quantizer.ema_cluster_size",
     "fc.scale",
 ]
 

@@ -89,6 +89,18 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
         raise InvalidModelError("the model has only frozen tensors; name some in trained_tensors")
 
 
+def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
+    """Like `check_roles`. `averaged_tensors` may list the spellings of several frameworks."""
+    check_roles(config, model, metadata)
+    patterns = config.averaged_tensors
+    if (
+        config.format_version >= 3
+        and patterns
+        and not any(matches_any_pattern(name, patterns) for name in model)
+    ):
+        raise InvalidModelError(f"no tensor matches {patterns[0]!r} of averaged_tensors")
+
+
 def list_role_warnings(config: JobConfig, model: Tensors, metadata: Metadata) -> list[str]:
     """Describe guessed roles, patterns that have no effect, and costly frozen tensors."""
     recorded = decode_roles(metadata)

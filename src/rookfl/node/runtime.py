@@ -33,17 +33,16 @@ from rookfl.node.peers import (
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import CertificateStatus, NodeCredentials
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.blobs import MAX_BLOB_SIZE
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.disk_space import DiskSpace
 from rookfl.system.serialization.config_files import ConfigError, read_secret
-from rookfl.tensors import MAX_MODEL_BYTES, Buffer
+from rookfl.tensors import Buffer
 
 logger = logging.getLogger(__name__)
 
 _DISK_POLL_SECONDS = 0.5
-# A checkpoint and Adam's state are each twice the size of the model.
-_MAX_PEER_BODY_SIZE = 3 * MAX_MODEL_BYTES
 _PEER_TIMEOUT_FACTOR = 3
 _CREDENTIALS_PATH = "/peer/credentials"
 
@@ -129,8 +128,8 @@ class NodeRuntime:
     ) -> contextlib.AbstractAsyncContextManager[None]:
         async def post_peer_request(request: web.Request) -> web.Response:
             size = request.content_length or 0
-            if size > _MAX_PEER_BODY_SIZE:
-                raise web.HTTPRequestEntityTooLarge(_MAX_PEER_BODY_SIZE, size)
+            if size > MAX_BLOB_SIZE:
+                raise web.HTTPRequestEntityTooLarge(MAX_BLOB_SIZE, size)
             message = await receive_request(request.content, create_buffer(size))
             return web.Response(body=await handle_peer_request(message))
 
@@ -147,7 +146,7 @@ class NodeRuntime:
                 *routes,
             ],
             create_token_middleware(self.peer_token, "peer token"),
-            _MAX_PEER_BODY_SIZE,
+            MAX_BLOB_SIZE,
         )
 
 

@@ -12,10 +12,12 @@ from pathlib import Path
 from rookfl.core.records.identifiers import BlobId
 from rookfl.system.disk_space import DiskSpace
 from rookfl.system.durable_files import replace_file, sync_directory
-from rookfl.tensors import Buffer, compute_digest
+from rookfl.tensors import MAX_MODEL_BYTES, Buffer, compute_digest
 
 logger = logging.getLogger(__name__)
 
+# The default optimizer's state has up to three values per parameter, and a header.
+MAX_BLOB_SIZE = 4 * MAX_MODEL_BYTES
 # The `version` of the blobs that hold pages of version records.
 PAGES_VERSION = -1
 COMPRESSED_SUFFIX = ".gz"

@@ -1,4 +1,7 @@
-"""What a model file reveals of its tensors' roles: recorded ones, names and values."""
+"""What a model file reveals of its tensors' roles: recorded ones, names and values.
+
+The verifier repeats this inference, so a change to it needs a new stored format.
+"""
 
 import re
 from collections.abc import Container, Mapping
@@ -26,11 +29,14 @@ _STATISTIC = re.compile(
     r"|\bbatch stats\b"  # Flax
     r"|  (mean|variance)$|\bbatch norm(\dd)? \d+ w [12]$"  # Paddle's `._mean` and `.w_1`
     r"|\b(mean|var) ema (average|hidden)$"  # Haiku
+    r"|\bbatch normalization( \d+)? vars [23]$"  # Keras 3's weight files
+    r"|\b(cluster size|embed avg|ema w)$"  # The moving averages of a vector quantizer
     r"|\b(min val|max val|amax)$"  # Quantization observers
 )
 _POSSIBLE_STATISTIC = re.compile(r"(?<!log )\b(mean|var|variance|std|stddev)$")
 _VARIANCE = re.compile(
     r"(?<!log )\b(var|variance|std|stddev)( ema (average|hidden))?$|\bbatch norm(\dd)? \d+ w 2$"
+    r"|\bbatch normalization( \d+)? vars 3$|\bcluster size$"
 )
 _QUANTIZATION_SCALE = re.compile(
     r"\b(weight|kernel|input|output|act|activation) scale( inv)?$|quant.*\bscales?$|\babsmax$"

@@ -25,7 +25,7 @@ from rookfl.protocol import administration
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import parse_job_id
-from rookfl.storage.blobs import PAGES_VERSION
+from rookfl.storage.blobs import MAX_BLOB_SIZE, PAGES_VERSION
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, read_tombstone
@@ -104,7 +104,8 @@ class AdministrationRoutes:
         return create_json_response(dict(zip(nodes, replies, strict=True)))
 
     async def _get_backup(self, request: web.Request) -> web.Response:
-        self._runtime.check_readiness()
+        # A full disk must not prevent the backup that precedes a prune.
+        self._view.check_readiness()
         job = await self._view.read_job(request.match_info["job_id"])
         first_version, max_count = 0, None
         if (text := request.query.get(administration.FIRST_VERSION_PARAMETER)) is not None:
@@ -122,7 +123,7 @@ class AdministrationRoutes:
     async def _put_restored_blob(self, request: web.Request) -> web.Response:
         job_id, digest = parse_job_id(request.match_info["job_id"]), request.match_info["digest"]
         version = parse_integer(request.match_info["version"], "the version")
-        content = await request.read()
+        content = await request.clone(client_max_size=MAX_BLOB_SIZE).read()
         if await asyncio.to_thread(compute_digest, content) != digest:
             raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
         await self._store_restored_blob(job_id, version, digest, content)

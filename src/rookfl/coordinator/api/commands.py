@@ -29,7 +29,7 @@ from rookfl.core.records.migrations import check_config_format, downgrade_config
 from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.tensor_roles import ROLE_SETTINGS, check_roles
+from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
 from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
@@ -210,7 +210,7 @@ class JobCommands:
         config, content = job.next_config or job.config, await self._replicator.read_blob(blob_id)
         try:
             await asyncio.to_thread(
-                lambda: check_roles(config, decode_tensors(content), get_metadata(content))
+                lambda: check_changed_roles(config, decode_tensors(content), get_metadata(content))
             )
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error

@@ -103,7 +103,7 @@ class Monitoring:
         except msgspec.ValidationError as error:
             message = f"the query is invalid: {error}"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
-        self._runtime.check_readiness()
+        self._runtime.view.check_readiness()
         job = await self._runtime.view.read_job(request.match_info["job_id"])
         await self.archiver.catch_up()
         records = await self.archiver.list_attempts(job, query.before, query.count, query.phase)
