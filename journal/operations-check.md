@@ -69,3 +69,11 @@ It is unchanged, and the violation stands until a replacement has been reviewed.
 - Deleting a job deletes its idempotency keys. A `stop` that was repeated after a deletion and a new
   creation stopped the new job.
 - By reading: `backup salvage` saves no job if one job's record cannot be decoded.
+
+## The progress violation of seed 8105
+
+Two rollbacks abandoned consecutive attempts, after 13.3 s and 7.8 s, and the job published no round for
+44.8 s against a limit of 35 s. A rollback is documented to abandon the active round, so the checker was
+wrong: it excused pauses but not this. It now subtracts the duration of exactly those attempts, up to
+their deadlines. It does not restart the clock as it does for a pause, which would hide a slow failover
+on either side of the rollback. The gap of that run is then 23.7 s.

@@ -154,11 +154,27 @@ def check_progress(index: HistoryIndex) -> Violations:
         ("P13", "blob from any coordinator", blob_times, [], _MAX_READ_GAP_SECONDS),
     ]:
         for start, end in find_gaps(index, times, outages + excused):
-            if end - start > limit:
+            seconds = end - start
+            if subject == "publication":
+                seconds -= _count_cancelled_seconds(index, start, end)
+            if seconds > limit:
                 offset = start - index.run.start
                 yield promise, f"no {subject} for {end - start:.1f} s after {offset:.1f} s"
     if not index.round_manifests:
         yield "P18", "no version was published"
+
+
+def _count_cancelled_seconds(index: HistoryIndex, start: float, end: float) -> float:
+    """Return how much of the period went to attempts that an operator's rollback abandoned."""
+    cancelled = [
+        attempt
+        for attempt in index.attempts.values()
+        if attempt.report and "an operator rolled back" in (attempt.report.abandon_reason or "")
+    ]
+    return sum(
+        max(0.0, min(attempt.end, attempt.latest_deadline, end) - max(attempt.start, start))
+        for attempt in cancelled
+    )
 
 
 def check_memory(index: HistoryIndex) -> Violations:
