@@ -10,13 +10,20 @@ from pathlib import Path
 
 import typer
 
-from tests.robustness import command_checks, privacy_checks, read_checks, update_checks
+from tests.robustness import (
+    command_checks,
+    privacy_checks,
+    read_checks,
+    release_checks,
+    update_checks,
+)
 from tests.robustness.failover_cost import measure_faults, summarize_costs
 from tests.robustness.history import (
     CallCounts,
     Fault,
     Finding,
     History,
+    ReleaseCommand,
     RotationStep,
     RoundKind,
     read_history,
@@ -41,6 +48,8 @@ _CHECKS = [
     command_checks.check_rollbacks,
     command_checks.check_refusals,
     command_checks.check_evaluations,
+    release_checks.check_release_reads,
+    release_checks.check_release_order,
     privacy_checks.check_separation,
     privacy_checks.check_noise_keys,
     privacy_checks.check_budget,
@@ -116,6 +125,8 @@ def _count_features(index: HistoryIndex) -> dict[str, int]:
             for event in index.history.select_events(CallCounts)
             for label, count in sorted(event.counts.items())
         },
+        "release_read_count": sum(bool(item.reply.get("release")) for item in index.exchanges),
+        **Counter(f"{c.name}_command_count" for c in index.history.select_events(ReleaseCommand)),
         **Counter(f"{command.name}_command_count" for command in index.commands),
         **Counter(
             f"{encoding}_upload_count"

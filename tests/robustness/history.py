@@ -97,6 +97,17 @@ class Command(Event, frozen=True):
     config: JobConfig | None = None
 
 
+class ReleaseCommand(Event, frozen=True):
+    """It runs concurrently with the `Command` events."""
+
+    name: Literal["release", "rollout", "withdraw"]
+    start: float
+    end: float
+    version: int
+    percentage: int
+    refusal: str | None = None
+
+
 class RotationStep(Event, frozen=True):
     secret: str
     step: str
@@ -171,6 +182,7 @@ EVENT_DECODER = msgspec.json.Decoder(
     | Exchange
     | Operation
     | Command
+    | ReleaseCommand
     | RotationStep
     | NoiseKey
     | RoundIntent

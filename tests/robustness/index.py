@@ -103,11 +103,11 @@ class Attempt:
 
 def extract_version(exchange: Exchange) -> VersionRead | None:
     reply = exchange.reply
-    record = reply.get("latest", reply.get("model", reply))
+    record = reply.get("latest", reply.get("model") or reply)
     if "version" not in record:
         return None
     model_digest = record.get("digest") or record["model_digest"]
-    is_latest = "/versions/" not in exchange.url
+    is_latest = "/versions/" not in exchange.url and "release" not in reply
     return VersionRead(
         exchange, record["version"], model_digest, record.get("manifest_digest"), is_latest
     )

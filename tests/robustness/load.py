@@ -40,6 +40,7 @@ from tests.robustness.history import Finding, HistoryWriter, LoadEnd, Run, get_t
 from tests.robustness.phones import DEFAULT_PHONES_PER_INVITATION, run_ineligible_phone, run_phones
 from tests.robustness.readers import run_readers
 from tests.robustness.recording import Recorder, RecordingTransport
+from tests.robustness.releases import send_release_commands
 from tests.robustness.simulated_phones import run_simulated_phones
 from tests.robustness.versions import VersionArchive
 
@@ -135,9 +136,8 @@ async def _run_operator(
         timeout = {"retry_timeout_seconds": _COMMAND_TIMEOUT_SECONDS}
         operator = OperatorClient(urls, token, recorder.transport, **timeout)
         archive = VersionArchive(operator, run.job_id, settings.history_directory)
-        sender = CommandSender(
-            run, OperatorClient(urls, token, transport, **timeout), writer, archive
-        )
+        recorded_operator = OperatorClient(urls, token, transport, **timeout)
+        sender = CommandSender(run, recorded_operator, writer, archive)
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(run_readers(recorder, settings.target, urls, token)),
@@ -145,7 +145,10 @@ async def _run_operator(
                 group.create_task(_watch_job(operator, run, end_event)),
             ]
             if sends_commands:
-                await sender.send_random_commands(end_event)
+                await asyncio.gather(
+                    sender.send_random_commands(end_event),
+                    send_release_commands(run, recorded_operator, writer, end_event),
+                )
             await end_event.wait()
             writer.write_event(LoadEnd(time=get_time()))
             await _wait_for_next_round(operator, run, writer)

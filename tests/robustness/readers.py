@@ -8,10 +8,11 @@ from contextlib import suppress
 from rookfl.auth.tokens import issue_device_token
 from rookfl.client.http.failover import FailoverClient
 from rookfl.client.operator import OperatorClient
-from rookfl.protocol.device import LATEST_VERSION_PATH, ModelVersion
+from rookfl.protocol.device import LATEST_VERSION_PATH, RELEASED_PATH, ModelVersion
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.devices.participation import Target
 from tests.robustness.recording import Recorder, RecordingTransport
+from tests.robustness.releases import download_release
 
 
 async def run_readers(
@@ -39,6 +40,11 @@ async def run_readers(
             latest_url = url + LATEST_VERSION_PATH.format(job_id=job_id)
             read = functools.partial(client.send_message, "GET", latest_url, ModelVersion)
             group.create_task(repeat_read(0.1, read))
+            released_url = url + RELEASED_PATH.format(job_id=job_id)
+            read = functools.partial(client.send_message, "GET", released_url, object)
+            group.create_task(repeat_read(0.5, read))
+            read = functools.partial(download_release, client, released_url)
+            group.create_task(repeat_read(5.0, read))
         for url in operator_urls:
             transport = RecordingTransport(recorder, "operator", has_short_timeout=True)
             operator = OperatorClient([url], operator_token, transport, retry_timeout_seconds=0)

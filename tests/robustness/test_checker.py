@@ -31,6 +31,7 @@ from tests.robustness.history import (
     LoadEnd,
     MemorySample,
     NoiseKey,
+    ReleaseCommand,
     Run,
     read_history,
 )
@@ -155,8 +156,22 @@ def test_run_exercises_every_feature(history):
     features = ["early_close", "resumed_upload", "resumed_download", "evaluated"]
     features += ["spilled_upload", "prefetched_model", "relayed_model"]
     features += [f"{name}_command" for name in ("pause", "update", "rollback", "prune", "stop")]
+    features += ["release_command", "rollout_command", "withdraw_command", "release_read"]
     features += [f"{encoding}_upload" for encoding in get_args(Encoding)]
     assert [name for name in features if not counts.get(f"{name}_count")] == []
+
+
+def test_lost_release_and_refused_download_are_reported(history):
+    reads = [item for item in history.select_events(Exchange) if item.reply.get("release")]
+    read = max(reads, key=lambda item: item.end)
+    start = max(read.end, history.select_events(ReleaseCommand)[-1].end) + 0.001
+    stale_read = replace(read, start=start, end=start, reply={"release": 0, "model": None})
+    first = history.select_events(ReleaseCommand)[0]
+    url = f"/models/{decode_manifest(history.manifests[first.version]).model_digest}"
+    refusal = replace(read, url=url, start=first.end, end=first.end, status=404, reply={})
+    for event, expected in [(stale_read, {"R1", "R2"}), (refusal, {"R3"})]:
+        broken = dataclasses.replace(history, events=[*history.events, event])
+        assert get_broken_promises(broken) == expected
 
 
 def test_model_of_exactly_the_listed_updates_passes(history):
