@@ -6,10 +6,12 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from playwright.async_api import expect
 
 from rookfl.client import DeviceClient, RefusalError, RetryableError
 from rookfl.cluster.backup import back_up_job, expire_blobs
 from testkit.jobs import Device, decode_values, send_request
+from tests.integration.browser import assert_no_horizontal_overflow, open_job
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_retention import list_etcd_keys, run_command
@@ -176,3 +178,17 @@ async def test_javascript_client_fetches_the_release(create_job):
     assert await run_script() == [0, 0, None]
     await job.operator.release_version(job.job_id, 1)
     assert await run_script() == [1, 1, [11]]
+
+
+async def test_dashboard_lists_the_releases(create_job, pages):
+    job = await create_job(1, 1)
+    await job.operator.release_version(job.job_id, 0)
+    await job.operator.withdraw_release(job.job_id, 1)
+    await job.operator.release_version(job.job_id, 0, percentage=12.5)
+    for page in pages:
+        await open_job(page, job)
+        await expect(page.locator("#releases .pill")).to_have_text(
+            ["staged", "served", "withdrawn"]
+        )
+        await expect(page.locator("#release-3")).to_contain_text("12.5%")
+        await assert_no_horizontal_overflow(page)
