@@ -88,3 +88,9 @@ restarts in 2.2 s, as with one version; the records leave etcd in 5.8 s; listing
 `backup expire` 1.7 s; setting a policy 28 ms; and `job delete` 20 ms. Archiving one manifest at a time
 took 153 s, so 16 now run at once. On a loaded machine, three alternating batches of 200 took 28 to 33 ms
 per manifest in sequence, and 5.5 to 6.1 ms concurrently.
+
+`python -m benchmarks.endurance --rounds 20000 --aggregators 2` ran once, on db218ad; the table is in the
+manual. Time per round varied from 174 to 243 ms with no trend, so an earlier, stopped run that rose from
+175 to 222 ms in 4,000 rounds was within that noise. etcd's files grew once, by 6 MB, in the fastest
+interval. Memory is not quite flat: it rose by 47 MB from round 4,000 to 10,000 and by 10 MB from 14,000
+to 20,000, of 2.2 GB. The cause of the remainder was not found.

@@ -12,7 +12,7 @@ from testkit.jobs import send_request
 
 async def test_expiry_is_that_of_the_served_certificate(create_cluster, monkeypatch):
     cluster = create_cluster(coordinator_count=1, aggregator_count=1, use_tls=True)
-    monkeypatch.setattr(certificates, "_LIFETIME", datetime.timedelta(days=9000))
+    monkeypatch.setattr(certificates, "_NODE_LIFETIME", datetime.timedelta(days=9000))
     for name in cluster.node_names:
         config = cluster.read_node_config(name)
         renewed, _ = certificates.CertificateAuthority.create().issue_certificate(name, ["::1"])

@@ -26,7 +26,8 @@ async def test_round_publishes_every_update_once_despite_a_crash(tmp_path, trans
         ]
     with cluster:
         job = Job(cluster, transport)
-        await job.create(create_config(6, 6, optimizer=AverageConfig(momentum=0.5)), {"w": [0]})
+        config = create_config(6, 6, optimizer=AverageConfig(momentum=0.5), max_example_count=8)
+        await job.create(config, {"w": [0]})
         # Device i sends i + 1 with weight i + 3, and the velocity carries over each crash.
         updates = [({"w": [index + 1]}, index + 3) for index in range(6)]
         mean_delta = sum(values["w"][0] * count for values, count in updates) / sum(range(3, 9))

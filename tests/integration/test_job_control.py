@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec import structs
 
 from rookfl.client import RefusalError
 from rookfl.core.config import AverageConfig
@@ -113,7 +114,9 @@ async def test_invalid_update_changes_nothing(create_job, body, status, code, me
     job = await create_job(1, 1)
     before = await job.operator.get_job(job.job_id)
     (await send_command(job, "PATCH", "config", body)).assert_refusal(status, code, message_part)
-    assert await job.operator.get_job(job.job_id) == before
+    after = await job.operator.get_job(job.job_id)
+    # The forecast follows the machine's free disk space.
+    assert structs.replace(after, disk=None) == structs.replace(before, disk=None)
 
 
 async def test_rollback_publishes_old_parameters_without_the_momentum(create_job):

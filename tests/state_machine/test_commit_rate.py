@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from rookfl.aggregator.shards import shard
 from rookfl.aggregator.uploads.handler import Upload
+from rookfl.core.rounds import commit_schedule
 from rookfl.protocol.device import CheckIn
 from rookfl.tensors import encode_tensors
 from tests.state_machine import schedule
@@ -29,7 +29,7 @@ def upload_updates(monkeypatch, cohort_size, update_count, spacing_seconds):
     )
     monkeypatch.setattr(schedule, "CONFIG", config)
     monkeypatch.setattr(schedule, "PARAMETER_COUNT", PARAMETER_COUNT)
-    monkeypatch.setattr(shard, "_CHECKPOINT_BYTES_PER_SECOND", 4 * PARAMETER_COUNT)
+    monkeypatch.setattr(commit_schedule, "_CHECKPOINT_BYTES_PER_SECOND", 4 * PARAMETER_COUNT)
     delays, sequences = [], []
 
     async def run_device(environment, index):

@@ -9,7 +9,7 @@ from rookfl.core.aggregation import kernels
 from rookfl.system.jit.compilation import compile_durably
 
 PROGRAM = """
-from rookfl.core import lazy_numba
+from rookfl.system.jit import lazy_numba
 
 @lazy_numba.njit(cache=True)
 def double_value(value):
