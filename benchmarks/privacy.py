@@ -47,9 +47,10 @@ def _get_pseudonym(phone):
     return compute_pseudonym(b"", 0, phone.device_id, has_tag=True)
 
 
-def create_job_table(cohort_size, **privacy):
+def create_job_table(cohort_size, fine_tune=False, **privacy):
     privacy = {"delta": DELTA} | privacy
-    return {"cohort_size": cohort_size, "quorum": cohort_size // 2, "privacy": privacy}
+    table = {"cohort_size": cohort_size, "quorum": cohort_size // 2, "privacy": privacy}
+    return table | {"optimizer": {"fine_tune": fine_tune}}
 
 
 def run_private_job(case, table, split="test", preset="small", initial_model=None):
@@ -68,14 +69,19 @@ def run_benchmark(
     round_count: Annotated[int, typer.Option("--rounds", min=5)] = 200,
     min_separation: int | None = None,
     cohort_size: int = 6000,
+    fine_tune: Annotated[bool, typer.Option(help="Do not declare the random start.")] = False,
 ) -> None:
-    """Train with only a budget set, and print one line of JSON per epsilon."""
+    """Train with a budget and a declared random start, and print one line of JSON per epsilon."""
     case = CASES[scenario]
     with create_worker_pool() as executor:
         futures = {}
         for epsilon in epsilons:
             table = create_job_table(
-                cohort_size, epsilon=epsilon, round_count=round_count, min_separation=min_separation
+                cohort_size,
+                fine_tune,
+                epsilon=epsilon,
+                round_count=round_count,
+                min_separation=min_separation,
             )
             futures[epsilon] = [
                 executor.submit(run_private_job, case.replace_seed(seed), table)

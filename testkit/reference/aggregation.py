@@ -13,9 +13,11 @@ from dataclasses import dataclass
 import numpy as np
 import safetensors.numpy
 
-from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig, WhitenedConfig
+from rookfl.core.optimizer_interface import ReleaseInfo
 from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
-from testkit.reference.optimizers import compute_reference_step
+from rookfl.core.versions.model_step import get_effective_optimizer
+from testkit.reference.optimizers import compute_private_step, compute_reference_step
 from testkit.reference.outliers import check_verdict, compute_reference_unit_scale
 
 _FLOAT32_EPSILON = 2.0**-23
@@ -43,6 +45,7 @@ class Noise:
     values: np.ndarray
     total_weight: int
     effective_update_count: float
+    standard_deviation: int
 
 
 @dataclass(frozen=True)
@@ -89,15 +92,17 @@ class ReferenceModel:
         self._spans, stop = {}, 0
         for name, tensor in sorted(safetensors.numpy.load(initial_model).items()):
             self._spans[name] = slice(stop, stop := stop + tensor.size)
+        self._initial_model = initial_model
         self.restore_model(initial_model)
 
     def restore_model(self, model: bytes) -> None:
         """Continue from `model` with an empty optimizer state, as after a rollback."""
         self._set_parent(model)
+        self._is_initial_model = model == self._initial_model
         self._moments, self._step_count = {}, 0
 
     def set_config(self, config: JobConfig) -> None:
-        if type(config.optimizer) is not type(self._config.optimizer):
+        if type(get_effective_optimizer(config)) is not type(get_effective_optimizer(self._config)):
             self._moments, self._step_count = {}, 0
         self._config = config
 
@@ -127,6 +132,10 @@ class ReferenceModel:
         mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
         metrics = {name: summary.mean for name, summary in manifest.evaluation.items()}
         statistics = (count, mean_norm, metrics)
+        if noise and isinstance(self._config.optimizer, WhitenedConfig):
+            deviation = noise.standard_deviation / (total_weight * unit_scale)
+            round_number = manifest.privacy.spent_round_count
+            statistics = (ReleaseInfo(deviation, round_number, self._is_initial_model),)
         step, moments = self._compute_step(mean, statistics)
 
         served = decode_flat_model(model)
@@ -258,8 +267,12 @@ class ReferenceModel:
             elif tensor.dtype.kind == "f" and is_optimized[self._spans[name]].all():
                 shapes[name] = tensor.shape
         step = np.where(self._is_float, mean, 0)
-        step[is_optimized], moments = compute_reference_step(
-            self._config.optimizer,
+        optimizer = get_effective_optimizer(self._config)
+        is_private = isinstance(optimizer, WhitenedConfig) and self._config.privacy
+        step[is_optimized], moments = (
+            compute_private_step if is_private else compute_reference_step
+        )(
+            optimizer,
             shapes,
             self._parent[is_optimized],
             self._moments,

@@ -1,5 +1,6 @@
 """The server optimizers as the documentation defines them, in float64 with BLAS and LAPACK."""
 
+import functools
 import math
 
 import numpy as np
@@ -23,12 +24,7 @@ def compute_reference_step(
         step = reference.compute_step(shapes, parent, mean, count, norm)
         return step, reference.state
     next_moments = {}
-
-    def update_moment(key, value, beta):
-        moment = beta * moments.get(key, 0) + (1 - beta) * value
-        # Moments are stored in float32, and a matrix inverse amplifies that rounding.
-        next_moments[key] = moment.astype(np.float32).astype(np.float64)
-        return moment / (1 - beta**step_number)
+    update_moment = functools.partial(_update_moment, moments, next_moments, step_number)
 
     linear_decay = 1 - (step_number - 1) / optimizer.decay_rounds
     if isinstance(optimizer, AdamConfig):
@@ -75,6 +71,45 @@ def compute_reference_step(
     rate = optimizer.learning_rate * fraction
     rate /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
     return rate * scale * direction + averaging_rate * mean, next_moments
+
+
+def compute_private_step(optimizer, shapes, parent, moments, mean, step_number, release):
+    """Like `compute_reference_step`, for `whitened` in a private job of format 3."""
+    is_declared = optimizer.fine_tune is False and release.is_initial_model
+    state = {"fine_tune": optimizer.fine_tune or moments.get("fine_tune", not is_declared)}
+    progress = release.round_number / optimizer.decay_rounds
+    tail = optimizer.tail_rate_fraction / max(1, progress) ** 0.5
+    rate = optimizer.learning_rate * max(tail, 1 - progress + 1 / optimizer.decay_rounds)
+    if state["fine_tune"]:
+        limit = min(optimizer.learning_rate, 1.4 * rate)
+        rate, gain, covariance = moments.get("control", (0, 0, 0))
+        values, history = mean / release.noise_deviation, moments.get("history", 0)
+        variance = (1 - (9 / 64) ** (release.round_number - 1)) * 64 / 55
+        power, error = values @ values, 1.5 * mean.size**0.5
+        signal = max(0, power - mean.size * (1 + variance / 4) - error)
+        agreement = np.sum(values * history) + mean.size * covariance / 2 - 2 * error - signal / 5
+        gain = 0.995 * gain + rate * max(0, agreement) / 8 / (power + 1) ** 0.5
+        target = 0.2 * gain * (power + 1) ** 0.5 / (signal + mean.size / 25 + 1)
+        rate = np.clip(np.clip(target, rate / 1.3, rate * 1.08), limit / 100, limit)
+        covariance = 1 + 21 / 64 * covariance - 3 / 16 * variance
+        state["control"] = np.float32([rate, gain, covariance]).astype(np.float64)
+        state["history"] = np.float32(values + 7 / 8 * history).astype(np.float64)
+    rate /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
+    update_moment = functools.partial(_update_moment, moments, state, step_number)
+    step = np.zeros(mean.size)
+    tensors, deltas, steps = (_split_tall(shapes, vector) for vector in (parent, mean, step))
+    for name, delta in deltas.items():
+        minimum = 0.5 / max(25, len(delta)) ** 0.5 if delta.shape[1] > 1 else 0.1
+        scale = np.clip(_compute_rms(tensors[name]), minimum, 1)
+        steps[name][:] = rate * scale * _compute_direction(optimizer, name, delta, update_moment)
+    return step, state
+
+
+def _update_moment(moments, next_moments, step_number, key, value, beta):
+    moment = beta * moments.get(key, 0) + (1 - beta) * value
+    # Moments are stored in float32, and a matrix inverse amplifies that rounding.
+    next_moments[key] = moment.astype(np.float32).astype(np.float64)
+    return moment / (1 - beta**step_number)
 
 
 class _AdaptiveReference:

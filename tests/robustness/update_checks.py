@@ -210,7 +210,7 @@ def _derive_noises(index: HistoryIndex) -> Iterator[Noise | None]:
         total_weight = config.quorum * _MAX_PRIVATE_CORRECTION_WEIGHT * config.max_example_count
         # Later rounds cancel all but a fifth of the noise.
         count = 1 / (1 / config.quorum + size * (multiplier / 5 / config.quorum) ** 2)
-        yield Noise(noise, total_weight, count)
+        yield Noise(noise, total_weight, count, deviation)
 
 
 def check_replies(index: HistoryIndex) -> Violations:

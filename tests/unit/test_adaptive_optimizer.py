@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from rookfl.core.config import AdaptiveConfig, WhitenedConfig
+from rookfl.core.config import AdaptiveConfig, JobConfig, WhitenedConfig
 from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import compute_step, create_optimizer
 from rookfl.protocol.job_config import convert_job_config
@@ -63,4 +63,4 @@ def test_step_has_the_same_bits_on_every_machine():
     ],
 )
 def test_optimizer_table_of_the_previous_release_is_accepted(table, expected):
-    assert convert_job_config({"optimizer": table}).optimizer == expected
+    assert convert_job_config({"optimizer": table}) == JobConfig(optimizer=expected)

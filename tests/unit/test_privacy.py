@@ -58,7 +58,7 @@ def publish_round(parent, updates, config=None):
     """`updates` maps a device ID to its delta and example count."""
     manifest, round_id = get_manifest(parent), parent.record.round_id + 1
     config = config or manifest.config
-    plan = create_plan(config, manifest.learning_state, {"en/0": 4})
+    plan = create_plan(config, manifest.learning_state, {"en/0": config.cohort_size})
     size = tensors.count_parameters(tensors.get_schema(get_model(parent)))
     accumulator = Accumulator(size)
     for device_id, (delta, example_count) in updates.items():

@@ -8,6 +8,7 @@ from hypothesis import strategies as st
 from rookfl.core.config import WhitenedConfig
 from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.core.optimizers.whitened import get_learning_rate, is_model_trained
+from rookfl.core.settings.privacy import resolve_whitened_config
 from rookfl.tensors import flatten_tensors, get_schema
 from testkit.reference.optimizers import compute_reference_step
 
@@ -42,7 +43,7 @@ def test_steps_match_the_independent_reference(shapes, seed, mean_value):
     parent, state, moments = flatten_tensors(model).astype(np.float64), {}, {}
     # An operator may change the damping between two steps.
     for step_number, damping in enumerate([1.0, 1.0, 0.1, 0.1], start=1):
-        config = WhitenedConfig(decay_rounds=2, damping=damping)
+        config = resolve_whitened_config(WhitenedConfig(decay_rounds=2, damping=damping))
         mean = generator.normal(size=parent.size) * (generator.random(parent.size) < 0.7)
         step, state = compute_step(config, state, model, mean, step_number, 10 * step_number)
         expected, moments = compute_reference_step(

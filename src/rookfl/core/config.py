@@ -7,6 +7,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, structs
 
+from rookfl.core.settings.base import DERIVED
 from rookfl.core.settings.base import Fraction as Fraction
 from rookfl.core.settings.base import LearningRate as LearningRate
 from rookfl.core.settings.base import PositiveInt as PositiveInt
@@ -21,7 +22,7 @@ from rookfl.core.settings.optimizer import OptimizerConfig as OptimizerConfig
 from rookfl.core.settings.optimizer import PluginConfig as PluginConfig
 from rookfl.core.settings.optimizer import WhitenedConfig as WhitenedConfig
 from rookfl.core.settings.optimizer import YogiConfig as YogiConfig
-from rookfl.core.settings.privacy import PrivacyConfig, create_private_whitened_config
+from rookfl.core.settings.privacy import PrivacyConfig, resolve_whitened_config
 from rookfl.core.settings.retention import RetentionConfig as RetentionConfig
 from rookfl.core.settings.strata import (
     PopulationShares,
@@ -60,8 +61,6 @@ DEFAULT_TRAINING: TrainingSettings = {"proximal_mu": 0.1, "max_step_count": 4}
 _DEFAULT_QUORUM = 3000
 # This is below the norm of any useful update, so every device uses its whole share of the budget.
 _PRIVATE_CLIP_NORM = 1e-6
-# The default of a setting that `_resolve_defaults` derives from other settings.
-_DERIVED: Any = msgspec.UNSET
 
 
 class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
@@ -72,7 +71,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
 
     cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] = 6000
     max_cohort_size: Annotated[int, Meta(ge=1, le=MAX_COHORT_SIZE)] | None = None
-    quorum: PositiveInt = _DERIVED
+    quorum: PositiveInt = DERIVED
     deadline_seconds: Seconds = 150.0
     close_tail_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.2
     short_round_count: Annotated[int, Meta(ge=0, le=2**31)] = 15
@@ -91,10 +90,10 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     population_shares: PopulationShares = msgspec.field(default_factory=dict)
     max_locale_boost: Annotated[float, Meta(ge=1, le=4)] = 2.0
     max_example_count: PositiveInt = 4
-    clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = _DERIVED
-    adaptive_clipping: bool = _DERIVED
+    clip_norm: Annotated[float, Meta(ge=1e-12, le=1e12)] = DERIVED
+    adaptive_clipping: bool = DERIVED
     reject_outliers: bool = True
-    optimizer: OptimizerConfig = _DERIVED
+    optimizer: OptimizerConfig = DERIVED
     # Glob patterns that override the roles that the model records or implies (docs/models.md).
     trained_tensors: tuple[str, ...] = ()
     averaged_tensors: tuple[str, ...] = ()
@@ -170,11 +169,13 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             "quorum": (self.cohort_size + 1) // 2 if is_small else _DEFAULT_QUORUM,
             "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
             "adaptive_clipping": privacy is None,
-            "optimizer": create_private_whitened_config(privacy) if privacy else AdaptiveConfig(),
+            "optimizer": WhitenedConfig() if privacy else AdaptiveConfig(),
         }
         for key, value in defaults.items():
-            if getattr(self, key) is _DERIVED:
+            if getattr(self, key) is DERIVED:
                 structs.force_setattr(self, key, value)
+        if isinstance(optimizer := self.optimizer, WhitenedConfig):
+            structs.force_setattr(self, "optimizer", resolve_whitened_config(optimizer, privacy))
 
     def _check_privacy(self, privacy: PrivacyConfig) -> None:
         if isinstance(self.optimizer, AdaptiveConfig):

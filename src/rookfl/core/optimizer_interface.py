@@ -19,6 +19,18 @@ _POWER_DIGIT_COUNT = 120
 
 
 @dataclass(frozen=True)
+class ReleaseInfo:
+    """The public properties of a private round."""
+
+    # Of the round's independent noise, per value of the mean delta.
+    noise_deviation: float = 0.0
+    # Starts at 1, and continues after a rollback.
+    round_number: int = 1
+    # Whether the devices trained the model of version 0.
+    is_initial_model: bool = False
+
+
+@dataclass(frozen=True)
 class StepInput:
     """What one published round gives the optimizer."""
 
@@ -34,6 +46,8 @@ class StepInput:
     update_norm: float = 1.0
     # The means of the metrics that devices reported for `model`. A private job has none here.
     metrics: Mapping[str, float] = field(default_factory=dict)
+    # A job without privacy has the default.
+    release: ReleaseInfo = field(default_factory=ReleaseInfo)
 
     def get_moment(self, name: str) -> Vector:
         """Return a tensor of `state` in float64, or 0 if there is none."""

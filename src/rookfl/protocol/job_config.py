@@ -6,29 +6,17 @@ from typing import Any
 import msgspec
 
 from rookfl.core.config import MANAGED_KEYS, JobConfig, merge_config
-from rookfl.core.settings.optimizer import OptimizerConfig, WhitenedConfig
-from rookfl.core.settings.privacy import create_private_whitened_config
 from rookfl.system.serialization.config_files import ConfigError, convert_config
 
 
 def convert_job_config(table: dict[str, Any], source: str = "config") -> JobConfig:
-    """Like `convert_config`. An `optimizer` table of the default kind changes the default."""
+    """Like `convert_config`. An `optimizer` table may omit `kind`."""
     table = {k: value for k, value in table.items() if k not in MANAGED_KEYS}
     if isinstance(optimizer := table.get("optimizer"), dict):
-        del table["optimizer"]
-        config = convert_config(table, JobConfig, source)
-        default = msgspec.to_builtins(_select_default_optimizer(config, optimizer))
-        is_default_kind = optimizer.get("kind", default["kind"]) == default["kind"]
-        table["optimizer"] = default | optimizer if is_default_kind else optimizer
+        # Job files for release 0.3.0 omit `kind` also beside keys that only `whitened` has.
+        is_whitened = table.get("privacy") or optimizer.keys() & {"fine_tune", "adaptive_rate"}
+        table["optimizer"] = {"kind": "whitened" if is_whitened else "adaptive"} | optimizer
     return convert_config(table, JobConfig, source)
-
-
-def _select_default_optimizer(config: JobConfig, table: dict[str, Any]) -> OptimizerConfig:
-    """Job files for release 0.3.0 omit `kind`, also beside keys that only `whitened` has."""
-    implied_kind = "whitened" if table.keys() & {"fine_tune", "adaptive_rate"} else None
-    if table.get("kind", implied_kind) != "whitened":
-        return config.optimizer
-    return create_private_whitened_config(config.privacy) if config.privacy else WhitenedConfig()
 
 
 def change_job_config(

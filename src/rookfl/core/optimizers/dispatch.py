@@ -23,6 +23,7 @@ from rookfl.core.settings.optimizer import (
     WhitenedConfig,
     YogiConfig,
 )
+from rookfl.core.settings.privacy import resolve_whitened_config
 from rookfl.tensors import Tensors
 
 
@@ -68,7 +69,7 @@ def create_optimizer(config: OptimizerConfig) -> ServerOptimizer:
         case AdaptiveConfig():
             return AdaptiveOptimizer(config)
         case WhitenedConfig():
-            return WhitenedOptimizer(config)
+            return WhitenedOptimizer(resolve_whitened_config(config))
         case YogiConfig():
             return YogiOptimizer(config)
         case AdamConfig():

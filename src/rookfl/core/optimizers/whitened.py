@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from rookfl.core.optimizer_interface import StepInput, Vector
 from rookfl.core.optimizers import whitening
 from rookfl.core.optimizers.whitening import view_as_tall_matrix
-from rookfl.core.settings.optimizer import WhitenedConfig
+from rookfl.core.settings.optimizer import AdaptiveConfig, WhitenedConfig
 from rookfl.tensors import Tensors, get_schema, iterate_slices
 
 # A relative step could never move a bias, or any other tensor that starts at 0.
@@ -70,42 +70,59 @@ class WhitenedOptimizer:
                 averaging_rate = adapt_value(
                     "averaging_rate", _INITIAL_AVERAGING_RATE, _MIN_AVERAGING_RATE, 1.0
                 )
-        # The relative changes of consecutive layers add up in the model's output.
-        matrix_count = sum(tensor.ndim > 1 for tensor in model.values())
-        depth_factor = _FULL_RATE_MATRIX_COUNT / max(matrix_count, _FULL_RATE_MATRIX_COUNT)
+        depth_factor = compute_depth_factor(model)
         rate = depth_factor * get_learning_rate(config, inputs.step_number, fine_tune, tail_factor)
 
         step = np.empty_like(inputs.mean_delta)
         for name, span in spans.items():
-            direction = self._compute_direction(inputs, name, deltas[name], next_state)
+            direction = compute_direction(config, inputs, name, deltas[name], next_state)
             factor = rate * scales[name] / inputs.get_bias_correction(config.beta1)
             np.multiply(factor, direction, out=view_as_tall_matrix(step[span], model[name].shape))
         if averaging_rate:
             step += averaging_rate * inputs.mean_delta
         return step, next_state
 
-    def _compute_direction(
-        self, inputs: StepInput, name: str, delta: Vector, next_state: Tensors
-    ) -> Vector:
-        """Return the first moment of tensor `name`, and add its moments to `next_state`."""
-        config = self.config
 
-        def update_average(key: str, value: Vector, beta: float) -> Vector:
-            """Overwrite `value`, since page faults make a new array cost more than this pass."""
-            previous = inputs.state.get(key, np.zeros(value.shape, np.float32))
-            whitening.update_average(value, previous.reshape(value.shape), float(beta))
-            next_state[key] = value.astype(np.float32)
-            return value
+def compute_direction(
+    config: WhitenedConfig, inputs: StepInput, name: str, delta: Vector, next_state: Tensors
+) -> Vector:
+    """Return the first moment of tensor `name`, and add its moments to `next_state`."""
 
-        # Without the normalization, the rows of frequent words alone would decide the correlations.
-        normalized = delta / np.sqrt(whitening.compute_row_powers(delta) + _TINY)
-        gram = whitening.compute_gram_blocks(normalized)
-        gram = update_average(f"gram/{name}", gram, config.beta2)
-        whitened = whitening.multiply_by_inverse(delta, gram, config.damping, result=normalized)
-        powers = whitening.compute_row_powers(whitened)
-        second = update_average(f"second/{name}", powers, config.beta2)
-        whitened /= np.sqrt(second / inputs.get_bias_correction(config.beta2) + _TINY)
-        return update_average(f"first/{name}", whitened, config.beta1)
+    def update_average(key: str, value: Vector, beta: float) -> Vector:
+        """Overwrite `value`, since page faults make a new array cost more than this pass."""
+        previous = inputs.state.get(key, np.zeros(value.shape, np.float32))
+        whitening.update_average(value, previous.reshape(value.shape), float(beta))
+        next_state[key] = value.astype(np.float32)
+        return value
+
+    # Without the normalization, the rows of frequent words alone would decide the correlations.
+    normalized = delta / np.sqrt(whitening.compute_row_powers(delta) + _TINY)
+    gram = whitening.compute_gram_blocks(normalized)
+    gram = update_average(f"gram/{name}", gram, config.beta2)
+    whitened = whitening.multiply_by_inverse(delta, gram, config.damping, result=normalized)
+    powers = whitening.compute_row_powers(whitened)
+    second = update_average(f"second/{name}", powers, config.beta2)
+    whitened /= np.sqrt(second / inputs.get_bias_correction(config.beta2) + _TINY)
+    return update_average(f"first/{name}", whitened, config.beta1)
+
+
+def compute_depth_factor(model: Tensors) -> float:
+    """The relative changes of consecutive layers add up in the model's output."""
+    matrix_count = sum(tensor.ndim > 1 for tensor in model.values())
+    return _FULL_RATE_MATRIX_COUNT / max(matrix_count, _FULL_RATE_MATRIX_COUNT)
+
+
+def convert_to_adaptive(config: WhitenedConfig) -> AdaptiveConfig:
+    """Return the settings with which the rates of `config` are upper limits."""
+    tail_factor = _MAX_TAIL_FACTOR if config.adaptive_rate else 1.0
+    return AdaptiveConfig(
+        learning_rate=config.learning_rate,
+        beta1=config.beta1,
+        beta2=config.beta2,
+        damping=config.damping,
+        decay_rounds=config.decay_rounds,
+        tail_rate_fraction=min(1.0, tail_factor * config.tail_rate_fraction),
+    )
 
 
 def scale_state(state: Tensors, factor: float) -> Tensors:

@@ -38,6 +38,8 @@ class PrivacyState:
 class Release:
     mean_delta: Vector
     effective_update_count: float
+    # Of this round's independent noise, per value of `mean_delta`.
+    noise_deviation: float
     account: PrivacyAccount
     # The blob of `account.state_digest`.
     blobs: dict[str, bytes]
@@ -110,6 +112,7 @@ def release_sum(
         effective_update_count=dispatch.compute_effective_update_count(
             [1] * config.quorum, noise_power
         ),
+        noise_deviation=deviation / denominator,
         account=structs.replace(charge_rounds(config.privacy, account, 1), state_digest=digest),
         blobs={digest: content},
     )

@@ -12,7 +12,7 @@ from msgspec import Struct, structs
 
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.settings.optimizer import FORMAT_1_OPTIMIZER_VALUES, WhitenedConfig
-from rookfl.core.settings.privacy import PrivacyConfig, create_private_whitened_config
+from rookfl.core.settings.privacy import PrivacyConfig, resolve_whitened_config
 from rookfl.system.serialization.unknown_fields import Fields, Record, convert_fields, export_fields
 
 # The format of a node whose heartbeat names none.
@@ -36,7 +36,7 @@ _FORMAT_2_DEFAULTS: Fields = {
     "max_example_count": 8,
     "clip_norm": 100.0,
     "adaptive_clipping": True,
-    "optimizer": WhitenedConfig(),
+    "optimizer": resolve_whitened_config(WhitenedConfig()),
     "averaged_tensors": ("*running_mean", "*running_var", "*moving_mean", "*moving_variance"),
     "training": {},
     "control_variates": False,
@@ -67,7 +67,8 @@ def upgrade_config(config: JobConfig) -> JobConfig:
         return config
     settings = _get_chosen_settings(
         config,
-        {"optimizer": WhitenedConfig(adaptive_rate=False)},  # The default of format 1.
+        # The default of format 1.
+        {"optimizer": resolve_whitened_config(WhitenedConfig(adaptive_rate=False))},
         _create_format_2_defaults(None),
         _create_format_2_defaults(config.privacy),
     )
@@ -146,7 +147,7 @@ def _create_format_2_defaults(privacy: PrivacyConfig | None) -> Fields:
     defaults = _FORMAT_2_DEFAULTS | _FORMAT_2_IMPLIED_SETTINGS
     if privacy is None:
         return defaults
-    optimizer = create_private_whitened_config(privacy)
+    optimizer = resolve_whitened_config(WhitenedConfig(), privacy)
     return defaults | {"adaptive_clipping": False, "clip_norm": 1e-6, "optimizer": optimizer}
 
 

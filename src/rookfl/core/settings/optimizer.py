@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, field
 
-from rookfl.core.settings.base import Fraction, LearningRate, PositiveInt, Settings
+from rookfl.core.settings.base import DERIVED, Fraction, LearningRate, PositiveInt, Settings
 
 DecayRate = Annotated[float, Meta(ge=0, lt=1)]
 
@@ -46,17 +46,19 @@ class AdaptiveConfig(Settings, frozen=True, tag_field="kind", tag="adaptive"):
 
 
 class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):
-    """Whitened steps whose size is `learning_rate` times the RMS of each tensor."""
+    """Whitened steps of at most `learning_rate` times each tensor's scale. Suits privacy."""
 
-    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 0.7
-    beta1: DecayRate = 0.6
-    beta2: DecayRate = 0.6
-    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.1
-    decay_rounds: PositiveInt = 27
-    tail_rate_fraction: Fraction = 0.07
-    # Unset, it is true if the initial model's matrices are not random.
+    learning_rate: Annotated[float, Meta(gt=0, le=2)] = DERIVED
+    beta1: DecayRate = DERIVED
+    beta2: DecayRate = DERIVED
+    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = DERIVED
+    decay_rounds: PositiveInt = DERIVED
+    tail_rate_fraction: Fraction = DERIVED
+    # False gives a private job the full rate at once, instead of after about 60 rounds. That
+    # destroys a trained model, so set it only if every trained tensor of version 0 is random
+    # (journal/private-step-sizes.md).
     fine_tune: bool | None = None
-    # Scale the tail's rate by the number of updates, and by whether consecutive rounds agree.
+    # Without privacy, the tail's rate can quadruple while consecutive rounds agree.
     adaptive_rate: bool = True
 
 

@@ -3,12 +3,16 @@
 import math
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
-from rookfl.core.settings.base import Settings
+from rookfl.core.settings.base import DERIVED, Settings
 from rookfl.core.settings.optimizer import WhitenedConfig
 
 RoundCount = Annotated[int, Meta(ge=1, le=10_000)]
+
+_NON_PRIVATE_DEFAULTS = WhitenedConfig(
+    learning_rate=0.7, beta1=0.6, beta2=0.6, damping=0.1, decay_rounds=27, tail_rate_fraction=0.07
+)
 
 
 class PrivacyConfig(Settings, frozen=True):
@@ -38,7 +42,16 @@ class PrivacyAccount(Struct, frozen=True):
     state_digest: str | None = None
 
 
-def create_private_whitened_config(privacy: PrivacyConfig) -> WhitenedConfig:
+def resolve_whitened_config(
+    config: WhitenedConfig, privacy: PrivacyConfig | None = None
+) -> WhitenedConfig:
+    """Return `config` with a value for each key that it omits."""
+    defaults = _create_private_defaults(privacy) if privacy else _NON_PRIVATE_DEFAULTS
+    values = {key: value for key, value in structs.asdict(config).items() if value is not DERIVED}
+    return structs.replace(defaults, **values)
+
+
+def _create_private_defaults(privacy: PrivacyConfig) -> WhitenedConfig:
     """Return the defaults that suit noise (journal/differential-privacy.md)."""
     return WhitenedConfig(
         # Noise makes the tensors grow with each relative step, so a longer job needs smaller ones.

@@ -7,15 +7,44 @@ from numpy.typing import NDArray
 
 from rookfl import tensors
 from rookfl.core.config import JobConfig
-from rookfl.core.optimizer_interface import OptimizerError, StepInput, Vector
+from rookfl.core.optimizer_interface import (
+    OptimizerError,
+    ReleaseInfo,
+    ServerOptimizer,
+    StepInput,
+    Vector,
+)
 from rookfl.core.optimizers import dispatch
+from rookfl.core.optimizers.whitened import convert_to_adaptive
+from rookfl.core.privacy.optimizer import PrivateOptimizer
 from rookfl.core.records.evaluation import Evaluation
-from rookfl.core.settings.optimizer import AdamConfig, AdaptiveConfig, AverageConfig, WhitenedConfig
+from rookfl.core.settings.optimizer import (
+    AdamConfig,
+    AdaptiveConfig,
+    AverageConfig,
+    OptimizerConfig,
+    WhitenedConfig,
+)
 from rookfl.tensors import Schema, Tensors
 from rookfl.tensors.control_variates import is_control
 from rookfl.tensors.role_inference import Roles, get_lower_bound
 
 _FORMAT_2_VARIANCE_SUFFIXES = ("running_var", "moving_variance")
+
+
+def get_effective_optimizer(config: JobConfig) -> OptimizerConfig:
+    """From format 3 on, a job without privacy runs `adaptive` in place of `whitened`."""
+    optimizer = config.optimizer
+    if isinstance(optimizer, WhitenedConfig) and config.format_version >= 3 and not config.privacy:
+        return convert_to_adaptive(optimizer)
+    return optimizer
+
+
+def _create_job_optimizer(config: JobConfig) -> ServerOptimizer:
+    optimizer = get_effective_optimizer(config)
+    if isinstance(optimizer, WhitenedConfig) and config.format_version >= 3:
+        return PrivateOptimizer(optimizer)
+    return dispatch.create_optimizer(optimizer)
 
 
 def get_optimized_schema(config: JobConfig, model: Tensors, roles: Roles) -> Schema:
@@ -58,6 +87,7 @@ def apply_mean_delta(
     effective_update_count: float,
     update_norm: float,
     evaluation: Evaluation | None = None,
+    release: ReleaseInfo | None = None,
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
@@ -69,9 +99,16 @@ def apply_mean_delta(
         reported = {} if config.privacy else evaluation or {}
         metrics = {name: summary.mean for name, summary in reported.items()}
         inputs = StepInput(
-            optimized, delta, state, step_number, effective_update_count, update_norm, metrics
+            optimized,
+            delta,
+            state,
+            step_number,
+            effective_update_count,
+            update_norm,
+            metrics,
+            release=release or ReleaseInfo(),
         )
-        step, state = dispatch.create_optimizer(config.optimizer).compute_step(inputs)
+        step, state = _create_job_optimizer(config).compute_step(inputs)
         for name, tensor in tensors.split_vector(step, schema).items():
             if roles[name] == "trained":
                 steps[name] = tensor

@@ -14,7 +14,7 @@ from rookfl.core.aggregation.clipping import compute_unit_scale
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
 from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, get_sum_schema
 from rookfl.core.config import JobConfig
-from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.optimizer_interface import OptimizerError, ReleaseInfo
 from rookfl.core.optimizers import dispatch
 from rookfl.core.optimizers.whitened import scale_state
 from rookfl.core.privacy import accounting, mechanism, rules
@@ -30,7 +30,12 @@ from rookfl.core.records.manifest import (
 from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.settings.optimizer import WhitenedConfig
 from rookfl.core.tensor_roles import check_roles, resolve_roles, select_tensors
-from rookfl.core.versions.model_step import apply_mean_delta, convert_state, get_optimized_schema
+from rookfl.core.versions.model_step import (
+    apply_mean_delta,
+    convert_state,
+    get_effective_optimizer,
+    get_optimized_schema,
+)
 from rookfl.tensors import (
     IntVector,
     Metadata,
@@ -121,7 +126,7 @@ def derive_version(
     schema = get_sum_schema(plan, tensors.get_schema(model))
 
     sum_tensors: Tensors = {SUM_TENSOR_NAME: total}
-    account, blobs = parent.privacy, {}
+    account, blobs, release_info = parent.privacy, {}, None
     if account is None:
         weights = [entry.weight for entry in updates]
         divisor = sum(weights) * compute_unit_scale(config, plan, updates)
@@ -150,6 +155,8 @@ def derive_version(
         mean_delta, count = release.mean_delta, release.effective_update_count
         # The norms of the updates have no noise.
         account, blobs, norm = release.account, release.blobs, plan.clip_norm
+        is_initial = 0 in (parent.version, parent_manifest.rollback_version)
+        release_info = ReleaseInfo(release.noise_deviation, account.spent_round_count, is_initial)
         sum_tensors[NOISE_KEY_TENSOR_NAME] = np.frombuffer(noise_key, np.uint8)
     # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
     with ThreadPoolExecutor(1) as executor:
@@ -166,6 +173,7 @@ def derive_version(
                 count,
                 norm,
                 evaluation,
+                release_info,
             )
         except OptimizerError as error:
             raise InvalidRoundError(str(error)) from error
@@ -244,7 +252,7 @@ def _load_optimizer_state(
 ) -> Tensors | None:
     """Return None if the optimizer would misread the parent's state, and so starts afresh."""
     previous = parent.config
-    if not dispatch.is_state_compatible(config.optimizer, previous.optimizer):
+    if not dispatch.is_state_compatible(*map(get_effective_optimizer, (config, previous))):
         return None
     digest = parent.optimizer_digest
     state = tensors.decode_tensors(blobs[digest]) if digest else {}
