@@ -1,6 +1,7 @@
 """The programs that tests run. `python -m tests.programs` installs them, and needs no root."""
 
 import asyncio
+import hashlib
 import os
 import shlex
 import shutil
@@ -40,6 +41,17 @@ DEBIAN_PROGRAMS = {
 # Under the name `etcd`, it would replace the build that `make demo` uses in every test.
 ETCD_3_5 = "etcd-3.5"
 ETCD_3_5_SUITE = "trixie"
+KOTLIN_SOURCE_DIRECTORY = Path(__file__).parents[1] / "clients/kotlin/src"
+# The compiler and its JDK are never taken from PATH, where their versions could be too old.
+KOTLIN_PREFIX = CACHE_DIRECTORY / "kotlin"
+KOTLIN_HOME = KOTLIN_PREFIX / "libexec/kotlin"
+KOTLIN_COMPILER = "kotlinc-2"
+# Debian package name to its JAR file.
+JAVA_LIBRARIES = {
+    "libandroid-json-org-java": KOTLIN_PREFIX / "usr/share/java/json-android.jar",
+    "libokhttp-java": KOTLIN_PREFIX / "usr/share/java/okhttp.jar",
+    "libokio-java": KOTLIN_PREFIX / "usr/share/java/okio.jar",
+}
 
 
 def extend_search_path():
@@ -91,12 +103,15 @@ class PrivateApt:
         options = {"cwd": self._directory, "stdout": subprocess.PIPE, "text": True}
         return subprocess.run(command, check=check, **options).stdout
 
-    def extract_program(self, name, path_pattern):
-        """Unpack and delete the downloaded packages, and write the launcher of `name`."""
-        prefix = CACHE_DIRECTORY / name
+    def extract_packages(self, prefix):
         for archive in self._directory.rglob("*.deb"):
             subprocess.run(["dpkg-deb", "--extract", archive, prefix], check=True)
             archive.unlink()
+
+    def extract_program(self, name, path_pattern):
+        """Unpack and delete the downloaded packages, and write the launcher of `name`."""
+        prefix = CACHE_DIRECTORY / name
+        self.extract_packages(prefix)
         triplet = sysconfig.get_config_var("MULTIARCH")
         libraries = [f"lib/{triplet}", f"usr/lib/{triplet}", f"usr/lib/{triplet}/pulseaudio"]
         (prefix / "fonts.conf").write_text(
@@ -121,14 +136,41 @@ def install_debian_programs(names, directory):
             suite_apt = PrivateApt(directory / "suite", f"deb {mirrors[0]} {ETCD_3_5_SUITE} main")
             suite_apt.run_command("download", "etcd-server")
             suite_apt.extract_program(name, "usr/bin/etcd")
+        elif name == KOTLIN_COMPILER:
+            install_kotlin(apt)
         else:
             packages, path_pattern = DEBIAN_PROGRAMS[name]
             apt.run_command("install", "--download-only", "--reinstall", *packages)
             apt.extract_program(name, path_pattern)
 
 
+def install_kotlin(apt):
+    asyncio.run(install_conda_packages(["kotlin 2.*"], KOTLIN_PREFIX))
+    apt.run_command("download", *JAVA_LIBRARIES)
+    apt.extract_packages(KOTLIN_PREFIX)
+    java_home = KOTLIN_PREFIX / "lib/jvm"
+    write_launcher(KOTLIN_COMPILER, KOTLIN_HOME / "bin/kotlinc", JAVA_HOME=java_home)
+
+
+def build_kotlin_client():
+    """Compile the client and its test programs unless cached, and return their `java` command."""
+    sources = sorted(KOTLIN_SOURCE_DIRECTORY.rglob("*.kt"))
+    digest = hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()
+    jar_file = KOTLIN_PREFIX / f"rookfl-{digest}.jar"
+    libraries = ":".join(map(str, JAVA_LIBRARIES.values()))
+    command = [require_program(KOTLIN_COMPILER), "-jvm-target", "1.8", "-cp", libraries, *sources]
+    with lock_file(KOTLIN_PREFIX / "lock"):
+        if not jar_file.exists():
+            temporary_file = KOTLIN_PREFIX / "partial.jar"
+            subprocess.run([*command, "-d", temporary_file], check=True)
+            temporary_file.rename(jar_file)
+    class_path = f"{jar_file}:{libraries}:{KOTLIN_HOME}/lib/kotlin-stdlib.jar"
+    return [str(KOTLIN_PREFIX / "bin/java"), "-XX:+UseSerialGC", "-cp", class_path]
+
+
 def find_missing_programs():
-    return {name for name in (*DEBIAN_PROGRAMS, ETCD_3_5) if not shutil.which(name)}
+    names = (*DEBIAN_PROGRAMS, ETCD_3_5, KOTLIN_COMPILER)
+    return {name for name in names if not shutil.which(name)}
 
 
 def install_programs():
@@ -138,6 +180,8 @@ def install_programs():
         install_conda_programs()
         if (names := find_missing_programs()) and shutil.which("apt-get"):
             install_debian_programs(names, Path(directory))
+    if shutil.which(KOTLIN_COMPILER):
+        build_kotlin_client()
     if names := find_missing_programs():
         print(f"The tests that need {', '.join(sorted(names))} on PATH will be skipped")
 

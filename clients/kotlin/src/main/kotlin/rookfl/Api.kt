@@ -1,0 +1,99 @@
+package rookfl
+
+import java.io.File
+import org.json.JSONObject
+
+fun interface TokenProvider {
+    /** [isRefresh] is true if a server refused the last token. An `IOException` is retried. */
+    fun getToken(isRefresh: Boolean): String
+}
+
+fun interface Trainer {
+    /** May modify `task.model` in place. Null, or an example count of 0, declines the round. */
+    fun trainModel(task: TrainingTask): TrainingResult?
+}
+
+class TrainingTask(
+    val model: Map<String, Tensor>,
+    /** The job's `training` table. */
+    val settings: JSONObject,
+    /** Changes to these tensors are not uploaded. */
+    val frozenTensors: Set<String>,
+    /** Call `throwIfCancelled` between training steps. */
+    val cancellation: Cancellation,
+)
+
+/** [metrics] are measured before training. Only those that the job collects are sent. */
+class TrainingResult(
+    val model: Map<String, Tensor>,
+    val exampleCount: Long,
+    val metrics: Map<String, Double> = emptyMap(),
+) {
+    init {
+        require(exampleCount >= 0) { "exampleCount is $exampleCount; expected at least 0" }
+    }
+}
+
+data class DeviceOptions(
+    val locale: String = "und",
+    val linkClass: Int = 0,
+    val attributes: Map<String, String> = emptyMap(),
+    val appVersion: String = "",
+    /** Limits the bytes of models and updates in a period of 24 hours. */
+    val maxBytesPerDay: Long = Long.MAX_VALUE,
+    val maxRoundsPerDay: Int = Int.MAX_VALUE,
+    /** How long a call waits for an assignment, and so how late a scheduler may start it. */
+    val maxWaitMillis: Long = 120_000,
+) {
+    init {
+        require(Regex("[ -~]{0,64}").matches(appVersion)) {
+            "appVersion is \"$appVersion\"; expected at most 64 printable ASCII characters"
+        }
+        require(maxWaitMillis in 0..DAY_MILLIS) {
+            "maxWaitMillis is $maxWaitMillis; expected 0 to $DAY_MILLIS"
+        }
+    }
+}
+
+enum class Outcome {
+    /** If the round publishes, its manifest lists the update. */
+    ACCEPTED,
+    /** The round ended for this device, and counts no update of it. */
+    NOT_COUNTED,
+    /** The update was sent and may be counted. */
+    UNKNOWN,
+    /** The device has no assignment yet, or no server answered its check-in. */
+    WAITING,
+    /** The next call continues the round, if it is still open. */
+    CANCELLED,
+    LIMIT_REACHED,
+    JOB_FINISHED,
+}
+
+/** [nextCallDelayMillis] is null once the job has finished. */
+data class RoundResult(
+    val outcome: Outcome,
+    val nextCallDelayMillis: Long?,
+    val updateId: String? = null,
+    val error: RookflException? = null,
+)
+
+/** [file] is safetensors. It is deleted when the call that returned it fetches another model. */
+class PublishedModel(val version: Long, val file: File) {
+    fun readTensors(): Map<String, Tensor> = ModelFile(file).readModel()
+}
+
+/** If [model] is null, use the app's bundled model. */
+class Release(val number: Long, val model: PublishedModel?)
+
+/** [code] is an error code of docs/protocol.md, or names a failure in the client. */
+class RookflException
+internal constructor(
+    val code: String,
+    message: String,
+    val isRetryable: Boolean,
+    internal val status: Int = 0,
+    internal val url: String? = null,
+    internal val retryAfterMillis: Long = 0,
+    cause: Throwable? = null,
+) : RuntimeException("$code: $message", cause)

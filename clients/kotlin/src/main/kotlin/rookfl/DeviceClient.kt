@@ -1,0 +1,183 @@
+package rookfl
+
+import java.io.File
+import java.util.concurrent.CancellationException
+import kotlin.math.max
+import kotlin.random.Random
+import okhttp3.MediaType
+import okhttp3.OkHttpClient
+import okhttp3.RequestBody
+import org.json.JSONArray
+import org.json.JSONObject
+
+private const val REQUEST_TIMEOUT_MILLIS = 30_000L
+private const val DOWNLOAD_TIMEOUT_MILLIS = 300_000L
+private const val MIN_CHECK_IN_BACKOFF_MILLIS = 5000L
+private const val MAX_CHECK_IN_BACKOFF_MILLIS = 300_000L
+
+/**
+ * One device in one job (docs/protocol.md). All of its state is under [storageDirectory].
+ *
+ * Calls block, and those for one job and directory run one at a time. Pass an [httpClient] to share
+ * the app's connection pool or to trust a private certificate authority.
+ */
+class DeviceClient
+@JvmOverloads
+constructor(
+    entryUrls: List<String>,
+    jobId: String,
+    tokenProvider: TokenProvider,
+    storageDirectory: File,
+    private val options: DeviceOptions = DeviceOptions(),
+    httpClient: OkHttpClient = OkHttpClient(),
+) {
+    init {
+        require(Regex("[a-z0-9][a-z0-9_-]{0,62}").matches(jobId)) {
+            "jobId is \"$jobId\"; expected 1 to 63 of a-z 0-9 _ -, starting with a letter or digit"
+        }
+    }
+
+    private val transport = Transport(entryUrls, tokenProvider, httpClient)
+    private val directory = File(storageDirectory, jobId)
+    private val jobPath = "/v1/jobs/$jobId"
+
+    /**
+     * Continues the stored round, or checks in and completes at most one round.
+     *
+     * Throws [RookflException] if the check-in or a refreshed token is refused. An exception of
+     * [trainer] aborts the round and then propagates.
+     */
+    @JvmOverloads
+    fun runRound(cancellation: Cancellation = Cancellation(), trainer: Trainer): RoundResult =
+        try {
+            runSession(cancellation) {
+                val result = advanceRound(trainer)
+                // A time slot lasts seconds and schedulers start late, so the call starts early.
+                val callTime =
+                    when (result.outcome) {
+                        Outcome.JOB_FINISHED -> null
+                        Outcome.LIMIT_REACHED -> state.dayEndTime
+                        else -> state.checkInTime - options.maxWaitMillis
+                    }
+                val delayMillis = callTime?.let { max(0, it - System.currentTimeMillis()) }
+                result.copy(nextCallDelayMillis = delayMillis)
+            }
+        } catch (error: CancellationException) {
+            if (!cancellation.isCancelled) throw error
+            RoundResult(Outcome.CANCELLED, 0)
+        }
+
+    /** Returns the model that the app should use, and downloads it unless it is stored. */
+    @JvmOverloads
+    fun fetchRelease(cancellation: Cancellation = Cancellation()): Release =
+        runSession(cancellation) {
+            val target = "$jobPath/released?highest_release=${state.highestRelease}"
+            val reply = fetchMonotonic(target, "release", state.highestRelease)
+            state.highestRelease = reply.getLong("release")
+            state.saveFields()
+            val model = reply.optJSONObject("model")?.let { fetchModel(it, "released") }
+            Release(state.highestRelease, model)
+        }
+
+    /** Returns the job's latest version in full precision, whether or not it is released. */
+    @JvmOverloads
+    fun fetchLatestModel(cancellation: Cancellation = Cancellation()): PublishedModel =
+        runSession(cancellation) {
+            val target = "$jobPath/latest?highest_version=${state.highestVersion}"
+            val reply = fetchMonotonic(target, "version", state.highestVersion)
+            state.highestVersion = reply.getLong("version")
+            state.saveFields()
+            fetchModel(reply, "latest")
+        }
+
+    private fun <T> runSession(cancellation: Cancellation, action: Session.() -> T): T =
+        lockDirectory(directory, cancellation) {
+            val state = DeviceState(directory, options)
+            // A killed process can leave an update that is incomplete or whose round has ended.
+            if (state.updateHeaders == null) state.updateFile.delete()
+            try {
+                Session(transport, state, cancellation).action()
+            } finally {
+                state.saveByteCount()
+            }
+        }
+
+    private fun Session.advanceRound(trainer: Trainer): RoundResult {
+        val isResumed = state.assignment != null
+        if (!isResumed && !state.canStartRound) return RoundResult(Outcome.LIMIT_REACHED, null)
+        val endTime = System.currentTimeMillis() + options.maxWaitMillis
+        while (state.assignment == null) {
+            if (state.checkInTime > endTime) return RoundResult(Outcome.WAITING, null)
+            cancellation.sleepMillis(state.checkInTime - System.currentTimeMillis())
+            try {
+                recordCheckIn(state, sendCheckIn())
+            } catch (error: RookflException) {
+                if (error.code == "job_finished") return RoundResult(Outcome.JOB_FINISHED, null)
+                if (!error.isRetryable) throw error
+                delayCheckIn(state, error.retryAfterMillis)
+                return RoundResult(Outcome.WAITING, null, error = error)
+            }
+        }
+        return Round(this, options.appVersion).completeAssignment(trainer, isResumed)
+    }
+
+    private fun Session.sendCheckIn(): JSONObject {
+        val message =
+            JSONObject()
+                .put("locale", options.locale)
+                .put("link_class", options.linkClass)
+                .put("attributes", JSONObject(options.attributes))
+                .put("highest_version", state.highestVersion)
+                .put("completed_round_id", state.completedRoundId)
+                .put("encodings", JSONArray(Encoding.entries.map { it.wireName }))
+        val body = RequestBody.create(MediaType.get("application/json"), "$message")
+        // One dead aggregator explains the first timeout. A second one suggests an overload.
+        val maxTimeoutCount = if (state.checkInBackoffMillis == 0L) 2 else 1
+        return retryRequest("$jobPath/check-in", REQUEST_TIMEOUT_MILLIS, maxTimeoutCount) { request ->
+            val reply = fetchJson(request.post(body))
+            reply.optJSONObject("model")?.let { checkMinimum(it, "version", state.highestVersion) }
+            reply
+        }
+    }
+
+    private fun Session.fetchMonotonic(target: String, key: String, minimum: Long): JSONObject =
+        retryRequest(target, REQUEST_TIMEOUT_MILLIS) { request ->
+            fetchJson(request).also { checkMinimum(it, key, minimum) }
+        }
+
+    private fun Session.fetchModel(model: JSONObject, directoryName: String): PublishedModel {
+        val file = downloadModel(model, directoryName, DOWNLOAD_TIMEOUT_MILLIS)
+        return PublishedModel(model.getLong("version"), file)
+    }
+}
+
+private fun checkMinimum(reply: JSONObject, key: String, minimum: Long) {
+    if (reply.getLong(key) >= minimum) return
+    val message = "the reply has $key ${reply.getLong(key)}; expected at least $minimum"
+    throw RookflException("version_behind", message, isRetryable = true)
+}
+
+private fun recordCheckIn(state: DeviceState, reply: JSONObject) {
+    // A pending reply has no window, and the device checks in again at once.
+    val window = reply.optJSONObject("retry")
+    val minSeconds = window?.getDouble("min_seconds") ?: 0.0
+    val maxSeconds = window?.getDouble("max_seconds") ?: 0.0
+    val delaySeconds = minSeconds + Random.nextDouble() * (maxSeconds - minSeconds)
+    state.checkInTime = System.currentTimeMillis() + (1000 * delaySeconds).toLong()
+    state.checkInBackoffMillis = 0
+    if (reply.getString("status") == "assigned") {
+        state.assignment = reply
+        state.deadline = computeDeadline(reply)
+        state.highestVersion = reply.getJSONObject("model").getLong("version")
+        state.roundCount++
+    }
+    state.saveFields()
+}
+
+private fun delayCheckIn(state: DeviceState, minDelayMillis: Long) {
+    val bounds = MIN_CHECK_IN_BACKOFF_MILLIS..MAX_CHECK_IN_BACKOFF_MILLIS
+    state.checkInBackoffMillis = (2 * state.checkInBackoffMillis).coerceIn(bounds)
+    val delayMillis = minDelayMillis + Random.nextLong(state.checkInBackoffMillis)
+    state.checkInTime = System.currentTimeMillis() + delayMillis
+    state.saveFields()
+}

@@ -1,0 +1,132 @@
+package rookfl
+
+import java.io.File
+import java.io.FileOutputStream
+import java.io.IOException
+import java.io.OutputStream
+import java.util.concurrent.CopyOnWriteArraySet
+import kotlin.reflect.KProperty
+import org.json.JSONException
+import org.json.JSONObject
+
+internal const val DAY_MILLIS = 86_400_000L
+internal const val DAILY_LIMIT = "daily_limit"
+// A killed process loses the count of at most this many transferred bytes.
+private const val MAX_UNSAVED_BYTE_COUNT = 262_144
+private const val LOCK_POLL_MILLIS = 50L
+private val lockedDirectories = CopyOnWriteArraySet<File>()
+
+/** What a device persists for one job. Times are milliseconds of the wall clock. */
+internal class DeviceState(val directory: File, private val options: DeviceOptions) {
+    private val file = File(directory, "state.json")
+    private val fields =
+        try {
+            if (file.exists()) JSONObject(file.readText()) else JSONObject()
+        } catch (error: JSONException) {
+            throw IOException("$file is not JSON; delete it to reset the device's state", error)
+        }
+    private var unsavedByteCount = 0L
+    private var saveTime by LongField("save_time")
+    private var byteCount by LongField("byte_count")
+    var roundCount by LongField("round_count")
+    var dayEndTime by LongField("day_end_time")
+    var highestVersion by LongField("highest_version")
+    var highestRelease by LongField("highest_release")
+    var completedRoundId by LongField("completed_round_id")
+    var checkInTime by LongField("check_in_time")
+    var checkInBackoffMillis by LongField("check_in_backoff_millis")
+    /** The size of the last round's download and upload. */
+    var roundSize by LongField("round_size")
+    var deadline by LongField("deadline")
+    var assignment by ObjectField("assignment")
+    /** The headers of the upload. They are set only while [updateFile] is complete. */
+    var updateHeaders by ObjectField("update_headers")
+    val updateFile = File(directory, "update.safetensors")
+
+    init {
+        // Without this, setting the clock back by a year would delay the next check-in by a year.
+        val now = System.currentTimeMillis()
+        if (now < saveTime) {
+            checkInTime -= saveTime - now
+            dayEndTime -= saveTime - now
+            deadline -= saveTime - now
+            saveFields()
+        }
+        if (now >= dayEndTime) {
+            dayEndTime = now + DAY_MILLIS
+            byteCount = 0
+            roundCount = 0
+        }
+    }
+
+    // With `byteCount` 0 the device checks in regardless, because `roundSize` may have decreased.
+    val canStartRound: Boolean
+        get() =
+            roundCount < options.maxRoundsPerDay &&
+                (byteCount == 0L || roundSize <= options.maxBytesPerDay - byteCount)
+
+    fun checkByteLimit(size: Long) {
+        if (size <= options.maxBytesPerDay - byteCount) return
+        val message =
+            "$size bytes after today's $byteCount exceed maxBytesPerDay ${options.maxBytesPerDay}"
+        throw RookflException(DAILY_LIMIT, message, isRetryable = false)
+    }
+
+    fun recordBytes(size: Int) {
+        byteCount += size
+        unsavedByteCount += size
+        if (unsavedByteCount >= MAX_UNSAVED_BYTE_COUNT) saveFields()
+    }
+
+    fun saveByteCount() {
+        if (unsavedByteCount > 0) saveFields()
+    }
+
+    fun saveFields() {
+        saveTime = System.currentTimeMillis()
+        val temporaryFile = File("$file.tmp")
+        writeDurably(temporaryFile) { it.write("$fields".toByteArray()) }
+        if (!temporaryFile.renameTo(file)) throw IOException("cannot rename $temporaryFile to $file")
+        unsavedByteCount = 0
+    }
+
+    private class LongField(val key: String) {
+        operator fun getValue(state: DeviceState, property: KProperty<*>): Long =
+            state.fields.optLong(key)
+
+        operator fun setValue(state: DeviceState, property: KProperty<*>, value: Long) {
+            state.fields.put(key, value)
+        }
+    }
+
+    private class ObjectField(val key: String) {
+        operator fun getValue(state: DeviceState, property: KProperty<*>): JSONObject? =
+            state.fields.optJSONObject(key)
+
+        operator fun setValue(state: DeviceState, property: KProperty<*>, value: JSONObject?) {
+            state.fields.put(key, value ?: JSONObject.NULL)
+        }
+    }
+}
+
+internal fun writeDurably(file: File, writeContent: (OutputStream) -> Unit) =
+    FileOutputStream(file).use { stream ->
+        stream.buffered(CHUNK_SIZE).also(writeContent).flush()
+        stream.fd.sync()
+    }
+
+/** Excludes other threads and processes, which could store two bodies under one update ID. */
+internal fun <T> lockDirectory(directory: File, cancellation: Cancellation, action: () -> T): T {
+    directory.mkdirs()
+    val key = directory.canonicalFile
+    // A file lock belongs to the whole process, so it does not exclude threads.
+    while (!lockedDirectories.add(key)) cancellation.sleepMillis(LOCK_POLL_MILLIS)
+    try {
+        return FileOutputStream(File(directory, "lock")).use { stream ->
+            while (stream.channel.tryLock() == null) cancellation.sleepMillis(LOCK_POLL_MILLIS)
+            action()
+        }
+    } finally {
+        lockedDirectories.remove(key)
+    }
+}

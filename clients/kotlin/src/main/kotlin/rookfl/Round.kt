@@ -1,0 +1,150 @@
+package rookfl
+
+import java.security.SecureRandom
+import kotlin.math.max
+import okhttp3.Request
+import org.json.JSONObject
+
+private const val UPDATE_ID_HEADER = "Rookfl-Update-Id"
+// An update that arrived in time can be committed after the deadline.
+private const val OUTCOME_GRACE_MILLIS = 30_000L
+private const val ABORT_TIMEOUT_MILLIS = 5000L
+// After a refusal with one of these, no earlier request with the update ID is counted.
+private val CONCLUSIVE_STATUSES = setOf(409, 422)
+
+internal fun computeDeadline(reply: JSONObject): Long =
+    System.currentTimeMillis() + (1000 * reply.getDouble("remaining_seconds")).toLong()
+
+/** Takes the stored assignment to its outcome, from whichever step was last persisted. */
+internal class Round(private val session: Session, private val appVersion: String) {
+    private val state = session.state
+    private val assignment = checkNotNull(state.assignment)
+    private val updateId: String?
+        get() = state.updateHeaders?.getString(UPDATE_ID_HEADER)
+
+    private val remainingMillis: Long
+        get() = max(0, state.deadline - System.currentTimeMillis())
+
+    /** The caller sets the result's `nextCallDelayMillis`. */
+    fun completeAssignment(trainer: Trainer, isResumed: Boolean): RoundResult {
+        val status =
+            try {
+                runSteps(trainer, isResumed)
+            } catch (error: RookflException) {
+                // The round stays stored, and continues once the app has a valid token.
+                if (error.code == UNAUTHENTICATED) throw error
+                return finishRound(if (error.status == 409) null else abortAssignment(), error)
+            } catch (error: Exception) {
+                session.cancellation.throwIfCancelled()
+                finishRound(abortAssignment(), null)
+                throw error
+            }
+        val refusal =
+            status?.optJSONObject("refusal")?.let {
+                RookflException(it.getString("code"), it.getString("message"), isRetryable = false)
+            }
+        return finishRound(status, refusal)
+    }
+
+    /** Returns the ticket's final status, or null if an abort got no reply. */
+    private fun runSteps(trainer: Trainer, isResumed: Boolean): JSONObject? {
+        if (updateId != null) return uploadUpdate(mayBeSent = true)
+        if (isResumed) {
+            // The round may have ended meanwhile, and training for it would waste the battery.
+            val status = retryWithTicket(remainingMillis + OUTCOME_GRACE_MILLIS, session::fetchJson)
+            if (status.getString("status") != "missing") return status
+            state.deadline = computeDeadline(status)
+        }
+        return if (storeUpdate(trainer)) uploadUpdate(mayBeSent = false) else abortAssignment()
+    }
+
+    /** Downloads and trains. Returns false if [trainer] declines. */
+    private fun storeUpdate(trainer: Trainer): Boolean {
+        val model = assignment.optJSONObject("quantized_model") ?: assignment.getJSONObject("model")
+        state.roundSize = model.getLong("size")
+        val base = ModelFile(session.downloadModel(model, "base", remainingMillis))
+        val frozenNames = assignment.getStringSet("frozen_tensors")
+        val exactNames = assignment.getStringSet("exact_tensors")
+        val encoding = Encoding.findByName(assignment.optString("upload_encoding"))
+        val encoder = UpdateEncoder(base, encoding, exactNames, frozenNames)
+        state.roundSize += encoder.bodySize
+        state.checkByteLimit(encoder.bodySize)
+        state.saveByteCount()
+        val settings = assignment.optJSONObject("training") ?: JSONObject()
+        val task = TrainingTask(base.readModel(), settings, frozenNames, session.cancellation)
+        session.cancellation.throwIfCancelled()
+        val result = trainer.trainModel(task)?.takeIf { it.exampleCount > 0 } ?: return false
+        writeDurably(state.updateFile) { encoder.writeBody(result.model, it) }
+        state.updateHeaders = createHeaders(result)
+        state.saveFields()
+        return true
+    }
+
+    private fun createHeaders(result: TrainingResult): JSONObject {
+        val metrics = JSONObject()
+        for (name in assignment.getStringSet("metrics")) {
+            val value = result.metrics[name] ?: continue
+            val hasRange = assignment.optJSONObject("metric_ranges")?.has(name) == true
+            if (value.isFinite()) metrics.put(name, value)
+            else if (hasRange) metrics.put(name, JSONObject.NULL)
+        }
+        val model = assignment.getJSONObject("model")
+        return JSONObject()
+            .put(UPDATE_ID_HEADER, formatHex(ByteArray(16).also(SecureRandom()::nextBytes)))
+            .put("Rookfl-Base-Version", "${model.getLong("version")}")
+            .put("Rookfl-Base-Digest", model.getString("digest"))
+            .put("Rookfl-Example-Count", "${result.exampleCount}")
+            .put("Rookfl-Metrics", "$metrics")
+            .putOpt("Rookfl-App-Version", appVersion.trim().ifEmpty { null })
+    }
+
+    private fun uploadUpdate(mayBeSent: Boolean): JSONObject {
+        val headers = checkNotNull(state.updateHeaders)
+        // A status request costs less than a body that is already counted or too late.
+        var needsStatus = mayBeSent || remainingMillis == 0L
+        return retryWithTicket(remainingMillis + OUTCOME_GRACE_MILLIS) { request ->
+            var offset = 0L
+            if (needsStatus) {
+                val status = session.fetchJson(request)
+                if (status.getString("status") != "missing") return@retryWithTicket status
+                if (status.opt("update_id") == updateId) offset = status.getLong("received_size")
+            }
+            needsStatus = true
+            for (name in headers.listKeys()) request.header(name, headers.getString(name))
+            if (offset > 0) request.header("Rookfl-Upload-Offset", "$offset")
+            session.fetchJson(request.put(session.createUploadBody(state.updateFile, offset)))
+        }
+    }
+
+    // Without the abort, the round would wait for this device until its deadline.
+    private fun abortAssignment(): JSONObject? =
+        try {
+            retryWithTicket(ABORT_TIMEOUT_MILLIS) { session.fetchJson(it.delete()) }
+        } catch (error: RookflException) {
+            null
+        }
+
+    private fun retryWithTicket(timeoutMillis: Long, attempt: (Request.Builder) -> JSONObject) =
+        session.retryRequest(assignment.getString("update_url"), timeoutMillis) { request ->
+            attempt(request.header("Rookfl-Ticket", assignment.getString("ticket")))
+        }
+
+    private fun finishRound(status: JSONObject?, error: RookflException?): RoundResult {
+        val isAccepted = status?.opt("status") == "accepted" && status.opt("update_id") == updateId
+        val isKnown = updateId == null || status != null || error?.status in CONCLUSIVE_STATUSES
+        val outcome =
+            when {
+                isAccepted -> Outcome.ACCEPTED
+                !isKnown -> Outcome.UNKNOWN
+                error?.code == DAILY_LIMIT -> Outcome.LIMIT_REACHED
+                else -> Outcome.NOT_COUNTED
+            }
+        val result = RoundResult(outcome, null, updateId, error.takeUnless { isAccepted })
+        state.completedRoundId = assignment.getLong("round_id")
+        state.assignment = null
+        state.updateHeaders = null
+        state.saveFields()
+        state.updateFile.delete()
+        return result
+    }
+}

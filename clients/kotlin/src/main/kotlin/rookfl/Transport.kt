@@ -1,0 +1,137 @@
+package rookfl
+
+import java.io.IOException
+import java.io.InterruptedIOException
+import java.util.concurrent.TimeUnit
+import kotlin.math.max
+import kotlin.math.min
+import kotlin.random.Random
+import okhttp3.HttpUrl
+import okhttp3.OkHttpClient
+import okhttp3.Protocol
+import okhttp3.Request
+import okhttp3.Response
+import org.json.JSONException
+import org.json.JSONObject
+
+internal const val UNAUTHENTICATED = "unauthenticated"
+private const val TIMEOUT = "timeout"
+private const val IDLE_TIMEOUT_SECONDS = 12L
+private const val MIN_BACKOFF_MILLIS = 100L
+private const val MAX_BACKOFF_MILLIS = 4000L
+
+/** Authentication, timeouts, error replies, backoff and failover between entry URLs. */
+internal class Transport(
+    urls: List<String>,
+    private val tokenProvider: TokenProvider,
+    baseClient: OkHttpClient,
+) {
+    init {
+        require(urls.isNotEmpty()) { "entryUrls is empty; expected at least one URL" }
+    }
+
+    private val entryUrls = urls.map { HttpUrl.get(it) }.shuffled()
+    private var entryIndex = 0
+    private var token: String? = null
+    private val client =
+        baseClient
+            .newBuilder()
+            .protocols(listOf(Protocol.HTTP_1_1))
+            .followRedirects(false)
+            .connectTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .readTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .writeTimeout(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .build()
+
+    fun fetchJson(request: Request.Builder, cancellation: Cancellation): JSONObject =
+        sendRequest(request, cancellation, ::readJson)
+
+    fun <T> sendRequest(
+        request: Request.Builder,
+        cancellation: Cancellation,
+        readResponse: (Response) -> T,
+    ): T =
+        try {
+            token = token ?: tokenProvider.getToken(isRefresh = false)
+            request.header("Authorization", "Bearer ${token?.trim()}")
+            cancellation.executeCall(client.newCall(request.build())) { response ->
+                if (response.code() == 401) token = tokenProvider.getToken(isRefresh = true)
+                if (response.isSuccessful) readResponse(response) else throw readError(response)
+            }
+        } catch (error: IOException) {
+            cancellation.throwIfCancelled()
+            val code = if (error is InterruptedIOException) TIMEOUT else "io_error"
+            throw RookflException(code, "$error", isRetryable = true, cause = error)
+        }
+
+    /** Repeats [attempt] while it fails retryably. [target] is a URL, or a path at any entry. */
+    fun <T> retryRequest(
+        target: String,
+        timeoutMillis: Long,
+        cancellation: Cancellation,
+        maxTimeoutCount: Int = Int.MAX_VALUE,
+        attempt: (Request.Builder) -> T,
+    ): T {
+        val startNanos = System.nanoTime()
+        val failedUrls = mutableSetOf<HttpUrl>()
+        var url = resolveUrl(target)
+        var backoffMillis = MIN_BACKOFF_MILLIS
+        var timeoutCount = 0
+        var previousCode = ""
+        while (true) {
+            val error =
+                try {
+                    return attempt(Request.Builder().url(url))
+                } catch (error: RookflException) {
+                    error
+                }
+            val hasNewToken = error.code == UNAUTHENTICATED && previousCode != UNAUTHENTICATED
+            previousCode = error.code
+            if (hasNewToken) continue
+            if (!error.isRetryable) throw error
+            failedUrls.add(url)
+            url = error.url?.let(::resolveUrl) ?: selectFailoverUrl(url)
+            val isRepeat = url in failedUrls
+            val jitterMillis = if (isRepeat) Random.nextLong(backoffMillis / 2, backoffMillis) else 0
+            val delayMillis = max(error.retryAfterMillis, jitterMillis)
+            val elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000
+            timeoutCount = if (error.code == TIMEOUT) timeoutCount + 1 else 0
+            if (timeoutCount >= maxTimeoutCount) throw error
+            if (elapsedMillis + delayMillis > timeoutMillis) throw error
+            cancellation.sleepMillis(delayMillis)
+            if (isRepeat) backoffMillis = min(2 * backoffMillis, MAX_BACKOFF_MILLIS)
+        }
+    }
+
+    private fun resolveUrl(target: String): HttpUrl =
+        requireNotNull(entryUrls[entryIndex].resolve(target)) { "\"$target\" is not an HTTP URL" }
+
+    private fun selectFailoverUrl(url: HttpUrl): HttpUrl {
+        val target = url.encodedPath() + url.encodedQuery()?.let { "?$it" }.orEmpty()
+        if (resolveUrl(target) == url) entryIndex = (entryIndex + 1) % entryUrls.size
+        return resolveUrl(target)
+    }
+}
+
+private fun readJson(response: Response): JSONObject =
+    parseJson(response) ?: throw IOException("the reply of ${response.request().url()} is not JSON")
+
+private fun parseJson(response: Response): JSONObject? =
+    try {
+        JSONObject(response.body()!!.string())
+    } catch (error: JSONException) {
+        null
+    }
+
+private fun readError(response: Response): RookflException {
+    // A reply without the protocol's error body is a proxy's, and is retryable.
+    val reply = parseJson(response)?.takeIf { it.opt("retryable") is Boolean } ?: JSONObject()
+    return RookflException(
+        reply.optString("code", "http_error"),
+        reply.optString("message", "status ${response.code()} without an error body"),
+        reply.optBoolean("retryable", true),
+        response.code(),
+        reply.opt("url") as? String,
+        1000L * (response.header("Retry-After")?.toIntOrNull() ?: 0),
+    )
+}

@@ -1,0 +1,108 @@
+// Devices that follow the conformance contract (docs/clients.md) and print events as lines of JSON.
+// ROOKFL_OPTIONS is an optional JSON object of test settings. A line on stdin cancels the calls.
+package rookfl
+
+import com.sun.management.OperatingSystemMXBean
+import java.io.File
+import java.lang.management.ManagementFactory
+import java.security.KeyStore
+import java.security.cert.CertificateFactory
+import javax.net.ssl.SSLContext
+import javax.net.ssl.TrustManagerFactory
+import javax.net.ssl.X509TrustManager
+import kotlin.concurrent.thread
+import kotlin.system.exitProcess
+import okhttp3.ConnectionPool
+import okhttp3.OkHttpClient
+import org.json.JSONObject
+
+private val settings = JSONObject(System.getenv("ROOKFL_OPTIONS") ?: "{}")
+private val cancellation = Cancellation()
+private val FINAL_OUTCOMES = setOf(Outcome.JOB_FINISHED, Outcome.CANCELLED, Outcome.LIMIT_REACHED)
+
+private fun printEvent(name: String, vararg fields: Pair<String, Any?>) =
+    println(JSONObject(mapOf("event" to name, *fields).filterValues { it != null }))
+
+private fun createHttpClient(): OkHttpClient {
+    if (!settings.has("ca_file")) return OkHttpClient()
+    val store = KeyStore.getInstance(KeyStore.getDefaultType()).apply { load(null) }
+    File(settings.getString("ca_file")).inputStream().use {
+        val certificate = CertificateFactory.getInstance("X.509").generateCertificate(it)
+        store.setCertificateEntry("ca", certificate)
+    }
+    val managers = TrustManagerFactory.getInstance("PKIX").apply { init(store) }.trustManagers
+    val context = SSLContext.getInstance("TLS").apply { init(null, managers, null) }
+    return OkHttpClient.Builder()
+        .sslSocketFactory(context.socketFactory, managers.single() as X509TrustManager)
+        .build()
+}
+
+private fun trainModel(task: TrainingTask): TrainingResult? {
+    printEvent("training")
+    when (settings.optString("trainer")) {
+        "block" -> task.cancellation.sleepMillis(Long.MAX_VALUE)
+        "decline" -> return null
+        "omit_tensors" -> return TrainingResult(emptyMap(), 1)
+    }
+    for (tensor in task.model.values) {
+        for (index in 0 until tensor.size) {
+            when (tensor) {
+                is FloatTensor -> tensor.values[index] += (1 - tensor.values[index]) / 2
+                is IntegerTensor -> tensor[index] += settings.optLong("integer_step")
+            }
+        }
+    }
+    val metrics = mapOf("loss" to 2.5, "accuracy" to Double.NaN, "not_collected" to 1.0)
+    return TrainingResult(task.model, 10, metrics)
+}
+
+private fun runDevice(arguments: List<String>, token: String, index: Int, http: OkHttpClient) {
+    val options =
+        DeviceOptions(
+            locale = "iw_IL",
+            linkClass = 2,
+            attributes = mapOf("tier" to "low"),
+            appVersion = "1.0",
+            maxBytesPerDay = settings.optLong("max_bytes", Long.MAX_VALUE),
+            maxRoundsPerDay = settings.optInt("max_rounds", Int.MAX_VALUE),
+            maxWaitMillis = 1000,
+        )
+    val provider = TokenProvider { if (it) token else settings.optString("first_token", token) }
+    val directory = File(System.getenv("ROOKFL_STORAGE"), "$index")
+    val client = DeviceClient(arguments.drop(1), arguments[0], provider, directory, options, http)
+    if (settings.has("fetch_models")) {
+        val release = client.fetchRelease()
+        printEvent("release", "number" to release.number, "file" to release.model?.file?.path)
+        return printEvent("latest", "version" to client.fetchLatestModel().version)
+    }
+    val system = ManagementFactory.getOperatingSystemMXBean() as OperatingSystemMXBean
+    do {
+        val result = client.runRound(cancellation, ::trainModel)
+        printEvent(
+            result.outcome.name.lowercase(),
+            "update_id" to result.updateId,
+            "delay_millis" to result.nextCallDelayMillis,
+            "error" to result.error?.code,
+            "thread_cpu_nanos" to ManagementFactory.getThreadMXBean().currentThreadCpuTime,
+            "process_cpu_nanos" to system.processCpuTime,
+        )
+        val isFinal = result.outcome in FINAL_OUTCOMES
+        if (!isFinal) Thread.sleep(result.nextCallDelayMillis!!)
+    } while (!isFinal)
+}
+
+fun main(arguments: Array<String>) {
+    Thread.setDefaultUncaughtExceptionHandler { _, error ->
+        error.printStackTrace()
+        printEvent("exception", "message" to error.message)
+        exitProcess(1)
+    }
+    thread(isDaemon = true) { if (readlnOrNull() != null) cancellation.cancel() }
+    val sharedClient = createHttpClient()
+    val threads =
+        System.getenv("ROOKFL_TOKEN").split(",").mapIndexed { index, token ->
+            val httpClient = sharedClient.newBuilder().connectionPool(ConnectionPool()).build()
+            thread { runDevice(arguments.toList(), token, index, httpClient) }
+        }
+    threads.forEach { it.join() }
+}

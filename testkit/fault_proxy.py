@@ -1,0 +1,141 @@
+"""A loopback proxy before each aggregator, which records device requests and injects faults."""
+
+import asyncio
+import contextlib
+import json
+import signal
+import time
+from dataclasses import dataclass
+
+import aiohttp
+from aiohttp import web
+
+from testkit.waiting import wait_until
+
+REQUEST_KINDS = {"POST": "check_in", "PUT": "upload", "DELETE": "abort"}
+HOP_HEADERS = {"host", "connection", "content-length", "transfer-encoding", "expect"}
+
+
+def select_headers(headers):
+    return {name: value for name, value in headers.items() if name.lower() not in HOP_HEADERS}
+
+
+@dataclass
+class Exchange:
+    kind: str
+    request: web.BaseRequest
+    body: bytes
+    start_time: float
+
+
+class FaultProxy:
+    """`faults` lists (request kind, fault) pairs. Each applies once, after those before it.
+
+    A fault that starts with `stall` keeps the connection open until the client closes it.
+    """
+
+    def __init__(self, cluster, faults=()):
+        self.faults = list(faults)
+        self.urls = []
+        self.stalled = asyncio.Event()
+        self._cluster = cluster
+        self._upstream_urls = cluster.device_urls
+        self._exchanges = []
+
+    async def __aenter__(self):
+        self._session = aiohttp.ClientSession()
+        server = web.Server(self._handle_request, access_log=None, auto_decompress=False)
+        self._runner = web.ServerRunner(server, shutdown_timeout=0.1)
+        await self._runner.setup()
+        for _ in self._upstream_urls:
+            await web.TCPSite(self._runner, "127.0.0.1", 0).start()
+        self.urls = [f"http://{host}:{port}" for host, port in self._runner.addresses]
+        return self
+
+    async def __aexit__(self, *exception_info):
+        await self._runner.cleanup()
+        await self._session.close()
+
+    def list_exchanges(self, kind):
+        return [exchange for exchange in self._exchanges if exchange.kind == kind]
+
+    def list_header_values(self, kind, name):
+        return [exchange.request.headers.get(name) for exchange in self.list_exchanges(kind)]
+
+    async def _handle_request(self, request):
+        response, fault = None, ""
+        with contextlib.suppress(aiohttp.ClientError, ConnectionError):
+            kind = "download" if "/models/" in request.path else REQUEST_KINDS.get(request.method)
+            body = await request.content.read()
+            self._exchanges.append(Exchange(kind, request, body, time.monotonic()))
+            if self.faults and self.faults[0][0] == kind:
+                _, fault = self.faults.pop(0)
+            response = await self._forward_request(request, body, fault)
+        if response is not None:
+            return response
+        if fault.startswith("stall"):
+            self.stalled.set()
+            await wait_until(lambda: request.transport is None)
+        elif request.transport:
+            request.transport.close()
+        return web.Response()
+
+    async def _forward_request(self, request, body, fault):
+        """Return the response, or None if the client gets no complete one."""
+        index = self.urls.index(f"http://{request.host}")
+        url = self._upstream_urls[index] + request.path_qs
+        headers = request.headers.copy()
+        match fault:
+            case "drop" | "stall":
+                return None
+            case "bad_gateway":
+                return web.Response(status=502, text="<h1>Bad Gateway</h1>")
+            case "retry_after":
+                return web.Response(status=429, headers={"Retry-After": "2"})
+            case "cut_request" | "stall_request":
+                return await self._send_partial_upload(url, select_headers(headers), body)
+            case "ignore_range":
+                headers.pop("Range", None)
+            case "kill_aggregator":
+                name = self._cluster.aggregator_names[index]
+                await asyncio.to_thread(self._cluster.stop_node, name, signal.SIGKILL)
+        options = {"headers": select_headers(headers), "data": body or None}
+        async with self._session.request(request.method, url, **options) as reply:
+            content = await reply.read()
+        if reply.content_type == "application/json":
+            content = self._rewrite_message(content)
+        head = {"status": reply.status, "headers": select_headers(reply.headers)}
+        match fault:
+            case "drop_reply" | "stall_reply":
+                return None
+            case "corrupt_body":
+                content = content[:-1] + bytes([content[-1] ^ 0x40])
+            case "cut_body" | "stall_body":
+                response = web.StreamResponse(**head)
+                response.content_length = len(content)
+                await response.prepare(request)
+                return await response.write(content[: len(content) // 2])
+        return web.Response(body=content, **head)
+
+    def _rewrite_message(self, content):
+        text = json.dumps(json.loads(content) | {"future_field": [{"unknown": None}]})
+        for upstream_url, url in zip(self._upstream_urls, self.urls, strict=True):
+            text = text.replace(upstream_url, url)
+        return text.encode()
+
+    async def _send_partial_upload(self, url, headers, body):
+        """Send half of `body`, and disconnect once the aggregator holds some of it."""
+
+        async def iterate_body():
+            yield body[: len(body) // 2]
+            await asyncio.Event().wait()
+
+        upload = asyncio.ensure_future(self._session.put(url, headers=headers, data=iterate_body()))
+        try:
+            while not upload.done():
+                await asyncio.sleep(0.02)
+                async with self._session.get(url, headers=headers) as reply:
+                    if (await reply.json()).get("received_size"):
+                        return
+        finally:
+            upload.cancel()

@@ -1,0 +1,65 @@
+"""The Python, JavaScript and Kotlin clients against the test vectors and the fault scenarios."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from rookfl.tensors.quantization import CODE_BITS, dequantize_values, quantize_values
+from testkit.conformance import SCENARIO_FAULTS, run_scenario
+from testkit.jobs import Job
+from tests.programs import build_kotlin_client, require_program
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+VECTOR_FILE = ROOT_DIRECTORY / "clients/vectors.json"
+VECTORS = json.loads(VECTOR_FILE.read_text())
+PYTHON_DEVICE = Path(__file__).with_name("conformance_device.py")
+
+
+def read_output_lines(*command):
+    process = subprocess.run(command, cwd=ROOT_DIRECTORY, stdout=subprocess.PIPE, check=False)
+    assert process.returncode == 0, process.stdout.decode()
+    return process.stdout.decode().splitlines()
+
+
+def test_python_matches_the_vectors_of_every_encoding():
+    assert {vector["encoding"] for vector in VECTORS} == set(CODE_BITS)
+    for vector in VECTORS:
+        values, encoding = np.array(vector["values"], np.float32), vector["encoding"]
+        blocks = quantize_values(values, encoding, np.random.default_rng(0))
+        assert blocks.tobytes().hex() == vector["row"]
+        assert dequantize_values(blocks, encoding, len(values)).tolist() == vector["decoded"]
+
+
+def test_javascript_matches_the_integer_vectors():
+    program = Path(__file__).with_name("check_vectors.mjs")
+    names = read_output_lines(require_program("node"), program, VECTOR_FILE)
+    assert names == [vector["name"] for vector in VECTORS if vector["encoding"] != "float16"]
+
+
+def test_kotlin_matches_the_vectors():
+    names = read_output_lines(*build_kotlin_client(), "rookfl.CheckVectorsKt", VECTOR_FILE)
+    assert names == [vector["name"] for vector in VECTORS]
+
+
+@pytest.mark.parametrize("language", ["python", "javascript", "kotlin"])
+def test_client_passes_every_scenario(language):
+    expected = dict.fromkeys(SCENARIO_FAULTS, "passed")
+    if language == "kotlin":
+        command = [*build_kotlin_client(), "-XX:TieredStopAtLevel=1", "rookfl.TestDeviceKt"]
+    elif language == "javascript":
+        command = [require_program("node"), "examples/javascript/device.mjs"]
+        expected["float16"] = "passed in float32"
+    else:
+        command = [sys.executable, PYTHON_DEVICE]
+    lines = read_output_lines(sys.executable, "-m", "testkit.conformance", *command)
+    assert lines == [f"{name}: {result}" for name, result in expected.items()]
+
+
+async def test_wrong_delta_fails_a_scenario(cluster, transport):
+    source = PYTHON_DEVICE.read_text().replace("(1 - tensor) / 2", "(1 - tensor) / 2.1")
+    with pytest.raises(AssertionError, match="weight has an error of"):
+        await run_scenario(Job(cluster, transport), [sys.executable, "-c", source], "int8")

@@ -1,0 +1,203 @@
+"""The Kotlin client on a real cluster: restarts, tokens, cancellation, limits and memory."""
+
+import asyncio
+import json
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from rookfl.client import issue_device_token
+from rookfl.tensors import encode_tensors
+from testkit.conformance import MODEL, check_values
+from testkit.device_process import read_events, start_device_process
+from testkit.fault_proxy import FaultProxy
+from testkit.waiting import wait_until
+from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_retention import run_command
+from tests.programs import build_kotlin_client
+
+CONTENT = encode_tensors(MODEL)
+DAY_MILLISECONDS = 86_400_000
+
+
+@pytest.fixture
+def start_device(tmp_path):
+    """Starts the job's first device. Its heap is limited to four times an 8 MB model."""
+    command = [*build_kotlin_client(), "-Xmx32m", "-XX:TieredStopAtLevel=1", "rookfl.TestDeviceKt"]
+
+    def start_kotlin_device(job, proxy=None, **options):
+        urls = proxy.urls if proxy else job.cluster.device_urls
+        token = job.devices[0].token
+        return start_device_process(command, job.job_id, urls, token, tmp_path, **options)
+
+    return start_kotlin_device
+
+
+@pytest.fixture
+def run_device(start_device):
+    async def run_until_exit(*arguments, **options):
+        async with start_device(*arguments, **options) as process:
+            return [event for event in await read_events(process) if event["event"] != "waiting"]
+
+    return run_until_exit
+
+
+def list_names(events):
+    return [event["event"] for event in events]
+
+
+def list_sizes(directory, pattern):
+    return [file.stat().st_size for file in directory.rglob(pattern)]
+
+
+async def test_device_killed_at_every_step_repeats_no_completed_work(
+    create_job, start_device, run_device, tmp_path
+):
+    job = await create_job(1, 1, CONTENT, max_version=1, clip_norm=1000)
+    faults = [("download", "stall_body"), ("upload", "stall_request"), ("upload", "stall_reply")]
+    async with FaultProxy(job.cluster, faults) as proxy:
+        async with start_device(job, proxy):
+            await wait_until(lambda: list_sizes(tmp_path, "*.partial") == [len(CONTENT) // 2])
+        async with start_device(job, proxy, trainer="block") as process:
+            await read_events(process, "training")
+        # A second training would block, so the last two runs use the stored update.
+        for trainer in ("default", "block"):
+            proxy.stalled.clear()
+            async with start_device(job, proxy, trainer=trainer):
+                await wait_until(proxy.stalled.is_set)
+        [update_size] = list_sizes(tmp_path, "update.*")
+        events = await run_device(job, proxy, trainer="block")
+
+    assert list_names(events) == ["accepted", "job_finished"]
+    assert proxy.list_header_values("download", "Range") == [None, f"bytes={len(CONTENT) // 2}-"]
+    _, upload = proxy.list_exchanges("upload")
+    assert int(upload.request.headers["Rookfl-Upload-Offset"]) + len(upload.body) == update_size
+    check_values(await job.wait_for_values(1), "float32")
+    assert await job.get_update_ids(1) == [events[0]["update_id"]]
+    assert list_sizes(tmp_path, "update.*") == []
+
+
+async def test_stored_update_is_deleted_after_its_round_is_abandoned(
+    create_job, start_device, run_device, tmp_path
+):
+    job = await create_job(1, 1, CONTENT)
+    async with FaultProxy(job.cluster, [("upload", "stall")]) as proxy:
+        async with start_device(job, proxy):
+            await wait_until(proxy.stalled.is_set)
+        await run_command(job, "job", "stop", job.job_id)
+        assert list_names(await run_device(job, proxy)) == ["not_counted", "job_finished"]
+    assert len(proxy.list_exchanges("upload")) == 1
+    assert list_sizes(tmp_path, "update.*") == []
+
+
+async def test_cancellation_at_every_step_keeps_the_round(create_job, start_device, run_device):
+    job = await create_job(1, 1, CONTENT, max_version=1)
+    faults = [(kind, "stall") for kind in ("check_in", "download", "upload")]
+    async with FaultProxy(job.cluster, faults) as proxy:
+        for trainer in ("default", "default", "block", "default"):
+            proxy.stalled.clear()
+            async with start_device(job, proxy, trainer=trainer) as process:
+                if trainer == "block":
+                    await read_events(process, "training")
+                else:
+                    await wait_until(proxy.stalled.is_set)
+                process.stdin.write(b"\n")
+                assert list_names(await read_events(process))[-1] == "cancelled"
+        events = await run_device(job, proxy)
+    assert list_names(events) == ["accepted", "job_finished"]
+    assert proxy.list_exchanges("abort") == []
+
+
+async def test_expired_token_is_refreshed_once(create_job, run_device):
+    job = await create_job(1, 1, max_version=1)
+    valid_token = job.devices[0].token
+    job.devices[0].token = expired_token = issue_device_token(job.cluster.device_key, "a", -3600)
+    [event] = await run_device(job)
+    assert event["message"].startswith("unauthenticated")
+    job.devices[0].token = valid_token
+    events = await run_device(job, first_token=expired_token)
+    assert list_names(events) == ["training", "accepted", "job_finished"]
+
+
+@pytest.mark.parametrize("limit", [{"max_rounds": 1}, {"max_bytes": 3 * len(CONTENT)}])
+async def test_daily_limit_survives_restarts_and_clock_changes(
+    create_job, run_device, tmp_path, limit
+):
+    job = await create_job(1, 1, CONTENT)
+
+    def advance_clock(day_count):
+        file = tmp_path / "0" / job.job_id / "state.json"
+        state = json.loads(file.read_text())
+        for key in ("save_time", "day_end_time", "check_in_time"):
+            state[key] -= day_count * DAY_MILLISECONDS
+        file.write_text(json.dumps(state))
+
+    assert list_names(await run_device(job, **limit)) == ["training", "accepted", "limit_reached"]
+    advance_clock(-365)
+    [event] = await run_device(job, **limit)
+    assert 0.9 * DAY_MILLISECONDS < event["delay_millis"] <= DAY_MILLISECONDS
+    advance_clock(1)
+    assert list_names(await run_device(job, **limit)) == ["training", "accepted", "limit_reached"]
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_names", "download_count"),
+    [
+        ({"max_bytes": len(CONTENT) - 1}, ["limit_reached"], 0),
+        ({"max_bytes": len(CONTENT) + 1}, ["limit_reached"], 1),
+        ({"trainer": "decline", "max_rounds": 1}, ["training", "not_counted", "limit_reached"], 1),
+        ({"trainer": "omit_tensors"}, ["training", "exception"], 1),
+    ],
+)
+async def test_device_without_an_update_aborts(
+    create_job, run_device, options, expected_names, download_count
+):
+    job = await create_job(1, 1, CONTENT)
+    async with FaultProxy(job.cluster) as proxy:
+        assert list_names(await run_device(job, proxy, **options)) == expected_names
+    assert len(proxy.list_exchanges("download")) == download_count
+    assert proxy.list_exchanges("abort")
+    assert not proxy.list_exchanges("upload")
+
+
+async def test_stratum_metrics_integers_and_frozen_tensors(create_job, run_device):
+    integers = {"u8": np.array([127, 250], np.uint8), "i16": np.array([-1, 300], np.int16)}
+    content = encode_tensors(MODEL | integers | {"norm.running_mean": MODEL["weight"][:20]})
+    settings = {"frozen_tensors": ("weight",), "upload_encoding": "int2"}
+    job = await create_job(1, 1, content, max_version=1, stratum_attributes=("tier",), **settings)
+    async with FaultProxy(job.cluster) as proxy:
+        await run_device(job, proxy, integer_step=1)
+
+    upload = proxy.list_exchanges("upload")[0]
+    assert json.loads(upload.request.headers["Rookfl-Metrics"]) == {"loss": 2.5, "accuracy": None}
+    assert b'"weight"' not in upload.body
+    values = await job.wait_for_values(1)
+    assert (values["u8"], values["i16"], values["counter"]) == ([128, 251], [0, 301], 2**60 + 2)
+    expected_mean = (1 + MODEL["weight"][:20]) / 2
+    np.testing.assert_allclose(values["norm.running_mean"], expected_mean, atol=1e-5)
+    [entry] = (await job.operator.get_manifest(job.job_id, 1)).updates
+    assert (entry.stratum, upload.request.headers["Rookfl-Example-Count"]) == ("he-il/2/low", "10")
+
+
+async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job, run_device):
+    job = await create_job(1, 1)
+    await publish_versions(job, 2)
+    async with FaultProxy(job.cluster) as proxy:
+        release, latest = await run_device(job, proxy, fetch_models=True)
+        assert (release, latest["version"]) == ({"event": "release", "number": 0}, 2)
+        await run_command(job, "release", "create", job.job_id, "--version=1")
+        for _ in range(2):
+            release, _ = await run_device(job, proxy, fetch_models=True)
+    content = await asyncio.to_thread(Path(release["file"]).read_bytes)
+    assert (release["number"], content) == (1, await job.operator.get_model(job.job_id, 1))
+    assert len(proxy.list_exchanges("download")) == 2
+    queries = {exchange.request.query_string for exchange in proxy.list_exchanges(None)}
+    assert {"highest_release=1", "highest_version=2"} <= queries
+
+
+async def test_round_fits_in_a_heap_of_four_times_the_model(create_job, run_device):
+    # One tensor is the worst case, because the delta needs a second copy of the largest one.
+    job = await create_job(1, 1, {"w": np.zeros(2**21)}, max_version=2, clip_norm=1000)
+    assert list_names(await run_device(job)) == ["training", "accepted"] * 2 + ["job_finished"]
+    np.testing.assert_allclose((await job.wait_for_values(2))["w"], 0.75, atol=1e-6)
