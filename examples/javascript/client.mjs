@@ -54,6 +54,7 @@ function computeDelta(base, trained, frozenNames) {
 
 export class DeviceClient {
   #transport;
+  #jobId;
   #jobPath;
   #profile;
   #appVersion;
@@ -62,10 +63,12 @@ export class DeviceClient {
   constructor({ entryUrls, jobId, token, state, ...profile }) {
     const { locale, linkClass, attributes, encodings = ENCODINGS } = profile;
     this.#transport = new Transport(entryUrls, token);
+    this.#jobId = jobId;
     this.#jobPath = `/v1/jobs/${encodeURIComponent(jobId)}`;
     this.#profile = { locale, link_class: linkClass, attributes, encodings };
     this.#appVersion = profile.appVersion ?? "";
     this.state = { highest_version: 0, highest_release: 0, completed_round_id: 0, ...state };
+    this.state.routed_round_ids ??= {};
   }
 
   /**
@@ -84,7 +87,7 @@ export class DeviceClient {
 
   /** Returns an assignment with an added `deadline`, or null if the job has finished. */
   async waitForAssignment() {
-    const body = JSON.stringify({ ...this.#profile, ...this.state });
+    const body = JSON.stringify({ ...this.#profile, app_version: this.#appVersion, ...this.state });
     const request = { method: "POST", headers: { "Content-Type": "application/json" }, body };
     for (;;) {
       let reply;
@@ -95,7 +98,7 @@ export class DeviceClient {
         throw error;
       }
       if (reply.status === "assigned") {
-        this.#recordVersion(reply.model.version);
+        if (reply.job_id === this.#jobId) this.#recordVersion(reply.model.version);
         return { ...reply, deadline: getMonotonicSeconds() + reply.remaining_seconds };
       }
       if (reply.status === "rejected") {
@@ -122,7 +125,8 @@ export class DeviceClient {
       if (!error.retryable && !ROUND_ERROR_CODES.includes(error.code)) throw error;
       return { status: error.retryable && !reply ? "unknown" : "failed", code: error.code };
     } finally {
-      this.state.completed_round_id = assignment.round_id;
+      if (assignment.job_id === this.#jobId) this.state.completed_round_id = assignment.round_id;
+      else this.state.routed_round_ids = { [assignment.job_id]: assignment.round_id };
     }
   }
 

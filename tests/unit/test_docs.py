@@ -56,7 +56,7 @@ def test_relative_links_and_anchors_resolve():
 @pytest.mark.parametrize(
     ("config_type", "page_names"),
     [
-        (JobConfig, ["configuration.md", "optimizers.md", "privacy.md"]),
+        (JobConfig, ["configuration.md", "optimizers.md", "privacy.md", "targeting.md"]),
         (AggregatorConfig, ["operations.md"]),
         (CoordinatorConfig, ["operations.md"]),
         (Inventory, ["operations.md"]),

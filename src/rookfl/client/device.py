@@ -128,6 +128,8 @@ class AsyncDeviceClient:
         self.highest_version = highest_version
         self.highest_release = highest_release
         self.completed_round_id = 0
+        # The same for the last job to which the server routed this device, by job ID.
+        self.routed_round_ids: dict[str, int] = {}
         # The longest delay after the next check-in that times out. A reply resets it.
         self.overload_backoff_seconds = 0.0
         self._client = FailoverClient(urls, token, transport, role="aggregator")
@@ -190,6 +192,8 @@ class AsyncDeviceClient:
                 self.completed_round_id,
                 tuple(CODE_BITS),
                 attributes=self.attributes,
+                app_version=self._app_version or "",
+                routed_round_ids=self.routed_round_ids,
             )
         )
 
@@ -209,7 +213,8 @@ class AsyncDeviceClient:
                 raise
             self.overload_backoff_seconds = 0.0
             if isinstance(reply, Assignment):
-                self._record_version(reply.model)
+                if reply.job_id == self.job_id:
+                    self._record_version(reply.model)
                 self._assigned_at = time.monotonic()
             return reply
 
@@ -361,7 +366,11 @@ class AsyncDeviceClient:
         return max(0, self._assigned_at + assignment.remaining_seconds - time.monotonic())
 
     def _record_completion(self, assignment: Assignment) -> None:
-        self.completed_round_id = max(self.completed_round_id, assignment.round_id)
+        job_id, round_id = assignment.job_id, assignment.round_id
+        if job_id == self.job_id:
+            self.completed_round_id = max(self.completed_round_id, round_id)
+        else:
+            self.routed_round_ids = {job_id: max(self.routed_round_ids.get(job_id, 0), round_id)}
 
     def _record_version(self, model: ModelVersion) -> None:
         if model.version < self.highest_version:

@@ -63,12 +63,15 @@ class OperatorClient:
         self._client = FailoverClient(urls, token, transport, role="coordinator")
         self._retry_timeout_seconds = retry_timeout_seconds
 
-    async def create_job(self, job_id: str, config: JobConfig, model_content: bytes) -> JobStatus:
-        """Start training the safetensors model. Repeating the call has no further effect."""
+    async def create_job(
+        self, job_id: str, config: JobConfig, model_content: bytes | None = None
+    ) -> JobStatus:
+        """Start training the safetensors model, or `config.source`. A repetition has no effect."""
         path = format_job_path(wire.JOB_PATH, job_id)
         form = aiohttp.FormData()
         form.add_field("config", msgspec.json.encode(config), filename="config.json")
-        form.add_field("model", model_content, filename="model.safetensors")
+        if model_content is not None:
+            form.add_field("model", model_content, filename="model.safetensors")
         payload = form()
         headers = {"Content-Type": payload.content_type}
         return await self._fetch_status("PUT", path, headers, await payload.as_bytes())

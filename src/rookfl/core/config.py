@@ -24,11 +24,13 @@ from rookfl.core.settings.optimizer import WhitenedConfig as WhitenedConfig
 from rookfl.core.settings.optimizer import YogiConfig as YogiConfig
 from rookfl.core.settings.privacy import PrivacyConfig, resolve_whitened_config
 from rookfl.core.settings.retention import RetentionConfig as RetentionConfig
+from rookfl.core.settings.source import SourceConfig as SourceConfig
 from rookfl.core.settings.strata import (
     PopulationShares,
     StratumAttributes,
     resolve_population_shares,
 )
+from rookfl.core.settings.targeting import TargetingConfig as TargetingConfig
 from rookfl.system.serialization.unknown_fields import UNKNOWN_FIELDS_KEY, ExtensibleRecord
 
 # The version of manifests and job records, and of the rules by which a round is computed.
@@ -84,6 +86,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     check_in_period_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] = 300.0
     selection_window_seconds: Seconds = 5.0
     selection_timeout_seconds: Seconds = 30.0
+    targeting: TargetingConfig | None = None
+    source: SourceConfig | None = None
 
     correct_dropout: bool = True
     stratum_attributes: StratumAttributes = ()

@@ -44,8 +44,12 @@ class CheckIn(Struct, frozen=True):
     completed_round_id: NonNegativeInt = 0
     # Besides float32. The names are plain strings so that a server ignores newer encodings.
     encodings: tuple[str, ...] = ()
-    # The server ignores those that the job's `stratum_attributes` does not name.
+    # The server ignores those that the job's `stratum_attributes` and `targeting` do not name.
     attributes: dict[AttributeName, AttributeValue | None] | None = None
+    app_version: Annotated[str, Meta(max_length=64)] = ""
+    # If set, the device accepts assignments of the jobs whose `targeting.entry_job` is this job.
+    # It has the `completed_round_id` in the last such job, by job ID.
+    routed_round_ids: dict[str, NonNegativeInt] | None = None
 
 
 class RetryWindow(Struct, frozen=True):

@@ -173,7 +173,7 @@ def _describe_operation(operation: _Operation, tag: str, schemas: Mapping[Any, J
             return {"application/octet-stream": {"schema": _BINARY}}
         if message_type is JobConfig:
             parts = {"config": schemas[JobConfig], "model": _BINARY}
-            form = {"type": "object", "properties": parts, "required": list(parts)}
+            form = {"type": "object", "properties": parts, "required": ["config"]}
             return {"multipart/form-data": {"schema": form}}
         return {"application/json": {"schema": schemas[message_type]}}
 

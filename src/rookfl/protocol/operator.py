@@ -13,6 +13,7 @@ from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.records.releases import History
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.settings.base import PositiveInt, Settings
+from rookfl.core.settings.targeting import JOB_ID_PATTERN as JOB_ID_PATTERN
 from rookfl.protocol.device import NonNegativeInt
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
@@ -39,8 +40,6 @@ BLOB_PATH = "/v1/jobs/{job_id}/versions/{version}/blobs/{digest}"
 
 # A command that repeats a key of an earlier command on the job has no effect.
 IDEMPOTENCY_KEY_HEADER = "Idempotency-Key"
-
-JOB_ID_PATTERN = r"[a-z0-9][a-z0-9_-]{0,62}"
 
 DEFAULT_LIST_COUNT = 20
 MAX_LIST_COUNT = 1000

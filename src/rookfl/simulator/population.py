@@ -44,6 +44,7 @@ class Phone(Struct, frozen=True):
     examples_per_second: float
     dropout_probability: float
     attributes: tuple[tuple[str, str], ...] = ()
+    app_version: str | None = None
 
 
 class Dropout(Struct, frozen=True):
@@ -125,6 +126,7 @@ class Population:
                 group, self._dropout_intercepts[group_index], quality
             ),
             attributes=group.attributes,
+            app_version=group.app_version,
         )
 
     def generate_examples(self, phone: Phone) -> Examples:

@@ -7,7 +7,7 @@ from msgspec import Meta
 
 from rookfl.core.config import Fraction, PositiveInt, Seconds, Settings
 from rookfl.core.devices.selection import AttributeName, AttributeValue
-from rookfl.protocol.device import CheckIn
+from rookfl.protocol.device import APP_VERSION_PATTERN, CheckIn
 
 MAX_EXAMPLE_COUNT = 100_000
 
@@ -103,6 +103,7 @@ class Group(Settings, frozen=True):
     stale_link_class_probability: Fraction = 0.0
     # Pairs of a name and a value, because a scenario must be hashable.
     attributes: tuple[tuple[AttributeName, AttributeValue], ...] = ()
+    app_version: Annotated[str, Meta(pattern=rf"\A{APP_VERSION_PATTERN}\Z")] | None = None
 
     quality_mean: Coefficient = 0.0
     quality_spread: Coefficient = 2.0

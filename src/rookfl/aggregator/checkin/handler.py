@@ -5,6 +5,7 @@ from collections import Counter
 
 from rookfl.aggregator.caches import JobCaches, RoundContext
 from rookfl.aggregator.checkin.candidates import CandidatePool
+from rookfl.aggregator.checkin.routing import JobRouter, matches_check_in
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.urls import format_update_url
@@ -51,7 +52,8 @@ class CheckInService:
         self._counted_since = view.clock.get_time()
         # The jobs whose pools may have candidates. It is a dictionary for its order.
         self._waiting_job_ids: dict[str, None] = {}
-        view.events.job_listeners.append(self._update_pool)
+        self._router = JobRouter()
+        view.events.job_listeners += [self._update_pool, self._router.update_routes]
         view.events.listeners += [self._report_candidates, self._adopt_thinning]
 
     def get_candidates(self, job_id: str, round_id: int) -> dict[bytes, str]:
@@ -72,10 +74,30 @@ class CheckInService:
     async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         # A disconnected node would miss selections, so its devices must go elsewhere.
         self._view.check_connection()
+        if self._router.has_targeting(job_id):
+            entry_id = job_id
+            job_id, request = self._router.route_check_in(entry_id, device_id, request)
+            job = self._view.snapshot.jobs.get(job_id)
+            if job and job_id == entry_id and self._is_excluded(job, device_id, request):
+                self._check_in_counts[job_id] += 1
+                return self._create_rejection(job, device_id)
         if rejection := self._find_rejection(job_id, device_id, request):
             return rejection
         with self._hold_limit:
             return await self._wait_for_reply(job_id, device_id, request)
+
+    def _is_excluded(self, job: Job, device_id: str, request: CheckIn) -> bool:
+        if self._router.has_routes(job.job_id, request) and job.is_finished:
+            # `job_finished` is final for a device, which a routed job may yet target.
+            return True
+        targeting = job.targeting
+        if targeting is None or matches_check_in(targeting, device_id, request):
+            return False
+        return not job.is_finished
+
+    def _create_rejection(self, job: Job, device_id: str) -> Rejection:
+        _, next_slot = self._get_slots(job, self._caches.get_job_key(job), device_id)
+        return Rejection(self._get_retry_window(job, next_slot))
 
     def _find_rejection(self, job_id: str, device_id: str, request: CheckIn) -> Rejection | None:
         """Return the reply if it is a rejection that needs no wait, as most are."""
@@ -101,6 +123,9 @@ class CheckInService:
         # A finished job can be continued or restored, and its refusal is final for the device.
         if request.highest_version > job.latest.version or job.is_finished:
             job = await self._models.read_job(job_id, request.highest_version)
+        # The snapshot may be newer than the one in `check_in`.
+        if self._is_excluded(job, device_id, request):
+            return self._create_rejection(job, device_id)
         if job.is_finished:
             raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} starts no more rounds")
         if assignment := await self._find_assignment(job, device_id, request):
@@ -124,7 +149,7 @@ class CheckInService:
             job = self._view.snapshot.get_job(job_id)
             if assignment := await self._find_assignment(job, device_id, request):
                 return assignment
-        return Rejection(self._get_retry_window(job, self._get_slots(job, job_key, device_id)[1]))
+        return self._create_rejection(job, device_id)
 
     async def _find_assignment(
         self, job: Job, device_id: str, request: CheckIn
@@ -248,7 +273,8 @@ class CheckInService:
         if job is None or job.active_round is None:
             self._rounds.pop(job_id, None)
         round_id = job.next_round_id if job else None
-        if job_id in self._pools and self._pools[job_id].round_id != round_id:
+        is_retargeted = before and job and before.targeting != job.targeting
+        if job_id in self._pools and (self._pools[job_id].round_id != round_id or is_retargeted):
             self._pools.pop(job_id).release_all()
         if job is None or round_id is None:
             return

@@ -32,13 +32,14 @@ _STORAGE_WARNING_BYTES = 10**10
 async def create_job(
     client: "OperatorClient",
     model_file: Annotated[
-        Path,
+        Path | None,
         typer.Option(
             "--model",
             exists=True,
-            help="A safetensors file, a shard index, a directory with either, or an .npz file.",
+            help="A safetensors file, a shard index, a directory with either, or an .npz file. "
+            "Required unless --config has a source table.",
         ),
-    ],
+    ] = None,
     config_file: Annotated[
         Path | None, typer.Option("--config", help="TOML file. Every key has a default.")
     ] = None,
@@ -48,13 +49,30 @@ async def create_job(
     as_json: JsonOption = False,
 ) -> None:
     """Start training a model. Repeating the command has no further effect."""
+    from rookfl.protocol.job_config import convert_job_config
+
+    config = convert_job_config(read_table(config_file) if config_file else {}, str(config_file))
+    if (model_file is None) == (config.source is None):
+        raise typer.BadParameter("expected either --model, or a source table in --config")
+    if model_file is None:
+        if job_id is None:
+            raise typer.BadParameter("a job with a source table needs --job-id")
+        job = await client.create_job(job_id, config)
+        _print_warnings(list_warnings(config, job.latest.model_size))
+    else:
+        content = _read_initial_model(model_file, config)
+        job_id = _derive_job_id(model_file) if job_id is None else job_id
+        job = await client.create_job(job_id, config, content)
+    print_job(job, as_json)
+    warn_of_full_disk(job)
+
+
+def _read_initial_model(model_file: Path, config: JobConfig) -> bytes:
     from rookfl.client.model_files import read_model_file
     from rookfl.core.tensor_roles import check_roles, list_role_warnings
-    from rookfl.protocol.job_config import convert_job_config
     from rookfl.tensors import InvalidModelError, count_parameters, get_metadata, get_schema
     from rookfl.tensors.model_import import import_model
 
-    config = convert_job_config(read_table(config_file) if config_file else {}, str(config_file))
     try:
         content = read_model_file(model_file)
         model, metadata = import_model(content), get_metadata(content)
@@ -62,12 +80,13 @@ async def create_job(
     except InvalidModelError as error:
         raise CommandError(f"{model_file}: {error}") from error
     warnings = list_warnings(config, 4 * count_parameters(get_schema(model)))
-    for warning in list_role_warnings(config, model, metadata) + warnings:
+    _print_warnings(list_role_warnings(config, model, metadata) + warnings)
+    return content
+
+
+def _print_warnings(warnings: list[str]) -> None:
+    for warning in warnings:
         typer.echo(f"warning: {warning}", err=True)
-    job_id = _derive_job_id(model_file) if job_id is None else job_id
-    job = await client.create_job(job_id, config, content)
-    print_job(job, as_json)
-    warn_of_full_disk(job)
 
 
 @operator_command

@@ -17,6 +17,8 @@ from rookfl.core.records.evaluation import format_invalid_values
 from rookfl.core.records.outliers import OutlierCount
 from rookfl.core.records.releases import describe_release, list_served_releases
 from rookfl.core.settings.privacy import format_budget
+from rookfl.core.settings.source import describe_source
+from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, DiskForecast, JobStatus, format_unix_time
 
 if TYPE_CHECKING:
@@ -102,6 +104,10 @@ def print_job(job: JobStatus, as_json: bool) -> None:
     for release in list_served_releases(job.releases) if job.releases else ():
         print(f"Serves   {describe_release(release)}")
     print(f"Cohort   {job.config.cohort_size} devices, quorum {job.config.quorum}")
+    if targeting := (job.next_config or job.config).targeting:
+        print(f"Targets  {describe_targeting(targeting)}")
+    if job.config.source:
+        print(f"Source   {describe_source(job.config.source)}")
     print(f"State    {_format_state(job)}")
     _print_outliers(job.progress.outlier_counts)
     if job.config.privacy and job.latest.privacy:

@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec import structs
 
 from rookfl.coordinator.api.commands import check_job_capacity
+from rookfl.coordinator.api.targeting import reserve_devices
 from rookfl.coordinator.releases.pins import restore_pins, update_source_pins
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.identifiers import BlobId
@@ -187,6 +188,7 @@ class AdministrationRoutes:
         self, job: Job, restore: Restore, expected: dict[str, bytes | None]
     ) -> None:
         job_key, fence_key = records.JOB_PREFIX + job.job_id, f"restores/{job.job_id}/"
+        targeting_fence, reservation = await reserve_devices(self._view, None, job)
         # Without the fence, two restores at once could mix their version records.
         await self._view.commit(expected | {job_key: None}, {fence_key: job.salt})
         expected = expected | {job_key: None, fence_key: records.encode_record(job.salt)}
@@ -201,8 +203,8 @@ class AdministrationRoutes:
         snapshot = self._view.snapshot
         job = restore_pins(snapshot.jobs, job)
         sources = update_source_pins(snapshot.jobs, job.job_id, job.releases)
-        expected |= snapshot.get_expected(*sources)
-        await self._view.commit(expected, {job_key: job, **sources}, [fence_key])
+        expected |= snapshot.get_expected(*sources) | targeting_fence
+        await self._view.commit(expected, {job_key: job, **reservation, **sources}, [fence_key])
 
     async def _read_snapshot(self) -> Snapshot:
         self._runtime.check_readiness()

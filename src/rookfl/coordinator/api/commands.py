@@ -15,6 +15,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import structs
 
+from rookfl.coordinator.api.targeting import check_entry_job, reserve_devices
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.releases.pins import update_source_pins
@@ -94,6 +95,7 @@ class JobCommands:
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
         if job_id not in snapshot.jobs:
             check_job_capacity(snapshot)
+            check_entry_job(snapshot, job_id, config)
             if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
                 raise UnavailableError(reason)
             tombstone, expected = await read_tombstone(self._view.store, job_id)
@@ -107,14 +109,17 @@ class JobCommands:
                 job = structs.replace(job, generation=tombstone.next_generation, releases=releases)
                 reason = "the IDs up to this one belong to a deleted job"
                 job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
-            expected |= await self._replicator.store_publication(job, publication)
+            fence, reservation = await reserve_devices(self._view, None, job)
+            expected |= fence | await self._replicator.store_publication(job, publication)
             job_key = records.JOB_PREFIX + job_id
             snapshot = await self._view.commit(
                 {job_key: None, **expected},
-                {job_key: job, records.format_version_key(job_id, 0): record},
+                {job_key: job, records.format_version_key(job_id, 0): record, **reservation},
             )
         if job_id not in snapshot.jobs:
-            raise UnavailableError("a coordinator restarted while the model was being stored")
+            raise UnavailableError(
+                "a coordinator restarted, or a job's targeting changed, meanwhile"
+            )
         job = snapshot.jobs[job_id]
         record = await self._replicator.versions.read_version(job, 0)
         if record.manifest_digest == publication.record.manifest_digest:
@@ -159,6 +164,11 @@ class JobCommands:
                 check_job_capacity(self._view.snapshot)
             if reason := find_forbidden_change(job.config, config):
                 raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+            if config.source != job.config.source:
+                message = "source is fixed at creation, because it describes version 0"
+                raise RefusalError(ErrorCode.INVALID_CONFIG, message)
+            if config.targeting != job.targeting:
+                check_entry_job(self._view.snapshot, job_id, config)
             if config.control_variates != job.config.control_variates:
                 message = "control_variates is fixed at creation, because it adds tensors"
                 raise RefusalError(ErrorCode.INVALID_CONFIG, message)
@@ -263,6 +273,7 @@ class JobCommands:
             )
             changed = transitions.count_state_change(job, changed)
             changed, events = enqueue_events(job, changed, self._view.get_unix_time())
+            fence, reservation = await reserve_devices(self._view, job, changed)
             sources = update_source_pins(snapshot.jobs, job_id, changed.releases)
             if publication:
                 puts[records.format_version_key(job_id, changed.latest.version)] = changed.latest
@@ -273,8 +284,8 @@ class JobCommands:
             if job.active_round and not changed.active_round:
                 prefixes = records.format_round_prefixes(job_id, job.active_round.round_id)
             await self._view.commit(
-                {**snapshot.get_expected(job_key, *sources), **expected},
-                {job_key: changed, **sources, **events, **puts},
+                {**snapshot.get_expected(job_key, *sources), **expected, **fence},
+                {job_key: changed, **reservation, **sources, **events, **puts},
                 prefixes,
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")

@@ -11,6 +11,7 @@ import aiohttp
 from aiohttp import web
 
 from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
+from rookfl.coordinator.api.sources import is_created_with, load_source_model
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_record
@@ -100,13 +101,22 @@ class OperatorRoutes:
         table = decode_message(parts["config"], dict[str, Any], "config")
         try:
             config = convert_job_config(table, "config is invalid")
-            model = await asyncio.to_thread(import_model, parts["model"])
+            if ("model" in parts) == (config.source is not None):
+                raise ConfigError(
+                    "expected the parts config and model, or only a config with source"
+                )
+            model = {} if config.source else await asyncio.to_thread(import_model, parts["model"])
         except ConfigError as error:
             raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
         self._view.check_readiness()
-        await self._commands.create_job(job_id, config, model, get_metadata(parts["model"]))
+        if config.source is None:
+            await self._commands.create_job(job_id, config, model, get_metadata(parts["model"]))
+        elif not is_created_with((await self._view.read()).jobs.get(job_id), config):
+            replicator = self._coordinator.replicator
+            arguments = await load_source_model(self._view, replicator, config, config.source)
+            await self._commands.create_job(job_id, *arguments)
         return await self._get_job(request)
 
     async def _patch_config(self, request: web.Request) -> web.Response:
@@ -233,7 +243,7 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
         raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
     except ValueError as error:
         raise RefusalError(ErrorCode.INVALID_REQUEST, f"{expectation}: {error}") from error
-    if len(parts) != 2:
+    if "config" not in parts:
         raise RefusalError(ErrorCode.INVALID_REQUEST, expectation)
     return parts
 

@@ -9,6 +9,7 @@ import jinja2
 import msgspec
 from msgspec import Struct
 
+from rookfl.coordinator.api.targeting import list_related_jobs
 from rookfl.coordinator.dashboard.archiver import AttemptArchiver
 from rookfl.coordinator.dashboard.attempts import STAGE_NAMES, Funnel, create_funnel
 from rookfl.coordinator.dashboard.health import list_job_health, list_low_disk_names
@@ -22,6 +23,8 @@ from rookfl.core.records.releases import get_release_state
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import format_budget
+from rookfl.core.settings.source import describe_source
+from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, format_unix_time
 from rookfl.storage.state.view import ClusterView
@@ -84,6 +87,9 @@ class DashboardPage:
             "timestamp": format_unix_time,
         }
         environment.globals.update(
+            describe_source=describe_source,
+            describe_targeting=describe_targeting,
+            list_related_jobs=list_related_jobs,
             format_budget=format_budget,
             get_release_state=get_release_state,
             stage_names=STAGE_NAMES,

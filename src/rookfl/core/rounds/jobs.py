@@ -14,6 +14,7 @@ from rookfl.core.records.releases import History, list_pinned_versions
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.opening import get_earliest_selection_time
 from rookfl.core.settings.retention import RetainedBlobs
+from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.system.serialization.unknown_fields import (
     ExtensibleRecord,
 )
@@ -89,6 +90,11 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def is_private(self) -> bool:
         return self.config.privacy is not None
+
+    @property
+    def targeting(self) -> TargetingConfig | None:
+        """A change applies at once, because the next selection overlaps the active round."""
+        return (self.next_config or self.config).targeting
 
     @property
     def candidate_limit(self) -> int:

@@ -45,6 +45,7 @@ class Target:
             locale=phone.locale,
             link_class=phone.link_class,
             attributes=dict(phone.attributes),
+            app_version=phone.app_version,
             retry_timeout_seconds=_CHECK_IN_RETRY_TIMEOUT_SECONDS,
         )
 
@@ -61,7 +62,8 @@ class ParticipationRunner:
         self._scenario = population.scenario
         self._counters = counters
         self._delta_source = create_delta_source(population)
-        self._shared_model: SharedModel | None = None
+        # By job ID, because phones may be routed to several jobs.
+        self._shared_models: dict[str, SharedModel] = {}
 
     async def complete_assignment(
         self, phone: Phone, assignment: Assignment, on_silence: Callable[[], None]
@@ -79,9 +81,9 @@ class ParticipationRunner:
                 await asyncio.sleep(config.silent_seconds / self._scenario.time_scale)
             raise DropoutError
 
-        if self._shared_model is None or self._shared_model.digest != assignment.download.digest:
-            self._shared_model = SharedModel(assignment.download)
-        shared_model = self._shared_model
+        shared_model = self._shared_models.get(assignment.job_id)
+        if shared_model is None or shared_model.digest != assignment.download.digest:
+            shared_model = self._shared_models[assignment.job_id] = SharedModel(assignment.download)
         link = Link(
             self._transport,
             self._scenario,

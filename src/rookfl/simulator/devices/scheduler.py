@@ -36,6 +36,7 @@ class Slot(Struct, order=True, gc=False):
     device_index: int = -1
     highest_version: int = 0
     completed_round_id: int = 0
+    routed_round_ids: dict[str, int] | None = None
     overload_backoff_seconds: float = 0.0
 
 
@@ -109,6 +110,7 @@ class Scheduler:
         index = random.randrange(slot.index, scenario.population_size, scenario.available_count)
         if index != slot.device_index:
             slot.device_index, slot.highest_version, slot.completed_round_id = index, 0, 0
+            slot.routed_round_ids = None
         phone = self._population.derive_phone(index)
         simulated_seconds = (now - self._start_time) * scenario.time_scale
         availability = self._population.get_availability(phone, simulated_seconds)
@@ -119,6 +121,7 @@ class Scheduler:
         client = self._target.create_client(phone, self._transport)
         client.highest_version = slot.highest_version
         client.completed_round_id = slot.completed_round_id
+        client.routed_round_ids = slot.routed_round_ids or {}
         client.overload_backoff_seconds = slot.overload_backoff_seconds
         try:
             reply: CheckInReply = Pending()
@@ -142,7 +145,10 @@ class Scheduler:
         slot.wake_time = time.monotonic() + delay
         if isinstance(reply, Assignment):
             self.counters.assignment_count += 1
-            slot.highest_version, slot.completed_round_id = reply.model.version, reply.round_id
+            if reply.job_id == client.job_id:
+                slot.highest_version, slot.completed_round_id = reply.model.version, reply.round_id
+            else:
+                slot.routed_round_ids = {reply.job_id: reply.round_id}
             # A phone takes part once per session, so later rounds get new phones.
             slot.session_end_time = time.monotonic()
             await self._runner.complete_assignment(phone, reply, return_slot)

@@ -1,0 +1,53 @@
+"""Selects the job that answers a check-in, from the node's snapshot alone."""
+
+from msgspec import structs
+
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.settings.targeting import TargetingConfig, is_targeted
+from rookfl.protocol.device import CheckIn
+
+
+class JobRouter:
+    def __init__(self) -> None:
+        # The unfinished jobs, by entry job and then by job ID. Those of one entry job are disjoint.
+        self._routes: dict[str, dict[str, TargetingConfig]] = {}
+        self._targeted_job_ids: set[str] = set()
+
+    def update_routes(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if job and job.targeting:
+            self._targeted_job_ids.add(job_id)
+        else:
+            self._targeted_job_ids.discard(job_id)
+        if before and before.targeting and (entry_id := before.targeting.entry_job):
+            routes = self._routes.pop(entry_id, {})
+            routes.pop(job_id, None)
+            if routes:
+                self._routes[entry_id] = routes
+        if job and job.targeting and job.targeting.entry_job and not job.is_finished:
+            self._routes.setdefault(job.targeting.entry_job, {})[job_id] = job.targeting
+
+    def has_targeting(self, job_id: str) -> bool:
+        """Whether the job is targeted, or is the entry job of one that is."""
+        return job_id in self._targeted_job_ids or job_id in self._routes
+
+    def has_routes(self, entry_id: str, request: CheckIn) -> bool:
+        return entry_id in self._routes and request.routed_round_ids is not None
+
+    def route_check_in(
+        self, entry_id: str, device_id: str, request: CheckIn
+    ) -> tuple[str, CheckIn]:
+        """Return the device's job, and `request` with the device's progress in that job."""
+        if entry_id in self._routes and request.routed_round_ids is not None:
+            for job_id, targeting in self._routes[entry_id].items():
+                if matches_check_in(targeting, device_id, request):
+                    round_id = request.routed_round_ids.get(job_id, 0)
+                    return job_id, structs.replace(
+                        request, highest_version=0, completed_round_id=round_id
+                    )
+        return entry_id, request
+
+
+def matches_check_in(targeting: TargetingConfig, device_id: str, request: CheckIn) -> bool:
+    return is_targeted(
+        targeting, device_id, request.locale, request.app_version, request.attributes or {}
+    )

@@ -1,0 +1,76 @@
+"""The initial model of a job that starts from another job's version."""
+
+import asyncio
+
+from msgspec import structs
+
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.config import JobConfig
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.settings.source import SourceConfig, remove_provenance
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import InvalidModelError, Metadata, Tensors, decode_tensors, get_metadata
+from rookfl.tensors.control_variates import split_controls
+from rookfl.tensors.vocabulary import extend_vocabulary
+
+
+def is_created_with(job: Job | None, config: JobConfig) -> bool:
+    """A repeated creation must succeed even if the source has since been pruned or deleted."""
+    if job is None or job.config.source is None:
+        return False
+    return structs.replace(job.config, source=remove_provenance(job.config.source)) == config
+
+
+async def load_source_model(
+    view: ClusterView, replicator: BlobReplicator, config: JobConfig, source: SourceConfig
+) -> tuple[JobConfig, Tensors, Metadata]:
+    """Return `config` with the provenance of `source`, and the model and metadata of version 0."""
+    job = await view.read_job(source.job_id)
+    record = await replicator.versions.read_version(job, source.version)
+    if record.model_digest not in job.get_retained_digests(record):
+        cause = "was lost in a restore" if record.is_lost else "is pruned"
+        message = f"source: the model of version {source.version} of job {job.job_id!r} {cause}"
+        raise RefusalError(ErrorCode.NOT_FOUND, message)
+    _check_privacy(config, source, job)
+    content = await replicator.read_blob(job.create_blob_id(record.version, record.model_digest))
+    try:
+        model = await asyncio.to_thread(_derive_model, content, source)
+    except InvalidModelError as error:
+        raise RefusalError(ErrorCode.INVALID_CONFIG, f"source: {error}") from error
+    config = structs.replace(config, source=_add_provenance(source, job, record))
+    return config, model, get_metadata(content)
+
+
+def _check_privacy(config: JobConfig, source: SourceConfig, job: Job) -> None:
+    has_device_data = source.version > 0 or job.config.source is not None
+    is_changed = job.is_private != (config.privacy is not None)
+    if has_device_data and is_changed and not source.allow_privacy_change:
+        private_job = f"job {job.job_id!r}" if job.is_private else "the new job"
+        raise RefusalError(
+            ErrorCode.INVALID_CONFIG,
+            f"only {private_job} has [privacy], so no guarantee would cover all data in the new "
+            "models; set source.allow_privacy_change = true if that is intended",
+        )
+
+
+def _add_provenance(source: SourceConfig, job: Job, record: VersionRecord) -> SourceConfig:
+    if source.model_digest not in (None, record.model_digest):
+        message = f"source.model_digest differs from that version's, {record.model_digest}"
+        raise RefusalError(ErrorCode.INVALID_CONFIG, message)
+    earlier = job.config.source
+    epsilon, delta = (earlier.spent_epsilon, earlier.spent_delta) if earlier else (0.0, 0.0)
+    if job.config.privacy and record.privacy and record.privacy.spent_round_count:
+        epsilon, delta = epsilon + record.privacy.spent_epsilon, delta + job.config.privacy.delta
+    return structs.replace(
+        source, model_digest=record.model_digest, spent_epsilon=epsilon, spent_delta=delta
+    )
+
+
+def _derive_model(content: bytes, source: SourceConfig) -> Tensors:
+    model, _ = split_controls(decode_tensors(content))
+    old_size, new_size = source.old_vocabulary_size, source.new_vocabulary_size
+    if old_size and new_size:
+        return extend_vocabulary(model, old_size, new_size, source.vocabulary_tensors)
+    return model

@@ -1,0 +1,172 @@
+"""The `[targeting]` table: which devices a job accepts (docs/targeting.md)."""
+
+import functools
+import hashlib
+import re
+from collections.abc import Mapping, Sequence
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, structs
+
+from rookfl.core.devices.locales import DECLARED_LOCALE_PATTERN, get_language, normalize_locale
+from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES, AttributeName, AttributeValue
+from rookfl.core.settings.base import Settings
+
+JOB_ID_PATTERN = r"[a-z0-9][a-z0-9_-]{0,62}"
+
+Identifier = Annotated[str, Meta(pattern=rf"\A{JOB_ID_PATTERN}\Z")]
+AppVersion = Annotated[str, Meta(min_length=1, max_length=64)]
+
+_VERSION_PART_COUNT = 6
+_VERSION_NUMBER = re.compile(rf"[0-9]+(\.[0-9]+){{0,{_VERSION_PART_COUNT - 1}}}")
+
+
+class TargetingConfig(Settings, frozen=True):
+    """A device must meet every condition that is set."""
+
+    # Matching devices that check in at this job are routed to the targeted one.
+    entry_job: Identifier | None = None
+    experiment: Identifier | None = None
+    # The half-open range of percentiles in `experiment`.
+    arm: tuple[float, float] | None = None
+    locales: tuple[str, ...] | None = None
+    app_versions: tuple[AppVersion, ...] | None = None
+    excluded_app_versions: tuple[AppVersion, ...] = ()
+    min_app_version: AppVersion | None = None
+    max_app_version: AppVersion | None = None
+    attributes: dict[AttributeName, tuple[AttributeValue, ...]] = msgspec.field(
+        default_factory=dict
+    )
+
+    def __post_init__(self) -> None:
+        if (self.experiment is None) != (self.arm is None):
+            raise ValueError("experiment and arm must be set together, such as arm = [0, 50]")
+        if self.arm and not 0 <= self.arm[0] < self.arm[1] <= 100:
+            raise ValueError(f"arm is {list(self.arm)}; expected 0 <= start < end <= 100")
+        for name in self.attributes.keys() & {*BUILT_IN_ATTRIBUTES, "app_version"}:
+            raise ValueError(f"attributes has {name}, which is a check-in field, not an attribute")
+        lists = [("locales", self.locales), ("app_versions", self.app_versions)]
+        for name, values in (*lists, *self.attributes.items()):
+            if values is not None and (not values or isinstance(values, str)):
+                raise ValueError(f"{name} must be a list of at least one value, or be omitted")
+        for name in ("min_app_version", "max_app_version"):
+            if (bound := getattr(self, name)) and not _VERSION_NUMBER.fullmatch(bound):
+                raise ValueError(f'{name} is {bound!r}; expected dotted numbers, such as "2.10"')
+        if _exceeds_maximum(self.min_app_version, self.max_app_version):
+            raise ValueError(
+                f"min_app_version ({self.min_app_version}) exceeds max_app_version "
+                f"({self.max_app_version})"
+            )
+        if self.locales:
+            locales = tuple(sorted(set(map(_parse_locale, self.locales))))
+            structs.force_setattr(self, "locales", locales)
+
+
+def compute_percentile(experiment: str, device_id: str) -> float:
+    """Return a value in [0, 100). The hash has no key, so a rotation or a restore keeps it."""
+    content = f"{experiment}/{device_id}".encode(errors="surrogatepass")
+    digest = hashlib.blake2b(content, person=b"arm", digest_size=4).digest()
+    return 100 * int.from_bytes(digest) / 2**32
+
+
+def is_targeted(
+    targeting: TargetingConfig,
+    device_id: str,
+    locale: str,
+    app_version: str,
+    attributes: Mapping[str, str | None],
+) -> bool:
+    if not _covers_locale(targeting, locale) or not _covers_app_version(targeting, app_version):
+        return False
+    for name, values in targeting.attributes.items():
+        if attributes.get(name) not in values:
+            return False
+    if targeting.experiment is None or targeting.arm is None:
+        return True
+    start, end = targeting.arm
+    return start <= compute_percentile(targeting.experiment, device_id) < end
+
+
+def find_conflict(first: TargetingConfig, second: TargetingConfig) -> str | None:
+    """Return the experiment or entry job in which one device could match both, if there is one."""
+    if _excludes_devices(first, second) or _excludes_devices(second, first):
+        return None
+    if first.experiment and first.experiment == second.experiment:
+        return f"experiment {first.experiment!r}"
+    if first.entry_job and first.entry_job == second.entry_job:
+        return f"entry_job {first.entry_job!r}"
+    return None
+
+
+def describe_targeting(targeting: TargetingConfig) -> str:
+    settings = structs.asdict(targeting)
+    experiment, arm, attributes = map(settings.pop, ("experiment", "arm", "attributes"))
+    parts = [f"arm {arm[0]:g}% to {arm[1]:g}% of experiment {experiment}"] if arm else []
+    for name, value in (*settings.items(), *attributes.items()):
+        if value:
+            parts.append(f"{name} {value if isinstance(value, str) else ', '.join(value)}")
+    return "; ".join(parts) or "all devices"
+
+
+def _excludes_devices(first: TargetingConfig, second: TargetingConfig) -> bool:
+    """Whether one condition separates the two. Ranges are compared in one direction only."""
+    is_same_experiment = first.experiment == second.experiment
+    if is_same_experiment and first.arm and second.arm and first.arm[1] <= second.arm[0]:
+        return True
+    for covers_value, values in (
+        (_covers_locale, (*(first.locales or ()), *(second.locales or ()))),
+        (_covers_app_version, first.app_versions),
+    ):
+        if values and not any(covers_value(first, v) and covers_value(second, v) for v in values):
+            return True
+    return _exceeds_maximum(first.min_app_version, second.max_app_version) or any(
+        set(values).isdisjoint(second.attributes.get(name, values))
+        for name, values in first.attributes.items()
+    )
+
+
+def _parse_locale(text: str) -> str:
+    # Normalization would drop everything after a comma.
+    if not text or "," in text or not re.match(DECLARED_LOCALE_PATTERN, text):
+        raise ValueError(f'locales has {text[:80]!r}; expected one tag, such as "en" or "pt-BR"')
+    return normalize_locale(text)
+
+
+def _covers_locale(targeting: TargetingConfig, declared_locale: str) -> bool:
+    if targeting.locales is None:
+        return True
+    locale = normalize_locale(declared_locale)
+    return locale in targeting.locales or get_language(locale) in targeting.locales
+
+
+def _covers_app_version(targeting: TargetingConfig, app_version: str) -> bool:
+    if app_version in targeting.excluded_app_versions:
+        return False
+    if targeting.app_versions and app_version not in targeting.app_versions:
+        return False
+    minimum, maximum = targeting.min_app_version, targeting.max_app_version
+    if not (minimum or maximum):
+        return True
+    parts = _parse_version(app_version)
+    is_too_low = _pad_version(parts) < _parse_version(minimum or "0")
+    return bool(parts) and not is_too_low and not _exceeds_maximum(app_version, maximum)
+
+
+def _exceeds_maximum(app_version: str | None, maximum: str | None) -> bool:
+    """A `maximum` of 2.3 includes 2.3.9."""
+    if not (app_version and maximum):
+        return False
+    limit = _parse_version(maximum)
+    return _pad_version(_parse_version(app_version))[: len(limit)] > limit
+
+
+@functools.lru_cache(maxsize=4096)
+def _parse_version(text: str) -> tuple[int, ...]:
+    """Return the parts of the first dotted number in `text`, or () if it has no digit."""
+    match = _VERSION_NUMBER.search(text)
+    return tuple(map(int, match[0].split("."))) if match else ()
+
+
+def _pad_version(parts: Sequence[int]) -> tuple[int, ...]:
+    return (*parts, *[0] * (_VERSION_PART_COUNT - len(parts)))

@@ -1,0 +1,52 @@
+"""Check-ins at targeted jobs, in virtual time."""
+
+import asyncio
+
+import msgspec
+import numpy as np
+
+from rookfl.core.config import TargetingConfig
+from rookfl.protocol.device import CheckIn, Rejection
+from tests.state_machine.schedule import CONFIG
+from tests.state_machine.test_regressions import run_scenario
+
+JOB_ID = "targeted"
+
+
+async def create_targeted_job(environment):
+    targeting = TargetingConfig(locales=("en",))
+    config = msgspec.structs.replace(CONFIG, check_in_period_seconds=0, targeting=targeting)
+    commands = environment.get_hosts("coordinator")[0].service.commands
+    await commands.create_job(JOB_ID, config, {"weights": np.zeros(4, np.float32)})
+    await asyncio.sleep(1)
+    return commands
+
+
+def test_untargeted_device_is_rejected_without_waiting_for_etcd():
+    async def check_cluster(environment):
+        await create_targeted_job(environment)
+        # For a targeted device, this `highest_version` would cause a linearizable read.
+        request, started_at = CheckIn("hi", highest_version=9), asyncio.get_running_loop().time()
+        for host in environment.get_hosts("aggregator"):
+            snapshot = host.view.snapshot
+            assert isinstance(
+                await host.service.check_ins.check_in(JOB_ID, "a", request), Rejection
+            )
+            assert host.view.snapshot is snapshot
+        assert asyncio.get_running_loop().time() == started_at
+
+    run_scenario(check_cluster)
+
+
+def test_changed_targeting_releases_the_waiting_candidates():
+    async def check_cluster(environment):
+        commands = await create_targeted_job(environment)
+        check_ins = environment.get_hosts("aggregator")[0].service.check_ins
+        task = asyncio.create_task(check_ins.check_in(JOB_ID, "a", CheckIn("en")))
+        await asyncio.sleep(0.1)
+        assert len(check_ins.get_candidates(JOB_ID, 1)) == 1
+        await commands.update_config(JOB_ID, "key", {"targeting": {"locales": ["hi"]}})
+        assert isinstance(await task, Rejection)
+        assert check_ins.get_candidates(JOB_ID, 1) == {}
+
+    run_scenario(check_cluster)

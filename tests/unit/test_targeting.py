@@ -1,0 +1,119 @@
+"""Matching, disjointness and vocabulary extension."""
+
+import itertools
+from random import Random
+
+import numpy as np
+import pytest
+
+from rookfl.core.config import JobConfig, SourceConfig, TargetingConfig
+from rookfl.core.records.migrations import downgrade_config
+from rookfl.core.settings.targeting import compute_percentile, find_conflict, is_targeted
+from rookfl.protocol.job_config import convert_job_config
+from rookfl.system.serialization.config_files import ConfigError
+from rookfl.tensors import InvalidModelError
+from rookfl.tensors.vocabulary import extend_vocabulary
+
+
+def test_app_versions_compare_by_number():
+    targeting = TargetingConfig(
+        min_app_version="2.9.0", max_app_version="2.10", excluded_app_versions=("2.9.5",)
+    )
+    expected = ["2.9", "v2.9.1-beta", "2.10", "2.10.7 (481)"]
+    versions = [*expected, "", "nightly", "2", "2.8.99", "2.9.5", "2.11", "10.0"]
+    assert [v for v in versions if is_targeted(targeting, "device", "en", v, {})] == expected
+
+
+def test_locales_match_in_any_spelling():
+    targeting = TargetingConfig(locales=("EN", "pt_BR"))
+    expected = ["en", "en_GB.UTF-8", "pt-rBR"]
+    locales = [*expected, "pt", "pt-PT", "und"]
+    assert [name for name in locales if is_targeted(targeting, "device", name, "", {})] == expected
+
+
+def test_percentiles_are_uniform_and_independent_between_experiments():
+    values = [[compute_percentile(name, f"device-{i}") for i in range(16_000)] for name in "ab"]
+    counts, *_ = np.histogram2d(*values, bins=4, range=[(0, 100)] * 2)
+    assert np.abs(counts - 1000).max() < 4 * 1000**0.5
+
+
+def test_percentile_never_changes_between_releases():
+    assert compute_percentile("rate", "device-0") == 83.81242372561246
+
+
+def test_no_device_matches_two_jobs_without_a_conflict():
+    random = Random(0)
+    choices = [
+        [{"locales": value} for value in (("en",), ("en-US",), ("en-GB", "hi"))],
+        [{"min_app_version": "2.3.1"}, {"max_app_version": "2.3"}, {"max_app_version": "1"}],
+        [{"app_versions": ("1", "2.3.1")}, {"app_versions": ("0", "3")}],
+        [{"attributes": {"tier": value}} for value in (("low",), ("high",), ("low", "high"))],
+        [{"experiment": e, "arm": arm} for e in "ab" for arm in ((0, 50), (50, 100), (25, 75))],
+    ]
+    devices = list(
+        itertools.product(
+            map(str, range(30)),
+            ["en-US", "en-GB", "hi-IN"],
+            ["0", "1", "2.3.1", "3"],
+            [{"tier": "low"}, {"tier": "high"}],
+        )
+    )
+    populations = []
+    for _ in range(80):
+        keys = {k: v for options in choices for k, v in random.choice([{}, {}, *options]).items()}
+        targeting = TargetingConfig(entry_job="entry", **keys)
+        indices = {i for i, device in enumerate(devices) if is_targeted(targeting, *device)}
+        populations.append((targeting, indices))
+    for (first, first_indices), (second, second_indices) in itertools.permutations(populations, 2):
+        assert bool(find_conflict(first, second)) == bool(first_indices & second_indices)
+
+
+@pytest.mark.parametrize(
+    ("table", "message"),
+    [
+        ({"arm": [0, 50]}, "experiment and arm"),
+        ({"experiment": "a", "arm": [50, 50]}, "start < end"),
+        ({"experiment": "a", "arm": [0, float("nan")]}, "arm"),
+        ({"locales": []}, "at least one value"),
+        ({"locales": ["en,de"]}, "expected one tag"),
+        ({"locale": ["en"]}, "locale"),
+        ({"attributes": {"locale": ["en"]}}, "not an attribute"),
+        ({"min_app_version": ">=2"}, "dotted numbers"),
+        ({"min_app_version": "2.10", "max_app_version": "2.9"}, "exceeds max_app_version"),
+    ],
+)
+def test_invalid_targeting_names_the_cause(table, message):
+    with pytest.raises(ConfigError, match=message):
+        convert_job_config({"targeting": table})
+
+
+def test_format_2_refuses_both_tables():
+    with pytest.raises(ValueError, match="targeting, source cannot be set until"):
+        downgrade_config(JobConfig(targeting=TargetingConfig(), source=SourceConfig("job", 1)))
+
+
+def test_new_tokens_get_the_mean_logit():
+    random = np.random.default_rng(0)
+    shapes = {"embedding": (5, 3), "output": (3, 5), "bias": (5,), "hidden": (3, 3)}
+    model = {name: random.standard_normal(shape, np.float32) for name, shape in shapes.items()}
+    extended = extend_vocabulary(model | {"counts": np.full(5, 9)}, 5, 7, ["*"])
+    old, new = (m["embedding"] @ m["hidden"] @ m["output"] + m["bias"] for m in (model, extended))
+    expected = np.column_stack([old, old.mean(axis=1), old.mean(axis=1)])
+    np.testing.assert_allclose(new[:5], expected, atol=1e-5)
+    assert (new.shape, new.dtype) == ((7, 7), np.float32)
+    assert extended["counts"].tolist() == [9] * 5 + [0, 0]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ((4, 7, ["*"]), r"longest axes are \[3, 5\]"),
+        ((5, 7, ["embedding", "absent"]), "matches 'absent'"),
+        ((5, 7, ["*"]), "'square'.*ambiguous"),
+        ((5, 2**31, ["embedding"]), "the limit is"),
+    ],
+)
+def test_invalid_extension_names_the_cause(arguments, message):
+    model = {"embedding": np.ones((5, 3), np.float32), "square": np.ones((5, 5), np.float32)}
+    with pytest.raises(InvalidModelError, match=message):
+        extend_vocabulary(model, *arguments)
