@@ -106,6 +106,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Job {{ $labels.job_id }} is blocked. `rookfl job list` and the dashboard show why."
+      - alert: RookflModelRegressed
+        expr: max by (job_id) (rookfl_job_last_good_version)
+        labels: {severity: critical}
+        annotations:
+          summary: "The metrics of job {{ $labels.job_id }} have regressed. Its last good version is {{ $value }}."
       - alert: RookflAttemptsAbandoned
         expr: max by (job_id) (increase(rookfl_rounds_total{outcome="abandoned"}[30m])) > 2.5
         labels: {severity: warning}

@@ -8,6 +8,7 @@ const UPLOAD_TIMEOUT_SECONDS = 30;
 // How long after the round's deadline an unknown outcome is still queried.
 const STATUS_GRACE_SECONDS = 60;
 const CONTROL_PREFIX = "rookfl.control/";
+const SCORES_UPDATE_ID = "0".repeat(32);
 // These refusals end one round. Any other one would recur in the next round, so it is thrown.
 const ROUND_ERROR_CODES = [
   "stale_base",
@@ -52,6 +53,17 @@ function computeDelta(base, trained, frozenNames) {
   return delta;
 }
 
+/** Returns the metrics that the job collects. No other value may leave the device. */
+function selectMetrics(metrics, assignment) {
+  const reportedMetrics = Object.entries(metrics ?? {}).filter(
+    ([name, value]) =>
+      assignment.metrics.includes(name) &&
+      // JSON has null for a non-finite value, which the job then counts as invalid.
+      (Number.isFinite(value) || (typeof value === "number" && assignment.metric_ranges?.[name])),
+  );
+  return Object.fromEntries(reportedMetrics);
+}
+
 export class DeviceClient {
   #transport;
   #jobId;
@@ -65,7 +77,7 @@ export class DeviceClient {
     this.#transport = new Transport(entryUrls, token);
     this.#jobId = jobId;
     this.#jobPath = `/v1/jobs/${encodeURIComponent(jobId)}`;
-    this.#profile = { locale, link_class: linkClass, attributes, encodings };
+    this.#profile = { locale, link_class: linkClass, can_evaluate: true, attributes, encodings };
     this.#appVersion = profile.appVersion ?? "";
     this.state = { highest_version: 0, highest_release: 0, completed_round_id: 0, ...state };
     this.state.routed_round_ids ??= {};
@@ -75,6 +87,7 @@ export class DeviceClient {
    * Yields the outcome of each round that selects this device, until the job finishes.
    *
    * `train(model, assignment)` returns `{model, exampleCount, metrics}`, or null to abort.
+   * If `assignment.evaluated_models` has items, it gets each one, and only its metrics are sent.
    * An outcome is the receipt, or has the status "aborted", "failed" or "unknown" (README.md).
    */
   async *runRounds(train) {
@@ -109,6 +122,7 @@ export class DeviceClient {
 
   async runRound(assignment, train) {
     try {
+      if (assignment.evaluated_models?.length) return await this.#scoreModels(assignment, train);
       const file = assignment.quantized_model ?? assignment.model;
       const bytes = await this.#downloadFile(file, assignment.deadline);
       // `train` gets its own copy, which it may modify in place.
@@ -161,6 +175,26 @@ export class DeviceClient {
     return removeControls(decodeModel(await this.#downloadFile(file, deadline)));
   }
 
+  async #scoreModels(assignment, train) {
+    const metrics = [];
+    let exampleCount = 1;
+    for (const file of assignment.evaluated_models) {
+      const model = decodeModel(await this.#downloadFile(file, assignment.deadline));
+      let result = { exampleCount };
+      try {
+        result = await train(removeControls(model), assignment);
+      } catch (error) {
+        // The operator must learn of a model that does not load, and training must go on.
+        console.error("cannot evaluate a model:", error);
+      }
+      if (!result?.exampleCount) return this.#abortAssignment(assignment);
+      metrics.push(selectMetrics(result.metrics, assignment));
+      exampleCount = Math.max(exampleCount, result.exampleCount);
+    }
+    const body = new TextEncoder().encode(JSON.stringify({ metrics }));
+    return this.#uploadUpdate(assignment, body, { exampleCount }, SCORES_UPDATE_ID);
+  }
+
   #recordVersion(version) {
     this.state.highest_version = Math.max(this.state.highest_version, version);
   }
@@ -196,15 +230,9 @@ export class DeviceClient {
     });
   }
 
-  #uploadUpdate(assignment, body, { exampleCount, metrics = {} }) {
-    const updateId = formatHex(crypto.getRandomValues(new Uint8Array(16)));
+  #uploadUpdate(assignment, body, { exampleCount, metrics }, updateId) {
+    updateId ??= formatHex(crypto.getRandomValues(new Uint8Array(16)));
     const ticketHeaders = { "Rookfl-Ticket": assignment.ticket };
-    const reportedMetrics = Object.entries(metrics).filter(
-      ([name, value]) =>
-        assignment.metrics.includes(name) &&
-        // JSON has null for a non-finite value, which the job then counts as invalid.
-        (Number.isFinite(value) || (typeof value === "number" && assignment.metric_ranges?.[name])),
-    );
     const headers = {
       ...ticketHeaders,
       "Rookfl-Update-Id": updateId,
@@ -212,7 +240,7 @@ export class DeviceClient {
       "Rookfl-Base-Digest": assignment.model.digest,
       "Rookfl-App-Version": this.#appVersion,
       "Rookfl-Example-Count": exampleCount,
-      "Rookfl-Metrics": JSON.stringify(Object.fromEntries(reportedMetrics)),
+      "Rookfl-Metrics": JSON.stringify(selectMetrics(metrics, assignment)),
     };
     let isOutcomeUnknown = false;
     const deadline = assignment.deadline + STATUS_GRACE_SECONDS;

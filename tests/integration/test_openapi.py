@@ -1,5 +1,6 @@
 """The OpenAPI description against the traffic of a running cluster."""
 
+import asyncio
 import contextlib
 import json
 import re
@@ -11,7 +12,7 @@ import pytest
 
 from rookfl.client import RefusalError, Response, TrainingResult
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.protocol import administration, device, operator
+from rookfl.protocol import administration, device, evaluations, operator
 from rookfl.protocol.openapi import format_description
 from testkit.jobs import Job, create_config, encode_values, send_request
 
@@ -85,7 +86,7 @@ def test_description_is_valid_and_has_every_path():
     openapi_spec_validator.validate(DESCRIPTION)
     assert DESCRIPTION["paths"].keys() == {
         path
-        for module in (device, operator, administration)
+        for module in (device, evaluations, operator, administration)
         for name, path in vars(module).items()
         if name.endswith("_PATH")
     }
@@ -115,6 +116,13 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     record = await client.get_version(job_id, 1)
     manifest = json.loads(await client.get_blob(job_id, 1, record.manifest_digest))
     validate_value(manifest, {"$ref": "#/components/schemas/Manifest"})
+
+    await client.start_evaluation(job_id, 1, 0)
+    result = TrainingResult({}, 1, metrics={"loss": 2.0})
+    await asyncio.gather(*(item.client.run_round(lambda *_: result) for item in job.devices))
+    assert (await client.wait_for_evaluation(job_id, 1)).state == "completed"
+    await client.cancel_evaluation(job_id, (await client.start_evaluation(job_id, 0)).evaluation_id)
+    await client.list_evaluations(job_id, 3, 2)
 
     for command in (client.pause_job, client.resume_job, client.stop_job):
         await command(job_id)

@@ -15,6 +15,7 @@ LEGAL_TRANSITIONS = {
     ("draining", "sealed"),
     ("draining", "abandoned"),
     ("sealed", "published"),
+    ("sealed", "evaluated"),
     ("sealed", "abandoned"),
 }
 

@@ -10,16 +10,19 @@ from async_lru import alru_cache
 from rookfl import tensors
 from rookfl.aggregator.uploads.parser import get_max_update_size
 from rookfl.auth.key_rings import KeyRing, derive_key
+from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
 from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry, VersionRecord, decode_manifest
+from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation
 from rookfl.core.records.releases import MAX_RELEASE_COUNT, ReleasedModel
 from rookfl.core.rounds.jobs import Invitation, Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model
 from rookfl.node.peers import GetBlob, PeerTransport, fetch_content
 from rookfl.protocol.encodings import encode_model_copy, find_exact_tensors
+from rookfl.storage.state.evaluations import read_receipts
 from rookfl.storage.state.invitations import read_invitation
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
@@ -28,8 +31,12 @@ from rookfl.storage.state.view import ClusterView
 _CACHE_SIZE = 8
 # Frees the memory of a job whose devices have left.
 _CACHE_TTL_SECONDS = 600
+_MAX_SCORES_SIZE = 8192
 # Few devices ask for an older version, which is then fetched again.
 _RETAINED_VERSION_COUNT = 2
+
+# An evaluated model may belong to another job than the one whose devices download it.
+StoredModel = VersionRecord | EvaluatedModel
 
 
 @dataclass(frozen=True)
@@ -41,9 +48,10 @@ class RoundContext:
     members: dict[bytes, str]
     schema: tensors.Schema
     max_update_size: int
-    exact_tensors: tuple[str, ...]
-    base_vector: BaseVector | None
-    finite_frozen_tensors: tuple[str, ...]
+    exact_tensors: tuple[str, ...] = ()
+    base_vector: BaseVector | None = None
+    finite_frozen_tensors: tuple[str, ...] = ()
+    evaluation: FleetEvaluation | None = None
 
 
 @dataclass(frozen=True)
@@ -92,12 +100,10 @@ class JobCaches:
         keys = self._ticket_keys.get_keys()
         return [derive_key(_derive_job_key(key, job.job_id, job.salt), "ticket") for key in keys]
 
-    async def load_model(self, job_id: str, record: VersionRecord) -> bytes:
+    async def load_model(self, job_id: str, record: StoredModel) -> bytes:
         return await self._get_cache(job_id).load_model(job_id, record)
 
-    async def load_quantized_model(
-        self, job_id: str, record: VersionRecord
-    ) -> QuantizedModel | None:
+    async def load_quantized_model(self, job_id: str, record: StoredModel) -> QuantizedModel | None:
         """Return None if the copy would equal the model."""
         config = self._view.snapshot.get_job(job_id).config
         if config.download_encoding == "float32":
@@ -106,6 +112,10 @@ class JobCaches:
 
     async def load_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
         return await self._get_cache(job_id).load_entries(job_id, record)
+
+    async def load_receipts(self, job_id: str, round_id: int) -> EvaluationReceipts | None:
+        """Call only after the round has ended."""
+        return await self._get_cache(job_id).load_receipts(self._view.store, job_id, round_id)
 
     async def load_round(self, job_id: str, round_id: int) -> RoundContext:
         return await self._get_cache(job_id).load_round(job_id, round_id)
@@ -137,29 +147,36 @@ class _Cache:
             self._derive_quantized_model
         )
         self.load_entries = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(self._fetch_entries)
+        self.load_receipts = alru_cache(_CACHE_SIZE, ttl=_CACHE_TTL_SECONDS)(read_receipts)
         self.load_round = alru_cache(_CACHE_SIZE)(self._fetch_round)
 
     def clear(self) -> None:
         for load in (self.load_model, self.load_copy, self.load_entries, self.load_round):
             load.cache_clear()
+        self.load_receipts.cache_clear()
 
     def evict_old_data(self, previous: Job, job: Job) -> None:
         for round_ in job.ended_rounds:
             self.load_round.cache_invalidate(job.job_id, round_.round_id)
         copy_settings = _get_copy_settings(previous.config)
+        if (evaluation := previous.active_evaluation) and not job.active_evaluation:
+            for model in evaluation.models:
+                self.load_model.cache_invalidate(job.job_id, model)
+                self.load_copy.cache_invalidate(job.job_id, model, copy_settings)
         for record in previous.recent_versions:
             if record.version <= job.latest.version - _RETAINED_VERSION_COUNT:
                 self.load_model.cache_invalidate(job.job_id, record)
                 self.load_entries.cache_invalidate(job.job_id, record)
                 self.load_copy.cache_invalidate(job.job_id, record, copy_settings)
 
-    async def _fetch_model(self, job_id: str, record: VersionRecord) -> bytes:
+    async def _fetch_model(self, job_id: str, record: StoredModel) -> bytes:
         sources = self._view.snapshot.get_model_sources(self._view.node)
-        request = GetBlob(BlobId(job_id, record.version, record.model_digest))
+        owner_id = record.job_id if isinstance(record, EvaluatedModel) else job_id
+        request = GetBlob(BlobId(owner_id, record.version, record.model_digest))
         return await fetch_content(self._transport, sources, request, record.model_size)
 
     async def _derive_quantized_model(
-        self, job_id: str, record: VersionRecord, settings: _CopySettings
+        self, job_id: str, record: StoredModel, settings: _CopySettings
     ) -> QuantizedModel | None:
         model = await self.load_model(job_id, record)
 
@@ -179,6 +196,9 @@ class _Cache:
         job = self._view.snapshot.get_job(job_id)
         # The invitation exists only while the round is active, so `job.latest` is its base.
         invitation = await read_invitation(self._view.store, job_id, round_id)
+        if evaluation := job.active_evaluation:
+            arguments = job.config, job.latest, invitation.plan, invitation.cohort.decode_members()
+            return RoundContext(*arguments, {}, _MAX_SCORES_SIZE, evaluation=evaluation)
         content = await self.load_model(job_id, job.latest)
         return await asyncio.to_thread(_create_context, job, invitation, content)
 

@@ -22,6 +22,7 @@ from rookfl.cli import (
 from rookfl.cli.cluster import cluster_app
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.job import release
+from rookfl.cli.job.evaluations import evaluation_app
 from rookfl.cli.node import node_app, start_aggregator, start_coordinator
 from rookfl.protocol.errors import ProtocolError
 from rookfl.simulator.text.records import CorpusError
@@ -44,6 +45,7 @@ app.add_typer(backup.app, name="backup")
 app.command("coordinator")(start_coordinator)
 app.command("aggregator")(start_aggregator)
 app.add_typer(job.app, name="job")
+app.add_typer(evaluation_app, name="evaluation")
 app.add_typer(release.app, name="release")
 app.command("verify")(verify.verify_job)
 app.command("token")(token.print_token)

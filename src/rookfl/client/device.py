@@ -25,6 +25,7 @@ from rookfl.client.http.failover import (
 from rookfl.client.http.outages import DeadNodeError
 from rookfl.client.http.responses import ThrottledError, get_retry_time
 from rookfl.client.http.transport import Transport, TransportError
+from rookfl.client.scoring import compute_scores
 from rookfl.client.training import (
     Metrics,
     TrainingFunction,
@@ -138,15 +139,16 @@ class AsyncDeviceClient:
 
     async def run_round(self, train: TrainingFunction) -> RoundResult:
         """Wait for an assignment and complete it."""
-        return await self.complete_assignment(await self.wait_for_assignment(), train)
+        assignment = await self.wait_for_assignment(can_evaluate=True)
+        return await self.complete_assignment(assignment, train)
 
-    async def wait_for_assignment(self) -> Assignment:
+    async def wait_for_assignment(self, *, can_evaluate: bool = False) -> Assignment:
         """Check in at the times that the server asks for, until the reply is an assignment."""
         while True:
             if delay_seconds := max(0, self._next_check_in_at - time.monotonic()):
                 _logger.info("job %s: the next check-in is in %.1f s", self.job_id, delay_seconds)
             await asyncio.sleep(delay_seconds)
-            if isinstance(reply := await self.check_in(), Assignment):
+            if isinstance(reply := await self.check_in(can_evaluate=can_evaluate), Assignment):
                 return reply
 
     async def complete_assignment(
@@ -154,18 +156,22 @@ class AsyncDeviceClient:
     ) -> RoundResult:
         """Download, train and upload. An exception in `train` aborts and then propagates."""
         try:
-            model_content = await self.download_model(
-                assignment.download, self._get_remaining_seconds(assignment)
-            )
+            contents = [
+                await self.download_model(model, self._get_remaining_seconds(assignment))
+                for model in assignment.evaluated_models or [assignment.download]
+            ]
         except ProtocolError as error:
             await self._release_assignment(assignment)
             return RoundResult(Outcome.DECLINED, assignment, error=error)
         try:
-            update = await compute_update(train, model_content, assignment)
+            if assignment.evaluated_models:
+                update = await compute_scores(train, contents, assignment)
+            else:
+                update = await compute_update(train, contents[0], assignment)
         except Exception:
             await self._release_assignment(assignment)
             raise
-        del model_content
+        del contents
         if update is None:
             await self._release_assignment(assignment)
             return RoundResult(Outcome.DECLINED, assignment)
@@ -182,8 +188,11 @@ class AsyncDeviceClient:
             return RoundResult(Outcome.UNKNOWN, assignment, error=error)
         return RoundResult(Outcome.ACCEPTED, assignment, receipt)
 
-    async def check_in(self) -> CheckInReply:
-        """Check in now, regardless of the last retry window."""
+    async def check_in(self, *, can_evaluate: bool = False) -> CheckInReply:
+        """Check in now, regardless of the last retry window.
+
+        Only with `can_evaluate` may an assignment have `evaluated_models`.
+        """
         body = msgspec.json.encode(
             CheckIn(
                 self.locale,
@@ -192,6 +201,7 @@ class AsyncDeviceClient:
                 self.completed_round_id,
                 tuple(CODE_BITS),
                 attributes=self.attributes,
+                can_evaluate=can_evaluate,
                 app_version=self._app_version or "",
                 routed_round_ids=self.routed_round_ids,
             )
@@ -283,6 +293,8 @@ class AsyncDeviceClient:
 
         `RefusalError` means that the update is not counted, and `RetryableError` that it may be.
         """
+        if assignment.evaluated_models:
+            update_id = wire.SCORES_UPDATE_ID
         update_id = update_id or secrets.token_hex(16)
         ticket_headers = {wire.TICKET_HEADER: assignment.ticket}
         upload_headers = {

@@ -10,7 +10,7 @@ from typing import Any, Protocol
 
 from numpy.typing import NDArray
 
-from rookfl.client.training import TrainingFunction, TrainingResult
+from rookfl.client.training import AssignedTraining, TrainingFunction, TrainingResult
 from rookfl.core.config import TrainingSettings
 from rookfl.tensors import Tensors, encode_tensors
 from rookfl.tensors.role_inference import TensorRole, encode_roles
@@ -53,12 +53,13 @@ def adapt_client(client: NumPyClient, names: Sequence[str]) -> TrainingFunction:
             raise ValueError(f"names is {list(names)}; the job's model has {sorted(model)}")
         parameters = [model[name] for name in names]
         loss, evaluated_count, metrics = client.evaluate(parameters, dict(settings))
+        # A client without `evaluate` inherits one that returns a loss of 0 on 0 examples.
+        metrics = {"loss": loss, **metrics} if evaluated_count else {}
+        if isinstance(settings, AssignedTraining) and settings.is_evaluation:
+            return TrainingResult({}, evaluated_count, metrics=metrics)
         trained_parameters, example_count, _ = client.fit(parameters, dict(settings))
         return TrainingResult(
-            _name_arrays(names, trained_parameters),
-            example_count,
-            # A client without `evaluate` inherits one that returns a loss of 0 on 0 examples.
-            metrics={"loss": loss, **metrics} if evaluated_count else {},
+            _name_arrays(names, trained_parameters), example_count, metrics=metrics
         )
 
     return train

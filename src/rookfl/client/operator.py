@@ -16,13 +16,22 @@ from rookfl.client.http.failover import (
     format_job_path,
 )
 from rookfl.client.http.transport import Transport
+from rookfl.client.references import resolve_reference
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifest
 from rookfl.core.records.migrations import import_record
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import administration
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.protocol.evaluations import (
+    CANCEL_EVALUATION_PATH,
+    EVALUATION_PATH,
+    EVALUATIONS_PATH,
+    EvaluationRequest,
+    VersionReference,
+)
 from rookfl.protocol.operator import ClusterStatus, JobStatus
 from rookfl.system.serialization.unknown_fields import Fields
 
@@ -155,6 +164,46 @@ class OperatorClient:
         await self._client.fetch_message(
             "DELETE", path, object, self._retry_timeout_seconds, headers
         )
+
+    async def start_evaluation(
+        self,
+        job_id: str,
+        candidate: VersionReference | int | bytes,
+        baseline: VersionReference | int | bytes | None = None,
+    ) -> FleetEvaluation:
+        """Have the devices of `job_id` score a version or a model file, or compare two."""
+        request = EvaluationRequest(
+            await resolve_reference(self, job_id, candidate),
+            None if baseline is None else await resolve_reference(self, job_id, baseline),
+        )
+        return await self._post_evaluation(format_job_path(EVALUATIONS_PATH, job_id), request)
+
+    async def cancel_evaluation(self, job_id: str, evaluation_id: int) -> FleetEvaluation:
+        path = format_job_path(CANCEL_EVALUATION_PATH, job_id, evaluation_id=evaluation_id)
+        return await self._post_evaluation(path, {})
+
+    async def get_evaluation(self, job_id: str, evaluation_id: int) -> FleetEvaluation:
+        path = format_job_path(EVALUATION_PATH, job_id, evaluation_id=evaluation_id)
+        return await self._get_message(path, FleetEvaluation)
+
+    async def list_evaluations(
+        self, job_id: str, before_id: int | None = None, count: int = wire.DEFAULT_LIST_COUNT
+    ) -> list[FleetEvaluation]:
+        """Return the last `count` evaluations below `before_id`, newest first."""
+        query = f"?count={count}" + ("" if before_id is None else f"&before={before_id}")
+        path = format_job_path(EVALUATIONS_PATH, job_id)
+        return await self._get_message(path + query, list[FleetEvaluation])
+
+    async def wait_for_evaluation(
+        self, job_id: str, evaluation_id: int, timeout_seconds: float | None = None
+    ) -> FleetEvaluation:
+        """Return the evaluation once it is no longer pending, or raise `TimeoutError`."""
+        async with asyncio.timeout(timeout_seconds):
+            while True:
+                evaluation = await self.get_evaluation(job_id, evaluation_id)
+                if evaluation.state != "pending":
+                    return evaluation
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     async def get_job(self, job_id: str) -> JobStatus:
         return await self._fetch_status("GET", format_job_path(wire.JOB_PATH, job_id))
@@ -321,12 +370,15 @@ class OperatorClient:
                     raise
 
     async def _send_command(self, method: str, path: str, job_id: str, body: object) -> JobStatus:
-        headers = {
-            "Content-Type": "application/json",
-            wire.IDEMPOTENCY_KEY_HEADER: secrets.token_hex(16),
-        }
+        headers = _create_command_headers()
         path = format_job_path(path, job_id)
         return await self._fetch_status(method, path, headers, msgspec.json.encode(body))
+
+    async def _post_evaluation(self, path: str, message: object) -> FleetEvaluation:
+        headers, body = _create_command_headers(), msgspec.json.encode(message)
+        return await self._client.fetch_message(
+            "POST", path, FleetEvaluation, self._retry_timeout_seconds, headers, body
+        )
 
     async def _fetch_status(
         self,
@@ -344,6 +396,10 @@ class OperatorClient:
         return await self._client.fetch_message(
             "GET", path, reply_type, self._retry_timeout_seconds
         )
+
+
+def _create_command_headers() -> dict[str, str]:
+    return {"Content-Type": "application/json", wire.IDEMPOTENCY_KEY_HEADER: secrets.token_hex(16)}
 
 
 def _import_status(fields: Fields) -> JobStatus:

@@ -46,10 +46,12 @@ class AssignedTraining(TrainingSettings):
     """The `settings` of a training function. `controls` has the job's mean gradient, if any.
 
     The round does not change `frozen_tensors`, and a `TrainingResult` may omit them.
+    With `is_evaluation`, only the metrics and the example count of the result are used.
     """
 
     controls: Tensors
     frozen_tensors: frozenset[str]
+    is_evaluation: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,29 +71,34 @@ async def compute_update(
     train: TrainingFunction, model_content: bytes, assignment: Assignment
 ) -> Update | None:
     """Return None if `train` declines."""
+    result = await call_training_function(train, model_content, assignment)
+    # The base is decoded again because `train` may have modified its argument.
+    return create_update(result, decode_quantized(model_content), assignment)
+
+
+async def call_training_function(
+    train: TrainingFunction, model_content: bytes, assignment: Assignment
+) -> object:
     arguments = create_arguments(decode_quantized(model_content), assignment)
     returned: object
     if inspect.iscoroutinefunction(train):
         returned = train(*arguments)
     else:
         returned = await asyncio.to_thread(train, *arguments)
-    result = await returned if inspect.isawaitable(returned) else returned
-    # The base is decoded again because `train` may have modified its argument.
-    return create_update(result, decode_quantized(model_content), assignment)
+    return await returned if inspect.isawaitable(returned) else returned
 
 
 def create_arguments(base: Tensors, assignment: Assignment) -> tuple[Tensors, AssignedTraining]:
     """Return a training function's arguments, which share their arrays with `base`."""
     settings = AssignedTraining(assignment.training)
     settings.frozen_tensors = frozenset(assignment.frozen_tensors)
+    settings.is_evaluation = bool(assignment.evaluated_models)
     model, settings.controls = split_controls(base)
     return model, settings
 
 
-def create_update(
-    result: object, base: Tensors, assignment: Assignment, seed: int | None = None
-) -> Update | None:
-    """Check and encode what a training function returned for `base`. None means it declined."""
+def check_result(result: object) -> TrainingResult | None:
+    """Check what a training function returned. None means it declined."""
     if result is None:
         return None
     if not isinstance(result, TrainingResult):
@@ -104,7 +111,14 @@ def create_update(
         raise TypeError(f"example_count is {example_count!r}; expected an integer")
     if result.example_count < 0:
         raise ValueError(f"example_count is {example_count}; expected at least 0")
-    if result.example_count == 0:
+    return result if result.example_count else None
+
+
+def create_update(
+    result: object, base: Tensors, assignment: Assignment, seed: int | None = None
+) -> Update | None:
+    """Check and encode what a training function returned for `base`. None means it declined."""
+    if (result := check_result(result)) is None:
         return None
     model, controls = split_controls(_omit_frozen(base, assignment))
     delta = _compute_delta(replace(result, tensors=_omit_frozen(result.tensors, assignment)), model)

@@ -10,6 +10,7 @@ from rookfl.auth.secret_files import Secret
 from rookfl.coordinator.api.administration import AdministrationRoutes
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
+from rookfl.coordinator.evaluations.routes import create_evaluation_routes
 from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring.endpoints import Monitoring
 from rookfl.coordinator.releases.webhook import WebhookSender
@@ -70,6 +71,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         routes = [
             web.get(READY_PATH, get_readiness),
             *OperatorRoutes(coordinator).create_routes(),
+            *create_evaluation_routes(coordinator.view, coordinator.evaluations),
             *AdministrationRoutes(runtime, coordinator.replicator).create_routes(),
             *monitoring.create_routes(),
         ]

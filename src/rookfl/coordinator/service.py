@@ -8,6 +8,7 @@ from functools import partial
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.retention_commands import RetentionCommands
+from rookfl.coordinator.evaluations.commands import EvaluationCommands
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.coordinator.leader.maintenance import JobMaintenance
 from rookfl.coordinator.leader.term import LeaderTerm
@@ -43,6 +44,7 @@ class Coordinator:
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
         self.retention = RetentionCommands(view, self.replicator.versions, self.commands)
         self.releases = ReleaseCommands(view, self.replicator.versions, self.commands)
+        self.evaluations = EvaluationCommands(view, self.replicator, self.commands)
         self.forecaster = DiskForecaster(view, store)
         self._transport = transport
         self._create_driver = partial(

@@ -60,6 +60,7 @@ MetricBound = Annotated[float, Meta(ge=-1e12, le=1e12)]
 # Devices receive these keys unless the job's `training` table sets them.
 DEFAULT_TRAINING: TrainingSettings = {"proximal_mu": 0.1, "max_step_count": 4}
 
+_DEFAULT_METRIC_GOALS = {"accuracy": "max", "loss": "min"}
 _DEFAULT_QUORUM = 3000
 # This is below the norm of any useful update, so every device uses its whole share of the budget.
 _PRIVATE_CLIP_NORM = 1e-6
@@ -115,6 +116,11 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
         msgspec.field(default_factory=lambda: {"accuracy": (0.0, 1.0), "loss": (0.0, 100.0)})
     )
     min_metric_group_size: PositiveInt = 10
+    # Which values of a metric are better. These add to `_DEFAULT_METRIC_GOALS`.
+    metric_goals: dict[MetricName, Literal["min", "max", "none"]] = msgspec.field(
+        default_factory=dict
+    )
+    regression_guard: Literal["pause", "alert", "off"] = DERIVED
 
     # An int2 upload or an int4 download is half the size but costs accuracy (journal/encodings.md).
     # Use them when the devices' traffic matters more than half a point to a point.
@@ -147,6 +153,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
                     f"metrics.{name} is [{minimum}, {maximum}]; expected a minimum "
                     "and a larger maximum"
                 )
+        for name in sorted(self.metric_goals.keys() - self.metrics.keys()):
+            raise ValueError(f"metric_goals.{name} is set, but metrics has no {name!r}")
         if self.quorum > self.cohort_size:
             raise ValueError(f"quorum ({self.quorum}) exceeds cohort_size ({self.cohort_size})")
         if self.cohort_size > self.invitation_limit:
@@ -173,6 +181,8 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             "quorum": (self.cohort_size + 1) // 2 if is_small else _DEFAULT_QUORUM,
             "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
             "adaptive_clipping": privacy is None,
+            # Devices see a pause, and the metrics that cause it have no noise.
+            "regression_guard": "alert" if privacy else "pause",
             "optimizer": WhitenedConfig() if privacy else AdaptiveConfig(),
         }
         for key, value in defaults.items():
@@ -217,6 +227,13 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     def invitation_limit(self) -> int:
         """`max_cohort_size`, which defaults to twice `cohort_size`."""
         return self.max_cohort_size or min(2 * self.cohort_size, MAX_COHORT_SIZE)
+
+    @property
+    def metric_signs(self) -> dict[str, int]:
+        """1 for each metric whose higher values are better, and -1 for the reverse."""
+        goals = {**_DEFAULT_METRIC_GOALS, **self.metric_goals}
+        names = [name for name in self.metrics if goals.get(name, "none") != "none"]
+        return {name: 1 if goals[name] == "max" else -1 for name in names}
 
     @property
     def assigned_training(self) -> TrainingSettings:

@@ -87,6 +87,8 @@ class GetCandidates(Struct, frozen=True, tag=True):
 
     job_id: str
     round_id: int
+    # Selects only the devices that can evaluate.
+    is_evaluation: bool = False
 
 
 class ReadState(Struct, frozen=True, tag=True):

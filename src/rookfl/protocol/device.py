@@ -26,6 +26,8 @@ METRICS_HEADER = "Rookfl-Metrics"
 APP_VERSION_HEADER = "Rookfl-App-Version"
 APP_VERSION_PATTERN = r"[!-~]([ -~]{0,62}[!-~])?"
 HIGHEST_VERSION_PARAMETER = "highest_version"
+# The update ID of every upload in an evaluation round.
+SCORES_UPDATE_ID = "0" * 32
 HIGHEST_RELEASE_PARAMETER = "highest_release"
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.
@@ -46,6 +48,8 @@ class CheckIn(Struct, frozen=True):
     encodings: tuple[str, ...] = ()
     # The server ignores those that the job's `stratum_attributes` and `targeting` do not name.
     attributes: dict[AttributeName, AttributeValue | None] | None = None
+    # Whether the device accepts an assignment with `evaluated_models`.
+    can_evaluate: bool = False
     app_version: Annotated[str, Meta(max_length=64)] = ""
     # If set, the device accepts assignments of the jobs whose `targeting.entry_job` is this job.
     # It has the `completed_round_id` in the last such job, by job ID.
@@ -94,11 +98,19 @@ class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):
     metric_ranges: dict[str, tuple[float, float]] = {}
     # The round does not change these tensors, and an upload should omit them.
     frozen_tensors: tuple[str, ...] = ()
+    # In an evaluation round, the device scores these files and uploads `Scores`, not a delta.
+    evaluated_models: tuple[ModelVersion, ...] = ()
 
     @property
     def download(self) -> ModelVersion:
         """The file that the device trains."""
         return self.quantized_model or self.model
+
+
+class Scores(Struct, frozen=True):
+    """The metrics of each of the `evaluated_models`. A value that is not finite is null."""
+
+    metrics: list[dict[str, float | None]]
 
 
 class Pending(Struct, frozen=True, tag_field="status", tag="pending"):

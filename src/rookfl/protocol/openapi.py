@@ -9,10 +9,17 @@ import msgspec
 
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest, VersionRecord
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import administration as admin
 from rookfl.protocol import device, operator
 from rookfl.protocol.errors import ErrorCode, ErrorReply
+from rookfl.protocol.evaluations import (
+    CANCEL_EVALUATION_PATH,
+    EVALUATION_PATH,
+    EVALUATIONS_PATH,
+    EvaluationRequest,
+)
 from rookfl.protocol.operator import ClusterStatus, JobStatus
 from rookfl.system.serialization.unknown_fields import UNKNOWN_FIELDS_KEY
 
@@ -26,6 +33,7 @@ _BINARY = {"type": "string", "format": "binary"}
 _PATH_PARAMETERS: Json = {
     "job_id": {"type": "string", "pattern": f"^{operator.JOB_ID_PATTERN}$"},
     "round_id": _COUNT,
+    "evaluation_id": _COUNT,
     "version": _COUNT,
     "digest": _DIGEST,
     "name": _TEXT,
@@ -57,7 +65,10 @@ _ROUND_QUERY = [
         "count", "query", _COUNT | {"minimum": 1, "maximum": operator.MAX_LIST_COUNT}, False
     ),
     _describe_parameter(
-        "phase", "query", _TEXT | {"enum": [Phase.PUBLISHED, Phase.ABANDONED]}, False
+        "phase",
+        "query",
+        _TEXT | {"enum": [Phase.PUBLISHED, Phase.EVALUATED, Phase.ABANDONED]},
+        False,
     ),
 ]
 _RANGE = [_describe_parameter(name, "header", _TEXT, False) for name in ("Range", "If-Range")]
@@ -115,6 +126,14 @@ _OPERATOR_OPERATIONS = [
     _Operation("listRounds", "get", operator.ROUNDS_PATH, list[Round], None, _ROUND_QUERY),
     _Operation("getVersion", "get", operator.VERSION_PATH, VersionRecord),
     _Operation("getBlob", "get", operator.BLOB_PATH, bytes),
+    _Operation(
+        "startEvaluation", "post", EVALUATIONS_PATH, FleetEvaluation, EvaluationRequest, _KEY
+    ),
+    _Operation(
+        "listEvaluations", "get", EVALUATIONS_PATH, list[FleetEvaluation], None, _ROUND_QUERY[:2]
+    ),
+    _Operation("getEvaluation", "get", EVALUATION_PATH, FleetEvaluation),
+    _Operation("cancelEvaluation", "post", CANCEL_EVALUATION_PATH, FleetEvaluation, None, _KEY),
     _Operation("removeNode", "delete", admin.NODE_PATH, Json),
     _Operation(
         "getCredentials", "get", admin.CREDENTIALS_PATH, dict[str, admin.NodeCredentials | None]
@@ -132,7 +151,12 @@ def format_description(version: str) -> str:
     """Return the description as JSON. `version` is the release."""
     groups = {"device": _DEVICE_OPERATIONS, "operator": _OPERATOR_OPERATIONS}
     operations = [*_DEVICE_OPERATIONS, *_OPERATOR_OPERATIONS]
-    types = [ErrorReply, Manifest, *(t for item in operations for t in (item.reply, item.body))]
+    types = [
+        ErrorReply,
+        Manifest,
+        device.Scores,
+        *(t for item in operations for t in (item.reply, item.body)),
+    ]
     type_schemas, components = msgspec.json.schema_components(
         types, ref_template=_REFERENCE_TEMPLATE
     )

@@ -10,6 +10,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
+from rookfl.core.records.quality import FleetEvaluation, Regression
 from rookfl.core.records.releases import History
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.settings.base import PositiveInt, Settings
@@ -132,6 +133,9 @@ class JobStatus(Struct, frozen=True):
     # The manifests of earlier versions are archived off the cluster.
     first_manifest_version: int = 0
     disk: DiskForecast | None = None
+    pending_evaluations: tuple[FleetEvaluation, ...] = ()
+    # What the regression guard has found. Resuming, rolling back or stopping the job clears it.
+    regression: Regression | None = None
     # The most recent ones, oldest first.
     releases: History = ()
 

@@ -11,6 +11,7 @@ from rookfl.aggregator.timeouts import SharedTimeout
 class _Candidate:
     stratum: str
     eligible_at: float
+    can_evaluate: bool
     waiter_count: int = 0
     expires_at: float = 0.0
     released: asyncio.Event = field(default_factory=asyncio.Event)
@@ -32,6 +33,8 @@ class CandidatePool:
         self._hold_limit = SharedTimeout(hold_seconds)
         self._return_seconds = return_seconds
         self.cohort_size = cohort_size
+        # If set, a device that cannot evaluate displaces none that can.
+        self.has_evaluation = False
         self._candidates: dict[bytes, _Candidate] = {}
         self._reported: dict[bytes, str] = {}
         self._retained_count = 0
@@ -44,24 +47,26 @@ class CandidatePool:
         now = self._loop.time()
         return any(_is_present(candidate, now) for candidate in self._candidates.values())
 
-    def get_candidates(self) -> dict[bytes, str]:
+    def get_candidates(self, is_evaluation: bool = False) -> dict[bytes, str]:
         """Return the strata of the lowest `cohort_size` pseudonyms whose devices still wait."""
         now = self._loop.time()
         present = sorted(
             key
             for key, candidate in self._candidates.items()
-            if _is_present(candidate, now) and candidate.eligible_at <= now
+            if _is_present(candidate, now)
+            and candidate.eligible_at <= now
+            and (candidate.can_evaluate or not is_evaluation)
         )
         return {key: self._candidates[key].stratum for key in present[: self.cohort_size]}
 
-    def report_candidates(self) -> dict[bytes, str]:
+    def report_candidates(self, is_evaluation: bool = False) -> dict[bytes, str]:
         """Answer the leader. It may invite these devices, so they stay until it asks again."""
         self.poll_count += 1
-        self._reported = self.get_candidates()
+        self._reported = self.get_candidates(is_evaluation)
         return self._reported
 
     async def wait_for_release(
-        self, pseudonym: bytes, stratum: str, delay_seconds: float = 0.0
+        self, pseudonym: bytes, stratum: str, delay_seconds: float = 0.0, can_evaluate: bool = False
     ) -> bool:
         """Add a candidate that counts after `delay_seconds`.
 
@@ -69,7 +74,9 @@ class CandidatePool:
         `hold_seconds`.
         """
         eligible_at = self._loop.time() + delay_seconds
-        candidate = self._candidates.setdefault(pseudonym, _Candidate(stratum, eligible_at))
+        candidate = self._candidates.setdefault(
+            pseudonym, _Candidate(stratum, eligible_at, can_evaluate)
+        )
         candidate.waiter_count, candidate.expires_at = candidate.waiter_count + 1, 0.0
         try:
             if len(self._candidates) > 2 * max(self.cohort_size, self._retained_count):
@@ -87,16 +94,18 @@ class CandidatePool:
     def _release_displaced(self) -> None:
         # A candidate that does not count yet displaces none. If the selection ended first, the
         # displaced ranks would be invited, and only eager devices would have returned.
-        counted, now = self.get_candidates(), self._loop.time()
-        cutoff = max(counted) if len(counted) == self.cohort_size else None
-        self._release_except(
-            {
+        retained, now = set(), self._loop.time()
+        for is_evaluation in {False, self.has_evaluation}:
+            counted = self.get_candidates(is_evaluation)
+            cutoff = max(counted) if len(counted) == self.cohort_size else None
+            retained |= {
                 key
                 for key, candidate in self._candidates.items()
                 if _is_present(candidate, now)
+                and (candidate.can_evaluate or not is_evaluation)
                 and (cutoff is None or key <= cutoff or key in self._reported)
             }
-        )
+        self._release_except(retained)
 
     def _release_except(self, retained: set[bytes]) -> None:
         self._retained_count = len(retained)

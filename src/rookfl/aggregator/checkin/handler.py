@@ -56,11 +56,11 @@ class CheckInService:
         view.events.job_listeners += [self._update_pool, self._router.update_routes]
         view.events.listeners += [self._report_candidates, self._adopt_thinning]
 
-    def get_candidates(self, job_id: str, round_id: int) -> dict[bytes, str]:
+    def get_candidates(self, job_id: str, round_id: int, is_evaluation: bool) -> dict[bytes, str]:
         pool = self._pools.get(job_id)
         if pool is None or pool.round_id != round_id:
             return {}
-        return pool.report_candidates()
+        return pool.report_candidates(is_evaluation)
 
     def record_overload(self) -> None:
         """Thin the slots of the jobs that had many check-ins since the last call."""
@@ -87,13 +87,13 @@ class CheckInService:
             return await self._wait_for_reply(job_id, device_id, request)
 
     def _is_excluded(self, job: Job, device_id: str, request: CheckIn) -> bool:
-        if self._router.has_routes(job.job_id, request) and job.is_finished:
+        if self._router.has_routes(job.job_id, request) and _is_finished(job, request):
             # `job_finished` is final for a device, which a routed job may yet target.
             return True
         targeting = job.targeting
         if targeting is None or matches_check_in(targeting, device_id, request):
             return False
-        return not job.is_finished
+        return not _is_finished(job, request)
 
     def _create_rejection(self, job: Job, device_id: str) -> Rejection:
         _, next_slot = self._get_slots(job, self._caches.get_job_key(job), device_id)
@@ -102,7 +102,11 @@ class CheckInService:
     def _find_rejection(self, job_id: str, device_id: str, request: CheckIn) -> Rejection | None:
         """Return the reply if it is a rejection that needs no wait, as most are."""
         job = self._view.snapshot.jobs.get(job_id)
-        if job is None or job.is_finished or request.highest_version > job.latest.version:
+        if (
+            job is None
+            or _is_finished(job, request)
+            or request.highest_version > job.latest.version
+        ):
             return None
         self._check_in_counts[job_id] += 1
         job_key = self._caches.get_job_key(job)
@@ -121,12 +125,12 @@ class CheckInService:
     async def _wait_for_reply(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         job = await self._view.get_job(job_id)
         # A finished job can be continued or restored, and its refusal is final for the device.
-        if request.highest_version > job.latest.version or job.is_finished:
+        if request.highest_version > job.latest.version or _is_finished(job, request):
             job = await self._models.read_job(job_id, request.highest_version)
         # The snapshot may be newer than the one in `check_in`.
         if self._is_excluded(job, device_id, request):
             return self._create_rejection(job, device_id)
-        if job.is_finished:
+        if _is_finished(job, request):
             raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} starts no more rounds")
         if assignment := await self._find_assignment(job, device_id, request):
             return assignment
@@ -135,13 +139,16 @@ class CheckInService:
         job_key = self._caches.get_job_key(job)
         last_slot, _ = self._get_slots(job, job_key, device_id)
         delay_seconds = self._get_candidate_delay(job, job_key, device_id, last_slot)
-        if (pool := self._pools.get(job_id)) and delay_seconds is not None:
+        pool = self._pools.get(job_id) if job.is_running or request.can_evaluate else None
+        if pool and delay_seconds is not None:
             pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
             values = map((request.attributes or {}).get, job.config.stratum_attributes)
             stratum = selection.format_stratum(request.locale, request.link_class, values)
             poll_count = pool.poll_count
             self._waiting_job_ids[job_id] = None
-            if not await pool.wait_for_release(pseudonym, stratum, delay_seconds):
+            if not await pool.wait_for_release(
+                pseudonym, stratum, delay_seconds, request.can_evaluate
+            ):
                 if pool.poll_count == poll_count and self._is_selection_overdue(job_id):
                     # Candidates that the leader cannot reach would wait here forever.
                     raise UnavailableError("the leader does not reach this aggregator")
@@ -162,10 +169,15 @@ class CheckInService:
         job_key = self._caches.get_job_key(job)
         pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
         stratum = context.members.get(pseudonym)
-        if stratum is None:
+        if stratum is None or (context.evaluation and not request.can_evaluate):
             return None
-        quantized_model = None
-        if context.config.download_encoding in request.encodings:
+        quantized_model, evaluated_models = None, []
+        is_quantized = context.config.download_encoding in request.encodings
+        if context.evaluation:
+            for model in context.evaluation.models:
+                file = await self._models.describe_evaluated_model(job.job_id, model, is_quantized)
+                evaluated_models.append(file)
+        elif is_quantized:
             quantized_model = await self._models.describe_quantized_model(job.job_id, context.base)
         upload_encoding = context.config.assigned_upload_encoding
 
@@ -193,6 +205,7 @@ class CheckInService:
             training=context.config.assigned_training,
             retry=self._get_retry_window(job, self._get_slots(job, job_key, device_id)[1]),
             quantized_model=quantized_model,
+            evaluated_models=tuple(evaluated_models),
             upload_encoding=upload_encoding if upload_encoding in request.encodings else "float32",
             exact_tensors=context.exact_tensors,
             frozen_tensors=context.plan.frozen_tensors or (),
@@ -285,6 +298,7 @@ class CheckInService:
             self._pools[job_id] = CandidatePool(
                 round_id, job.candidate_limit, device.CANDIDATE_HOLD_SECONDS, return_seconds
             )
+        self._pools[job_id].has_evaluation = bool(job.pending_evaluations)
 
     def _report_candidates(self, snapshot: Snapshot) -> None:
         self._waiting_job_ids = {
@@ -293,3 +307,8 @@ class CheckInService:
             if job_id in self._pools and self._pools[job_id].has_candidates()
         }
         self._view.status.jobs_with_candidates = list(self._waiting_job_ids)
+
+
+def _is_finished(job: Job, request: CheckIn) -> bool:
+    """Return whether the job has no further round for this device."""
+    return job.is_finished and not (request.can_evaluate and job.pending_evaluations)

@@ -9,7 +9,7 @@ from rookfl.protocol.device import CheckIn
 
 class JobRouter:
     def __init__(self) -> None:
-        # The unfinished jobs, by entry job and then by job ID. Those of one entry job are disjoint.
+        # The jobs with further rounds, by entry job and then by ID. Unfinished ones are disjoint.
         self._routes: dict[str, dict[str, TargetingConfig]] = {}
         self._targeted_job_ids: set[str] = set()
 
@@ -23,7 +23,8 @@ class JobRouter:
             routes.pop(job_id, None)
             if routes:
                 self._routes[entry_id] = routes
-        if job and job.targeting and job.targeting.entry_job and not job.is_finished:
+        has_rounds = job and (not job.is_finished or job.pending_evaluations)
+        if job and job.targeting and job.targeting.entry_job and has_rounds:
             self._routes.setdefault(job.targeting.entry_job, {})[job_id] = job.targeting
 
     def has_targeting(self, job_id: str) -> bool:

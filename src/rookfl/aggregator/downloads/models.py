@@ -1,8 +1,8 @@
 """The published versions that devices may read."""
 
-from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.caches import JobCaches, StoredModel
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.quality import EvaluatedModel
 from rookfl.core.records.releases import list_pinned_models, select_release
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol import device
@@ -62,12 +62,12 @@ class ModelService:
             )
         return job
 
-    def describe_model(self, job_id: str, record: VersionRecord) -> ModelVersion:
+    def describe_model(self, job_id: str, record: StoredModel) -> ModelVersion:
         url = self._format_model_url(job_id, record.model_digest)
         return ModelVersion(record.version, record.model_digest, record.model_size, url)
 
     async def describe_quantized_model(
-        self, job_id: str, record: VersionRecord
+        self, job_id: str, record: StoredModel
     ) -> ModelVersion | None:
         quantized = await self._caches.load_quantized_model(job_id, record)
         if quantized is None:
@@ -75,17 +75,25 @@ class ModelService:
         url = self._format_model_url(job_id, quantized.digest)
         return ModelVersion(record.version, quantized.digest, len(quantized.content), url)
 
+    async def describe_evaluated_model(
+        self, job_id: str, model: EvaluatedModel, is_quantized: bool
+    ) -> ModelVersion:
+        quantized = await self.describe_quantized_model(job_id, model) if is_quantized else None
+        return quantized or self.describe_model(job_id, model)
+
     def _format_model_url(self, job_id: str, digest: str) -> str:
         return self._view.node.url + device.MODEL_PATH.format(job_id=job_id, digest=digest)
 
     async def _find_model(self, job: Job, digest: str) -> bytes | None:
-        for record in reversed(job.recent_versions):
+        evaluated_models = job.active_evaluation.models if job.active_evaluation else []
+        models: list[StoredModel] = [*evaluated_models, *reversed(job.recent_versions)]
+        for record in models:
             if record.model_digest == digest:
                 return await self._caches.load_model(job.job_id, record)
         for model in list_pinned_models(reversed(job.releases)):
             if model.digest == digest:
                 return await self._caches.load_released_model(model)
-        for record in reversed(job.recent_versions):
+        for record in models:
             quantized = await self._caches.load_quantized_model(job.job_id, record)
             if quantized and quantized.digest == digest:
                 return quantized.content

@@ -15,8 +15,10 @@ from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.auth.tickets import Ticket
 from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.planning import compute_weight
 from rookfl.core.aggregation.tensor_scales import get_sum_schema
 from rookfl.core.devices.selection import get_shard_index
+from rookfl.core.quality.scores import DeviceScores
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
@@ -24,6 +26,7 @@ from rookfl.core.rounds.blocking import get_retry_seconds
 from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.node.peers import PutCheckpoint
+from rookfl.protocol.device import SCORES_UPDATE_ID
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     decode_record,
@@ -126,6 +129,14 @@ class Shard:
             arrival_seconds=round(max(0.0, self._view.clock.get_time() - round_.opened_at), 3),
         )
         self._uploaded_size += len(body)
+        self._mark_uncommitted(ticket.pseudonym)
+
+    def add_scores(self, ticket: Ticket, example_count: int, scores: DeviceScores) -> None:
+        config, stratum = self.context.config, ticket.stratum
+        count = min(example_count, config.max_example_count)
+        weight = compute_weight(config, self.context.plan, stratum, count, 0.0)
+        entry = UpdateEntry(ticket.pseudonym, SCORES_UPDATE_ID, stratum, count, weight, 0.0, 0.0, 0)
+        self._accumulator.add_scores(config, entry, scores)
         self._mark_uncommitted(ticket.pseudonym)
 
     @contextlib.contextmanager

@@ -15,12 +15,14 @@ from rookfl.aggregator.urls import format_update_url
 from rookfl.auth.tickets import Ticket, verify_ticket
 from rookfl.core.aggregation.accumulator import NonFiniteUpdateError
 from rookfl.core.aggregation.outliers import format_outlier
+from rookfl.core.quality.scores import DeviceScores
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import is_accepting_updates
 from rookfl.core.rounds.jobs import Job
 from rookfl.http_server.bodies import Body
-from rookfl.protocol.device import Aborted, Missing, Receipt, UpdateStatus
+from rookfl.protocol.device import SCORES_UPDATE_ID, Aborted, Missing, Receipt, Scores, UpdateStatus
 from rookfl.protocol.errors import (
     CONCLUSIVE_CODES,
     ErrorCode,
@@ -29,6 +31,7 @@ from rookfl.protocol.errors import (
     RetryableError,
     UnavailableError,
 )
+from rookfl.protocol.messages import decode_message
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
@@ -189,6 +192,13 @@ class UpdateService:
                     f"base version {ticket.base_version} is stale: round {ticket.round_id} "
                     f"published version {record.version} without this update",
                 )
+        if receipts := await self._caches.load_receipts(job.job_id, ticket.round_id):
+            if weight := receipts.get_weight(ticket.pseudonym):
+                return Receipt(
+                    job.job_id, ticket.round_id, ticket.pseudonym, SCORES_UPDATE_ID, weight
+                )
+            message = f"round {ticket.round_id} completed its evaluation without these scores"
+            raise RefusalError(ErrorCode.STALE_BASE, message)
         raise RefusalError(ErrorCode.ROUND_ABANDONED, f"round {ticket.round_id} was abandoned")
 
     async def _receive_update(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
@@ -200,12 +210,17 @@ class UpdateService:
                 raise RefusalError(
                     ErrorCode.OVERSIZED_BODY,
                     f"the body exceeds {context.max_update_size} bytes; "
-                    f"expected {context.base.model_size}",
+                    f"expected {'JSON scores' if context.evaluation else context.base.model_size}",
                 )
 
         def add_update(content: memoryview) -> None:
             check_size(len(content))
-            if shard.is_accepting and not shard.has_report(ticket.pseudonym):
+            if not shard.is_accepting or shard.has_report(ticket.pseudonym):
+                return
+            if context.evaluation:
+                scores = _parse_scores(context.evaluation, upload.update_id, content)
+                shard.add_scores(ticket, upload.example_count, scores)
+            else:
                 shard.add_update(
                     ticket,
                     upload.update_id,
@@ -262,6 +277,20 @@ def _check_base(ticket: Ticket, upload: Upload) -> None:
     if upload.base_digest != ticket.base_digest:
         message = f"the update has another base digest; expected {ticket.base_digest}"
         raise RefusalError(ErrorCode.WRONG_BASE, message)
+
+
+def _parse_scores(evaluation: FleetEvaluation, update_id: str, body: memoryview) -> DeviceScores:
+    if update_id != SCORES_UPDATE_ID:
+        message = f"the update ID of an evaluation round must be {SCORES_UPDATE_ID}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+    try:
+        metrics = decode_message(bytes(body), Scores, "the body").metrics
+    except RefusalError as error:
+        raise RefusalError(ErrorCode.MALFORMED_UPDATE, error.message) from error
+    if len(metrics) != len(evaluation.models):
+        message = f"metrics has {len(metrics)} items; expected {len(evaluation.models)}"
+        raise RefusalError(ErrorCode.MALFORMED_UPDATE, message)
+    return metrics
 
 
 def _get_committed_report(shard: Shard, ticket: Ticket) -> Receipt | Aborted:

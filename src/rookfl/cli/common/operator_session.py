@@ -1,6 +1,7 @@
 """What the commands that call the operator API share."""
 
 import inspect
+import re
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
@@ -17,6 +18,7 @@ from rookfl.cli.common.options import (
     OperatorUrlsOption,
     resolve_operator_connection,
 )
+from rookfl.protocol.evaluations import FILE_JOB_PATTERN
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -89,7 +91,9 @@ def run_operation(
 async def resolve_job_id(client: "OperatorClient", job_id: str | None) -> str:
     if job_id is not None:
         return job_id
-    job_ids = [job.job_id for job in await client.list_jobs()]
+    # The jobs that hold evaluated model files are never implied.
+    jobs = await client.list_jobs()
+    job_ids = [job.job_id for job in jobs if not re.fullmatch(FILE_JOB_PATTERN, job.job_id)]
     if not job_ids:
         raise CommandError("the cluster has no job; create one with `rookfl job create`")
     if len(job_ids) > 1:

@@ -13,8 +13,8 @@ from rookfl.protocol.operator import DEFAULT_LIST_COUNT, MAX_LIST_COUNT, format_
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
 
-_CountOption = Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="How many to list.")]
-_BeforeOption = Annotated[int | None, typer.Option(min=0, help="List only lower numbers.")]
+CountOption = Annotated[int, typer.Option(min=1, max=MAX_LIST_COUNT, help="How many to list.")]
+BeforeOption = Annotated[int | None, typer.Option(min=0, help="List only lower numbers.")]
 
 
 @operator_command
@@ -22,8 +22,8 @@ async def list_rounds(
     client: "OperatorClient",
     job_id: JobIdArgument = None,
     round_id: Annotated[int | None, typer.Option("--round", min=1, help="Only this one.")] = None,
-    before: _BeforeOption = None,
-    count: _CountOption = DEFAULT_LIST_COUNT,
+    before: BeforeOption = None,
+    count: CountOption = DEFAULT_LIST_COUNT,
     is_abandoned: Annotated[bool, typer.Option("--abandoned", help="Omit published ones.")] = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -47,7 +47,7 @@ async def list_rounds(
             str(round_.invited_count),
             str(round_.update_count),
             round_.quorum,
-            f"{round_.phase}: {round_.abandon_reason or f'version {round_.base_version + 1}'}",
+            f"{round_.phase}: {round_.abandon_reason or round_.product}",
         ]
         for round_ in rounds
     )
@@ -58,8 +58,8 @@ async def list_rounds(
 async def list_versions(
     client: "OperatorClient",
     job_id: JobIdArgument = None,
-    before: _BeforeOption = None,
-    count: _CountOption = DEFAULT_LIST_COUNT,
+    before: BeforeOption = None,
+    count: CountOption = DEFAULT_LIST_COUNT,
     as_json: JsonOption = False,
 ) -> None:
     """List versions, newest first, with the times of their publication."""

@@ -109,6 +109,14 @@ def print_job(job: JobStatus, as_json: bool) -> None:
     if job.config.source:
         print(f"Source   {describe_source(job.config.source)}")
     print(f"State    {_format_state(job)}")
+    if regression := job.regression:
+        print(f"Alert    regression: {regression}")
+        print(
+            f"         `rookfl job rollback {job.job_id} --to {regression.last_good_version}` "
+            "restores that model; `rookfl job resume` trains on from the latest one"
+        )
+    for evaluation in job.pending_evaluations:
+        print(f"Pending  evaluation {evaluation.evaluation_id} of {evaluation.candidate}")
     _print_outliers(job.progress.outlier_counts)
     if job.config.privacy and job.latest.privacy:
         print(f"Privacy  {format_budget(job.config.privacy, job.latest.privacy)}")
@@ -118,7 +126,7 @@ def print_job(job: JobStatus, as_json: bool) -> None:
         print(f"Changes  {', '.join(keys)} (from the next round on)")
     _print_storage(job)
     for round_ in job.ended_rounds[-_PRINTED_ROUND_COUNT:]:
-        result = round_.abandon_reason or f"version {round_.base_version + 1}"
+        result = round_.abandon_reason or round_.product
         print(
             f"Round {round_.round_id}: {round_.phase} with {round_.update_count} updates "
             f"from {round_.invited_count} invited devices ({result})"

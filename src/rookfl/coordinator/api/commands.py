@@ -16,6 +16,7 @@ import msgspec
 from msgspec import structs
 
 from rookfl.coordinator.api.targeting import check_entry_job, reserve_devices
+from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.releases.pins import update_source_pins
@@ -143,9 +144,12 @@ class JobCommands:
 
         def change(job: Job) -> Job:
             if state == "stopped":
-                job = self._abandon_active_round(job, "an operator stopped the job")
+                job = self.abandon_active_round(job, "an operator stopped the job")
+                job = structs.replace(job, pending_evaluations=())
             elif job.is_finished:
                 raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is {job.state}")
+            if job.regression and state != "paused":
+                job = transitions.reset_guard(job)
             return structs.replace(job, requested_state=state)
 
         await self.commit_change(job_id, key, f"set to {state}", change)
@@ -206,11 +210,11 @@ class JobCommands:
             if (job.salt, job.latest) != (salt, parent):
                 raise UnavailableError(f"version {job.latest.version} was published meanwhile")
             reason = f"an operator rolled back to version {version}"
-            job = self._abandon_active_round(job, reason)
+            job = self.abandon_active_round(job, reason)
             record = transitions.set_publication_time(
                 publication.record, job.config, self._view.get_unix_time()
             )
-            return transitions.add_version(job, record)
+            return transitions.add_version(transitions.reset_guard(job), record)
 
         description = f"version {parent.version + 1} restores version {version}"
         await self.commit_change(job_id, key, description, change, publication)
@@ -237,7 +241,7 @@ class JobCommands:
                 except OptimizerError as error:
                     raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
 
-    def _abandon_active_round(self, job: Job, reason: str) -> Job:
+    def abandon_active_round(self, job: Job, reason: str) -> Job:
         if job.active_round is None:
             return job
         progress = self._view.snapshot.get_progress(job.job_id)
@@ -280,12 +284,13 @@ class JobCommands:
             # A coordinator of format 2 stores its keys only in the job record.
             for applied_key in (*job.idempotency_keys[:1], key):
                 puts[records.format_command_key(job_id, applied_key)] = True
+            cancellations = list_cancellations(job, changed, self._view.get_unix_time())
             prefixes = []
             if job.active_round and not changed.active_round:
                 prefixes = records.format_round_prefixes(job_id, job.active_round.round_id)
             await self._view.commit(
                 {**snapshot.get_expected(job_key, *sources), **expected, **fence},
-                {job_key: changed, **reservation, **sources, **events, **puts},
+                {job_key: changed, **cancellations, **reservation, **sources, **events, **puts},
                 prefixes,
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")

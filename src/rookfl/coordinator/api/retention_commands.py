@@ -12,6 +12,7 @@ from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, prune_model
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
+from rookfl.storage.state.evaluations import format_evaluation_prefixes
 from rookfl.storage.state.tombstones import (
     Tombstone,
     compute_lineage_digest,
@@ -111,6 +112,7 @@ class RetentionCommands:
                     records.format_version_prefix(job_id),
                     records.format_outbox_prefix(job_id),
                     records.format_command_prefix(job_id),
+                    *format_evaluation_prefixes(job_id),
                 ],
                 [job_key],
             )

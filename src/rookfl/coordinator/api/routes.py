@@ -120,48 +120,48 @@ class OperatorRoutes:
         return await self._get_job(request)
 
     async def _patch_config(self, request: web.Request) -> web.Response:
-        changes = await _read_message(request, dict[str, Any])
+        changes = await read_message(request, dict[str, Any])
         return await self._run_command(request, self._commands.update_config, changes)
 
     async def _post_state(self, request: web.Request, state: str) -> web.Response:
         return await self._run_command(request, self._commands.set_state, state)
 
     async def _post_rollback(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Rollback)
+        message = await read_message(request, operator.Rollback)
         return await self._run_command(request, self._commands.roll_back, message.version)
 
     async def _post_prune(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Prune)
+        message = await read_message(request, operator.Prune)
         return await self._run_command(
             request, self._retention.prune_models, message.before_version
         )
 
     async def _post_pin(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Pin)
+        message = await read_message(request, operator.Pin)
         return await self._run_command(request, self._retention.pin_version, message.version)
 
     async def _post_unpin(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Pin)
+        message = await read_message(request, operator.Pin)
         return await self._run_command(request, self._retention.unpin_version, message.version)
 
     async def _post_archive(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Archive)
+        message = await read_message(request, operator.Archive)
         return await self._run_command(request, self._retention.archive_manifests, message)
 
     async def _post_release(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.NewRelease)
+        message = await read_message(request, operator.NewRelease)
         return await self._run_command(request, self._releases.release_version, message)
 
     async def _post_rollout(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Rollout)
+        message = await read_message(request, operator.Rollout)
         return await self._run_command(request, self._releases.extend_rollout, message)
 
     async def _post_withdrawal(self, request: web.Request) -> web.Response:
-        message = await _read_message(request, operator.Withdrawal)
+        message = await read_message(request, operator.Withdrawal)
         return await self._run_command(request, self._releases.withdraw_release, message)
 
     async def _delete_job(self, request: web.Request) -> web.Response:
-        key = _get_idempotency_key(request)
+        key = get_idempotency_key(request)
         self._view.check_readiness()
         await self._retention.delete_job(request.match_info["job_id"], key)
         return create_json_response({})
@@ -172,7 +172,7 @@ class OperatorRoutes:
         command: Callable[[str, str, Any], Awaitable[None]],
         argument: object,
     ) -> web.Response:
-        key = _get_idempotency_key(request)
+        key = get_idempotency_key(request)
         self._view.check_readiness()
         job_id = request.match_info["job_id"]
         await command(job_id, key, argument)
@@ -222,7 +222,7 @@ class OperatorRoutes:
         return job, await self._versions.read_version(job, version)
 
 
-async def _read_message(request: web.Request, message_type: type[Message]) -> Message:
+async def read_message(request: web.Request, message_type: type[Message]) -> Message:
     content = await request.clone(client_max_size=MAX_CONFIG_SIZE).read()
     return decode_message(content, message_type, "the body")
 
@@ -248,7 +248,7 @@ async def _read_parts(request: web.Request) -> dict[str, bytes]:
     return parts
 
 
-def _get_idempotency_key(request: web.Request) -> str:
+def get_idempotency_key(request: web.Request) -> str:
     key = request.headers.get(operator.IDEMPOTENCY_KEY_HEADER, secrets.token_hex(16))
     if not re.fullmatch(r"[!-~]{1,64}", key):
         message = f"{operator.IDEMPOTENCY_KEY_HEADER} must be 1 to 64 visible ASCII characters"
@@ -274,6 +274,8 @@ def _get_status(snapshot: Snapshot, job: Job, disk: operator.DiskForecast) -> di
         pinned_versions=job.pinned_versions,
         first_manifest_version=job.first_manifest_version,
         disk=disk,
+        pending_evaluations=job.pending_evaluations,
+        regression=job.regression,
         releases=job.releases,
     )
     return export_record(status)

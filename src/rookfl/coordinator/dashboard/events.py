@@ -56,6 +56,8 @@ def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterato
         message = f"job {job_id} is {job.state} at version {job.latest.version}"
         if job.blocked_reason:
             message += f": {job.blocked_reason}"
+        elif job.regression:
+            message += f": {job.regression.summary}"
         yield Change(key, "job_state_changed", message, job_id)
     old_heads, new_heads = (state.shard_heads.get(job_id, []) for state in (before, after))
     for old, new in zip(old_heads, new_heads, strict=False):

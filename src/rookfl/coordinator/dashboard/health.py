@@ -6,7 +6,16 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.storage.state.snapshot import Snapshot
 
 # The most urgent status is first.
-_STATUSES = ("blocked", "failing", "waiting", "running", "paused", "finished", "stopped")
+_STATUSES = (
+    "blocked",
+    "regressed",
+    "failing",
+    "waiting",
+    "running",
+    "paused",
+    "finished",
+    "stopped",
+)
 _FAILING_ATTEMPT_COUNT = 2
 
 
@@ -30,6 +39,8 @@ def list_low_disk_names(snapshot: Snapshot) -> list[str]:
 
 
 def assess_job(job: Job, has_aggregator: bool, now: float) -> JobHealth:
+    if job.regression and not job.blocked_reason:
+        return JobHealth(job.job_id, "regressed", job.regression.summary)
     if job.state != "running":
         return JobHealth(job.job_id, job.state, job.blocked_reason)
     if not has_aggregator:

@@ -1,5 +1,6 @@
 """Renders the dashboard from local state alone, so it also works without an etcd majority."""
 
+import contextlib
 import time
 from operator import attrgetter
 from typing import Literal
@@ -19,6 +20,7 @@ from rookfl.coordinator.dashboard.series import compute_group_means
 from rookfl.coordinator.dashboard.strata import list_strata
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import get_release_state
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
@@ -27,9 +29,11 @@ from rookfl.core.settings.source import describe_source
 from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, format_unix_time
+from rookfl.storage.state.evaluations import get_retained_ids, read_evaluations
 from rookfl.storage.state.view import ClusterView
 
 _ATTEMPTS_PER_PAGE = 20
+_LISTED_EVALUATION_COUNT = 8
 
 
 class PageQuery(Struct, frozen=True):
@@ -37,6 +41,7 @@ class PageQuery(Struct, frozen=True):
 
     job: str | None = None
     round: int | None = None
+    evaluation: int | None = None
     # These two select the listed attempts.
     before: int | None = None
     phase: Phase | None = None
@@ -126,9 +131,18 @@ class DashboardPage:
             job=job,
             is_restricted=job and _is_restricted(job, is_operator),
             query=msgspec.structs.replace(query, job=health.job_id) if health else query,
+            evaluations=await self._list_evaluations(job) if job else [],
             disk=(await self._forecaster.forecast_jobs([job]))[0] if job else None,
             **(await self._describe_attempts(job, query) if job else {}),
         )
+
+    async def _list_evaluations(self, job: Job) -> list[FleetEvaluation]:
+        """Results are in etcd, so without a majority only pending evaluations are listed."""
+        with contextlib.suppress(UnavailableError):
+            self._view.check_connection()
+            ids = get_retained_ids(job)[::-1][:_LISTED_EVALUATION_COUNT]
+            return await read_evaluations(self._view.store, job, ids)
+        return list(reversed(job.pending_evaluations))
 
     async def _describe_attempts(self, job: Job, query: PageQuery) -> dict[str, object]:
         archiver, archive_error, requested = self._archiver, None, []

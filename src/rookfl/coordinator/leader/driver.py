@@ -13,14 +13,22 @@ from collections.abc import Mapping, Sequence
 from functools import partial
 
 import msgspec
+from msgspec import structs
 
 from rookfl import tensors
+from rookfl.coordinator.evaluations.queue import find_evaluation_failure, remove_evaluation
 from rookfl.coordinator.leader.arrivals import ArrivalMonitor
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.reduction import ShardReducer
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.evaluation_rounds import (
+    EvaluationReceipts,
+    create_evaluation_plan,
+    create_receipts,
+)
 from rookfl.core.aggregation.outliers import choose_relaxation
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import (
@@ -32,9 +40,11 @@ from rookfl.core.devices.selection import select_cohort
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.privacy.floor import find_floor_violation
 from rookfl.core.privacy.mechanism import derive_noise_key
+from rookfl.core.quality.scores import summarize_scores
 from rookfl.core.records import rounds
-from rookfl.core.records.evaluation import count_invalid_values, summarize_metrics
+from rookfl.core.records.evaluation import MetricSums, count_invalid_values, summarize_metrics
 from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import opening, transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
@@ -45,6 +55,7 @@ from rookfl.core.versions.publication import InvalidRoundError, Publication, der
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
+from rookfl.storage.state.evaluations import format_evaluation_key, format_receipts_key
 from rookfl.storage.state.invitations import read_invitation
 from rookfl.storage.state.records import format_head_key
 from rookfl.storage.state.snapshot import Snapshot
@@ -86,6 +97,8 @@ class JobDriver:
         self._wait_reported_at = 0.0
         self._had_candidates = False
         self._quorum_reached_at: float | None = None
+        # An evaluation's ID, and since when only devices that cannot evaluate have filled a quorum.
+        self._training_delayed_since: dict[int, float] = {}
         self._holders_missing_since: float | None = None
 
     def close(self) -> None:
@@ -140,8 +153,17 @@ class JobDriver:
         opens_at = opening.get_opening_time(config, selecting, job.ended_rounds, job.blocked_reason)
         if self._view.clock.get_time() < opens_at:
             return None
-        candidates = await self._gather_candidates(snapshot, selecting.round_id)
-        candidates = await self._eligibility.filter_candidates(job, candidates)
+        is_evaluation = bool(job.pending_evaluations)
+        candidates = await self._gather_candidates(snapshot, selecting.round_id, is_evaluation)
+        if not is_evaluation:
+            candidates = await self._eligibility.filter_candidates(job, candidates)
+        elif reason := find_evaluation_failure(
+            snapshot, job
+        ) or await self._find_evaluator_shortage(snapshot, job, selecting, len(candidates)):
+            failed = structs.replace(
+                job.pending_evaluations[0], state="failed", failure_reason=reason
+            )
+            return await self._end_evaluation(snapshot, job, failed)
         count, now = len(candidates), self._loop.time()
         reached_at = opening.update_quorum_time(config, count, self._quorum_reached_at, now)
         self._quorum_reached_at = reached_at
@@ -154,8 +176,11 @@ class JobDriver:
         digest = job.latest.manifest_digest
         blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
         latest = decode_manifest(blobs[digest])
-        relaxation = choose_relaxation(config, latest, next(reversed(job.ended_rounds), None))
-        plan = create_plan(config, latest.learning_state, invited_counts, relaxation)
+        relaxation = choose_relaxation(config, latest, job.last_training_round)
+        if is_evaluation:
+            plan = create_evaluation_plan(config, latest.learning_state, invited_counts)
+        else:
+            plan = create_plan(config, latest.learning_state, invited_counts, relaxation)
         plan = remove_tensor_rules(plan, config)
         aggregators = self._view.snapshot.get_job_aggregators(job.job_id)
         domain_counts = map(count_domains, (snapshot.nodes.values(), aggregators.values()))
@@ -176,6 +201,25 @@ class JobDriver:
         self._quorum_reached_at = None
         return await self.commit_job(snapshot, opened, puts)
 
+    async def _find_evaluator_shortage(
+        self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int
+    ) -> str | None:
+        """Return a reason once training has waited too long for devices that can evaluate."""
+        config, number = job.config, job.pending_evaluations[0].evaluation_id
+        since = self._training_delayed_since.pop(number, self._loop.time())
+        if evaluator_count >= config.quorum or not job.is_running:
+            return None
+        count = len(await self._gather_candidates(snapshot, selecting.round_id, False))
+        if count < config.quorum:
+            return None
+        self._training_delayed_since = {number: since}
+        if self._loop.time() < since + config.selection_timeout_seconds:
+            return None
+        return (
+            f"{evaluator_count} of {count} waiting devices have an app that can evaluate; "
+            f"the quorum is {config.quorum}"
+        )
+
     def _check_disk_space(self, job: Job) -> None:
         if reason := self._replicator.find_disk_shortage(job.config, job.latest.model_size):
             raise JobBlockedError(reason)
@@ -186,8 +230,8 @@ class JobDriver:
         now = self._view.clock.get_time()
         if opening.is_wait_report_due(job.config, selecting, reason, self._wait_reported_at, now):
             self._wait_reported_at = now
-            selecting = msgspec.structs.replace(selecting, wait_reason=reason)
-            await self.commit_job(snapshot, msgspec.structs.replace(job, selecting_round=selecting))
+            selecting = structs.replace(selecting, wait_reason=reason)
+            await self.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
 
     def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
         if job.selecting_round is None or self._view.clock.get_time() < job.earliest_selection_time:
@@ -202,12 +246,14 @@ class JobDriver:
             for node in snapshot.live_nodes.values()
         )
 
-    async def _gather_candidates(self, snapshot: Snapshot, round_id: int) -> dict[bytes, str]:
+    async def _gather_candidates(
+        self, snapshot: Snapshot, round_id: int, is_evaluation: bool
+    ) -> dict[bytes, str]:
         """Return the candidates of the aggregators that answer in time."""
         candidates: dict[bytes, str] = {}
         if self._expects_candidates(snapshot, snapshot.jobs[self._job_id]):
             # Asking all of them keeps the delay of a heartbeat from excluding any device.
-            request = peers.GetCandidates(self._job_id, round_id)
+            request = peers.GetCandidates(self._job_id, round_id, is_evaluation)
             for reply in await self._call_aggregators(request):
                 candidates |= msgspec.msgpack.decode(reply, type=dict[bytes, str])
         self._had_candidates = bool(candidates)
@@ -298,13 +344,16 @@ class JobDriver:
             return None
         self._check_disk_space(job)
         try:
-            publication = await self._derive_version(job, active, heads)
+            if active.evaluation_id:
+                return await self._complete_evaluation(snapshot, job, active, heads)
+            publication, histograms = await self._derive_version(job, active, heads)
         except (InvalidRoundError, OptimizerError) as error:
             return await self.fail_round(snapshot, job, active, format_reason(str(error)))
 
         expected = await self._replicator.store_publication(job, publication)
         now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
         record = transitions.set_publication_time(publication.record, job.config, unix_time)
+        job = transitions.apply_guard(job, histograms)
         return await self.commit_job(
             snapshot,
             transitions.publish_round(job, active, record, progress, now, unix_time),
@@ -315,7 +364,7 @@ class JobDriver:
 
     async def _derive_version(
         self, job: Job, active: Round, heads: Sequence[ShardHead]
-    ) -> Publication:
+    ) -> tuple[Publication, MetricSums]:
         parent = job.latest
         digests = [digest for digest in parent.digests if digest != parent.sum_digest]
         blobs = await self._replicator.read_blobs(job.job_id, parent, digests)
@@ -323,14 +372,7 @@ class JobDriver:
         base, roles = await asyncio.to_thread(decode_model, job.config, blobs[parent.model_digest])
         plan = add_tensor_rules(invitation.plan, job.config, base, roles)
         schema = get_sum_schema(plan, tensors.get_schema(base))
-        try:
-            accumulator = await self._reducer.sum_shards(heads, tensors.count_parameters(schema))
-        except UnavailableError as error:
-            # The holders are alive, so other leaders get to try first.
-            fetch_seconds = _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds
-            if self._view.clock.get_time() < active.phase_started_at + fetch_seconds:
-                raise
-            raise InvalidRoundError("the holders of a checkpoint are unreachable") from error
+        accumulator = await self._sum_shards(active, heads, tensors.count_parameters(schema))
         input_digests = [parent.manifest_digest, *(str(head.digest) for head in heads)]
         derive = partial(
             derive_version,
@@ -346,11 +388,58 @@ class JobDriver:
             noise_key=derive_noise_key(job.salt, active.round_id, input_digests),
             evaluation=summarize_metrics(job.config, accumulator.metric_sums),
         )
-        return await self._plugin_process.run_function(job.config.optimizer, derive)
+        publication = await self._plugin_process.run_function(job.config.optimizer, derive)
+        return publication, accumulator.histograms
+
+    async def _sum_shards(
+        self, active: Round, heads: Sequence[ShardHead], parameter_count: int
+    ) -> Accumulator:
+        try:
+            return await self._reducer.sum_shards(heads, parameter_count)
+        except UnavailableError as error:
+            # The holders are alive, so other leaders get to try first.
+            fetch_seconds = _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds
+            if self._view.clock.get_time() < active.phase_started_at + fetch_seconds:
+                raise
+            raise InvalidRoundError("the holders of a checkpoint are unreachable") from error
+
+    async def _complete_evaluation(
+        self, snapshot: Snapshot, job: Job, active: Round, heads: Sequence[ShardHead]
+    ) -> None:
+        accumulator = await self._sum_shards(active, heads, 0)
+        evaluation = structs.replace(
+            job.pending_evaluations[0],
+            state="completed",
+            round_id=active.round_id,
+            device_count=len(accumulator.entries),
+            metrics=summarize_scores(job.config, accumulator.score_sums),
+        )
+        receipts = create_receipts(active.round_id, accumulator.entries.values())
+        await self._end_evaluation(snapshot, job, evaluation, receipts)
+
+    async def _end_evaluation(
+        self,
+        snapshot: Snapshot,
+        job: Job,
+        evaluation: FleetEvaluation,
+        receipts: EvaluationReceipts | None = None,
+    ) -> None:
+        """Store a completed or failed `evaluation`, and end its round if it has one."""
+        now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
+        evaluation = structs.replace(evaluation, ended_unix_time=unix_time)
+        job, prefixes = remove_evaluation(job, evaluation.evaluation_id), []
+        key = format_evaluation_key(job.job_id, evaluation.evaluation_id)
+        puts: dict[str, object] = {key: evaluation}
+        if active := job.active_round:
+            progress = snapshot.get_progress(job.job_id)
+            job = transitions.end_evaluation_round(job, active, progress, now, unix_time)
+            puts[format_receipts_key(job.job_id, active.round_id)] = receipts
+            prefixes = records.format_round_prefixes(job.job_id, active.round_id)
+        await self.commit_job(snapshot, transitions.apply_requests(job, now), puts, None, prefixes)
 
     async def fail_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Abandon the round, and block the job until a later round ends differently."""
-        blocked = msgspec.structs.replace(job, blocked_reason=reason)
+        blocked = structs.replace(job, blocked_reason=reason)
         await self._abandon_round(snapshot, blocked, active, reason)
 
     async def _abandon_round(
@@ -390,6 +479,8 @@ def _has_live_holder(snapshot: Snapshot, head: ShardHead) -> bool:
 
 
 def _log_transition(before: Job, after: Job) -> None:
+    if after.regression and not before.regression:
+        logger.warning("job %s: %s", after.job_id, after.regression.summary)
     if after.active_round == before.active_round:
         return
     round_ = after.active_round or after.ended_rounds[-1]

@@ -113,4 +113,4 @@ class ShardReducer:
 
 
 def _create_fetch_slots(reply_size: int) -> asyncio.Semaphore:
-    return asyncio.Semaphore(max(1, _MAX_CONCURRENT_FETCH_BYTES // reply_size))
+    return asyncio.Semaphore(max(1, _MAX_CONCURRENT_FETCH_BYTES // max(1, reply_size)))

@@ -62,7 +62,7 @@ class CoordinatorCollector(Collector):
             {
                 (job_id, phase.value): monitor.round_counts[job_id, phase]
                 for job_id in snapshot.jobs
-                for phase in (Phase.PUBLISHED, Phase.ABANDONED)
+                for phase in (Phase.PUBLISHED, Phase.EVALUATED, Phase.ABANDONED)
             },
             ["job_id", "outcome"],
         )
@@ -95,6 +95,11 @@ class CoordinatorCollector(Collector):
         gauges: list[tuple[str, str, dict[str, float]]] = [
             ("job_version", "The latest version.", {i: job.latest.version for i, job in jobs}),
             ("job_quorum", "The configured quorum.", {i: job.config.quorum for i, job in jobs}),
+            (
+                "job_last_good_version",
+                "Present while the regression guard reports a regression.",
+                {i: job.regression.last_good_version for i, job in jobs if job.regression},
+            ),
             (
                 "job_spent_epsilon",
                 "The privacy loss of a private job's versions.",

@@ -16,6 +16,14 @@ from rookfl.core.aggregation.kernels import EncodedDelta
 from rookfl.core.aggregation.outliers import BaseVector, find_outlier_cause, measure_update
 from rookfl.core.aggregation.planning import compute_weight
 from rookfl.core.config import JobConfig
+from rookfl.core.quality.histograms import create_histograms
+from rookfl.core.quality.scores import (
+    DeviceScores,
+    ScoreSums,
+    create_score_sums,
+    decode_score_sums,
+    encode_score_sums,
+)
 from rookfl.core.records.evaluation import MetricSums, add_metric_sums, create_metric_sums
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierEntry
@@ -36,6 +44,8 @@ class _Checkpoint(Struct, frozen=True, kw_only=True):
     aborted: list[str]
     outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
     metric_sums: MetricSums = msgspec.field(default_factory=dict)
+    histograms: MetricSums = msgspec.field(default_factory=dict)
+    score_sums: bytes = b""
     total: memoryview
 
 
@@ -52,6 +62,8 @@ class Accumulator:
         self.aborted: set[str] = set()
         self.outliers: dict[str, OutlierEntry] = {}
         self.metric_sums: MetricSums = {}
+        self.histograms: MetricSums = {}
+        self.score_sums = ScoreSums()
         self._base = base
         self._queue_size = min(max(4 * 4 * parameter_count, _MIN_QUEUE_BYTES), _MAX_QUEUE_BYTES)
         self._queued: dict[str, tuple[UpdateEntry, EncodedDelta]] = {}
@@ -131,6 +143,7 @@ class Accumulator:
             entry = structs.replace(entry, density=density, base_projection=base_projection)
         self._queued[pseudonym] = entry, delta
         add_metric_sums(self.metric_sums, metric_sums)
+        add_metric_sums(self.histograms, create_histograms(config, stratum, weight, metrics or {}))
         queued_size = sum(delta.content.size for _, delta in self._queued.values())
         is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= self._queue_size
         if is_full and not self._is_frozen:
@@ -151,6 +164,12 @@ class Accumulator:
                 self.entries[entry.pseudonym] = structs.replace(entry, checksum=checksum)
                 del self._queued[entry.pseudonym]
 
+    def add_scores(self, config: JobConfig, entry: UpdateEntry, scores: DeviceScores) -> None:
+        """Count a device's report in an evaluation round."""
+        self._check_unreported([entry.pseudonym])
+        self.score_sums.add_sums(create_score_sums(config, entry.stratum, entry.weight, scores))
+        self.entries[entry.pseudonym] = entry
+
     def add_abort(self, pseudonym: str) -> None:
         self._check_unreported([pseudonym])
         self.aborted.add(pseudonym)
@@ -168,6 +187,8 @@ class Accumulator:
             aborted=sorted(self.aborted),
             outliers=list(self.outliers.values()),
             metric_sums=self.metric_sums,
+            histograms=self.histograms,
+            score_sums=encode_score_sums(self.score_sums),
             total=self.total.data,
         )
         self._is_frozen = True
@@ -193,6 +214,8 @@ class Accumulator:
         self.entries.update(entries)
         self.aborted.update(checkpoint.aborted)
         add_metric_sums(self.metric_sums, checkpoint.metric_sums)
+        add_metric_sums(self.histograms, checkpoint.histograms)
+        self.score_sums.add_sums(decode_score_sums(checkpoint.score_sums))
 
     def _check_unreported(self, pseudonyms: Iterable[str]) -> None:
         for pseudonym in pseudonyms:

@@ -53,6 +53,7 @@ _FORMAT_2_OPTIMIZER_KINDS = ("average", "adam", "yogi", "whitened", "plugin")
 # The later settings whose defaults would change a round of format 2, with values that do not.
 _FORMAT_2_IMPLIED_SETTINGS: Fields = {
     "reject_outliers": False,
+    "regression_guard": "off",
 }
 
 # A conversion never replaces these settings, even if they equal a default.

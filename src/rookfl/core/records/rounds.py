@@ -35,6 +35,7 @@ class Phase(enum.StrEnum):
     DRAINING = "draining"
     SEALED = "sealed"
     PUBLISHED = "published"
+    EVALUATED = "evaluated"
     ABANDONED = "abandoned"
 
 
@@ -42,8 +43,9 @@ NEXT_PHASES: dict[Phase, frozenset[Phase]] = {
     Phase.SELECTING: frozenset({Phase.OPEN}),
     Phase.OPEN: frozenset({Phase.DRAINING, Phase.ABANDONED}),
     Phase.DRAINING: frozenset({Phase.SEALED, Phase.ABANDONED}),
-    Phase.SEALED: frozenset({Phase.PUBLISHED, Phase.ABANDONED}),
+    Phase.SEALED: frozenset({Phase.PUBLISHED, Phase.EVALUATED, Phase.ABANDONED}),
     Phase.PUBLISHED: frozenset(),
+    Phase.EVALUATED: frozenset(),
     Phase.ABANDONED: frozenset(),
 }
 
@@ -66,6 +68,8 @@ class Round(ExtensibleRecord, frozen=True):
     deadline: float = 0.0
     invited_count: int = 0
     shard_count: int = 0
+    # Set if the devices score models instead. Such a round produces no version.
+    evaluation_id: int | None = None
     # Release 0.3.0 records neither of these two, nor the three times that follow.
     quorum: int | None = None
     # The part of the selection that did not overlap the previous round.
@@ -78,6 +82,13 @@ class Round(ExtensibleRecord, frozen=True):
     update_count: int = 0
     abandon_reason: str | None = None
     outlier_counts: tuple[OutlierCount, ...] = ()
+
+    @property
+    def product(self) -> str:
+        """What the round produces unless it is abandoned."""
+        if self.evaluation_id:
+            return f"evaluation {self.evaluation_id}"
+        return f"version {self.base_version + 1}"
 
 
 class Progress(Struct, frozen=True):

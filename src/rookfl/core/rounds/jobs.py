@@ -7,9 +7,11 @@ from msgspec import Struct
 
 from rookfl.core.config import FORMAT_VERSION, MAX_COHORT_SIZE, JobConfig
 from rookfl.core.devices.selection import Cohort, compute_pseudonym
+from rookfl.core.quality.guard import MetricTrend
 from rookfl.core.records.identifiers import BlobId, JobState
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.outliers import OutlierCount
+from rookfl.core.records.quality import FleetEvaluation, Regression
 from rookfl.core.records.releases import History, list_pinned_versions
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.opening import get_earliest_selection_time
@@ -61,6 +63,12 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     blocked_reason: str | None = None
     # Identifies each change of `state`, so that its observers record one event for it.
     state_change_count: int = 0
+    # The next rounds run these, oldest first. Ended ones have their own keys.
+    pending_evaluations: tuple[FleetEvaluation, ...] = ()
+    evaluation_count: int = 0
+    # The state of the regression guard, and its finding.
+    metric_trends: dict[str, MetricTrend] = msgspec.field(default_factory=dict)
+    regression: Regression | None = None
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "format_version", self.config.format_version)
@@ -115,7 +123,7 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def next_round_id(self) -> int | None:
         """The round that opens next, even if its selection has not started."""
-        return self.last_round_id + 1 if self.is_running else None
+        return self.last_round_id + 1 if self.is_running or self.pending_evaluations else None
 
     def compute_pseudonym(self, job_key: bytes, round_id: int, device_id: str) -> bytes:
         """A private job's pseudonyms have the device tag that its participation limit needs."""
@@ -124,8 +132,18 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def earliest_selection_time(self) -> float:
         """The cluster time before which `round_interval_seconds` allows no next selection."""
-        previous = self.active_round or next(reversed(self.ended_rounds), None)
+        previous = None if self.pending_evaluations else self.last_training_round
         return get_earliest_selection_time(self.next_config or self.config, previous)
+
+    @property
+    def active_evaluation(self) -> FleetEvaluation | None:
+        is_evaluating = self.active_round and self.active_round.evaluation_id
+        return self.pending_evaluations[0] if is_evaluating else None
+
+    @property
+    def last_training_round(self) -> Round | None:
+        opened_rounds = filter(None, [self.active_round, *reversed(self.ended_rounds)])
+        return next((item for item in opened_rounds if item.evaluation_id is None), None)
 
     @property
     def salt_digest(self) -> str:

@@ -6,6 +6,8 @@ from collections.abc import Mapping, Sequence
 from msgspec import structs
 
 from rookfl.core.config import JobConfig
+from rookfl.core.quality.guard import advance_trends
+from rookfl.core.records.evaluation import MetricSums
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.records.rounds import Phase, Progress, Round, advance_round, get_next_cohort_size
@@ -53,7 +55,7 @@ def apply_requests(job: Job, now: float) -> Job:
         retained = apply_policy(job.retained, policy, job.protected_versions, job.latest.version)
         job = job.replace_retained(retained)
     if job.active_round is not None:
-        return job if job.is_running else update_selection(job, now)
+        return job if job.next_round_id else update_selection(job, now)
     if config := job.next_config:
         is_resized = config.cohort_size != job.config.cohort_size
         size = config.cohort_size if is_resized else min(job.cohort_size, config.invitation_limit)
@@ -106,6 +108,7 @@ def open_round(
         deadline=now + job.config.deadline_seconds,
         invited_count=invited_count,
         shard_count=len(owners),
+        evaluation_id=next((item.evaluation_id for item in job.pending_evaluations), None),
         quorum=job.config.quorum,
         selection_seconds=max(0.0, now - idle_since),
     )
@@ -135,12 +138,41 @@ def publish_round(
     return _end_round(add_version(job, record), active, round_, progress)
 
 
+def end_evaluation_round(
+    job: Job, active: Round, progress: Progress, now: float, unix_time: float
+) -> Job:
+    round_ = advance_round(active, Phase.EVALUATED, now, ended_unix_time=unix_time)
+    return _end_round(job, active, round_, progress)
+
+
+def apply_guard(job: Job, histograms: MetricSums) -> Job:
+    """Pass the metrics that a round has measured on `job.latest` to the regression guard."""
+    trends, regression = advance_trends(
+        job.config, job.metric_trends, job.latest.version, histograms
+    )
+    if regression and job.config.regression_guard == "pause":
+        job = structs.replace(job, requested_state="paused")
+    return structs.replace(job, metric_trends=trends, regression=regression)
+
+
+def reset_guard(job: Job) -> Job:
+    """The next round's metrics become the guard's reference."""
+    return structs.replace(job, metric_trends={}, regression=None)
+
+
 def abandon_round(
     job: Job, active: Round, reason: str, progress: Progress, now: float, unix_time: float
 ) -> Job:
     round_ = advance_round(
         active, Phase.ABANDONED, now, abandon_reason=reason, ended_unix_time=unix_time
     )
+    evaluations = tuple(
+        structs.replace(item, abandoned_round_count=item.abandoned_round_count + 1)
+        if item.evaluation_id == active.evaluation_id
+        else item
+        for item in job.pending_evaluations
+    )
+    job = structs.replace(job, pending_evaluations=evaluations)
     return _end_round(job, active, round_, progress)
 
 
@@ -158,7 +190,7 @@ def _end_round(job: Job, active: Round, ended: Round, progress: Progress) -> Job
         ended, update_count=progress.update_count, outlier_counts=progress.outlier_counts
     )
     # The update count of a round that a fault ended before its seal says nothing about dropout.
-    if active.phase is Phase.SEALED:
+    if active.phase is Phase.SEALED and ended.phase is not Phase.EVALUATED:
         cohort_size = get_next_cohort_size(job.config, ended.invited_count, ended.update_count)
         job = structs.replace(job, cohort_size=cohort_size)
     ended_rounds = [*job.ended_rounds, ended][-_ENDED_ROUND_COUNT:]

@@ -1,16 +1,18 @@
 """The ways in which the phones of one process produce their updates."""
 
 import asyncio
+import contextlib
 import pkgutil
 import traceback
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from numpy.typing import NDArray
 
 from rookfl.client.drift import DriftCorrection
+from rookfl.client.scoring import encode_scores
 from rookfl.client.training import (
     AssignedTraining,
     TrainingResult,
@@ -72,6 +74,21 @@ class TrainedDeltaSource(DeltaSource):
             self._executor, self._train_phone, model, assignment, phone, behavior.training_seed
         )
 
+    async def create_scores(
+        self, models: list[Tensors], assignment: Assignment, phone: Phone
+    ) -> Update | None:
+        def score_models() -> Update | None:
+            results = [self._score_model(model, assignment, phone) for model in models]
+            return encode_scores(results, assignment)
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, score_models)
+
+    def _score_model(self, model: Tensors, assignment: Assignment, phone: Phone) -> object:
+        base, _ = create_arguments(model, assignment)
+        check_model(base)
+        metrics = evaluate_model(base, self._population.generate_examples(phone))
+        return TrainingResult({}, phone.example_count, metrics=metrics)
+
     def _train_phone(
         self, model: Tensors, assignment: Assignment, phone: Phone, seed: int
     ) -> Update | None:
@@ -93,6 +110,12 @@ class TextDeltaSource(TrainedDeltaSource):
     def __init__(self, population: Population, corpus: Corpus) -> None:
         super().__init__(population)
         self._corpus = corpus
+
+    def _score_model(self, model: Tensors, assignment: Assignment, phone: Phone) -> object:
+        base, _ = create_arguments(model, assignment)
+        windows = draw_windows(self._corpus, self._population, phone)
+        metrics = find_architecture(base).compute_metrics(flatten_tensors(base), windows)
+        return TrainingResult({}, count_targets(windows), metrics=metrics)
 
     def _train_phone(
         self, model: Tensors, assignment: Assignment, phone: Phone, seed: int
@@ -135,10 +158,19 @@ class UserDeltaSource(TrainedDeltaSource):
     def _train_phone(
         self, model: Tensors, assignment: Assignment, phone: Phone, seed: int
     ) -> Update | None:
-        model_copy = {name: tensor.copy() for name, tensor in model.items()}
-        try:
-            result = self._train(*create_arguments(model_copy, assignment), phone)
+        result = self._score_model(model, assignment, phone)
+        with self._report_errors():
             return create_update(result, model, assignment, seed)
+
+    def _score_model(self, model: Tensors, assignment: Assignment, phone: Phone) -> object:
+        model_copy = {name: tensor.copy() for name, tensor in model.items()}
+        with self._report_errors():
+            return self._train(*create_arguments(model_copy, assignment), phone)
+
+    @contextlib.contextmanager
+    def _report_errors(self) -> Iterator[None]:
+        try:
+            yield
         except Exception as error:
             message = f"{self._function_name} failed:\n{traceback.format_exc().rstrip()}"
             raise TrainingFunctionError(message) from error

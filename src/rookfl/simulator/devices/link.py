@@ -58,7 +58,6 @@ class Link:
         drop_out: Callable[[], Awaitable[NoReturn]],
     ) -> None:
         self._transport = transport
-        self._model = assignment.download
         self._shared_model = shared_model
         self._behavior = behavior
         self._counters = counters
@@ -68,6 +67,9 @@ class Link:
         emulated_size = scenario.emulated_model_size or assignment.model.size
         self._speed_factor = scenario.time_scale * assignment.model.size / emulated_size
         self._downloaded_bytes = 0
+
+    def start_download(self, shared_model: SharedModel) -> None:
+        self._shared_model, self._downloaded_bytes = shared_model, 0
 
     @asynccontextmanager
     async def send_request(self, request: Request) -> AsyncIterator[Response]:
@@ -80,7 +82,10 @@ class Link:
                 self._clear_fault(loses_reply=False)
                 self._counters.lost_reply_count += 1
                 raise TransportError("the scenario dropped the reply to the upload")
-            if request.url.endswith(self._model.digest) and response.status in _SUCCESS_STATUSES:
+            if (
+                request.url.endswith(self._shared_model.digest)
+                and response.status in _SUCCESS_STATUSES
+            ):
                 response = dataclasses.replace(
                     response, chunks=self._iterate_download(response.chunks)
                 )
@@ -96,7 +101,9 @@ class Link:
     async def _iterate_download(self, source: AsyncIterable[bytes]) -> AsyncIterator[bytes]:
         pacer = Pacer(self._behavior.download_bytes_per_second * self._speed_factor)
         fraction = self._behavior.get_dropout_fraction(DropoutPhase.DOWNLOAD)
-        byte_limit = self._model.size if fraction is None else int(fraction * self._model.size)
+        byte_limit = (
+            self._shared_model.size if fraction is None else int(fraction * self._shared_model.size)
+        )
         async for content in source:
             offset = self._downloaded_bytes
             view = memoryview(content)[: max(0, byte_limit - offset)]

@@ -10,10 +10,10 @@ from typing import NoReturn
 from rookfl.auth.tokens import issue_device_token
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.transport import Transport
-from rookfl.protocol.device import Assignment
+from rookfl.protocol.device import Assignment, ModelVersion
 from rookfl.protocol.errors import ProtocolError, RefusalError, RetryableError
 from rookfl.simulator.counters import Counters
-from rookfl.simulator.devices.delta_sources import create_delta_source
+from rookfl.simulator.devices.delta_sources import TrainedDeltaSource, create_delta_source
 from rookfl.simulator.devices.link import Link
 from rookfl.simulator.devices.shared_model import SharedModel
 from rookfl.simulator.population import Behavior, DropoutPhase, Phone, Population
@@ -62,8 +62,9 @@ class ParticipationRunner:
         self._scenario = population.scenario
         self._counters = counters
         self._delta_source = create_delta_source(population)
+        self.can_evaluate = isinstance(self._delta_source, TrainedDeltaSource)
         # By job ID, because phones may be routed to several jobs.
-        self._shared_models: dict[str, SharedModel] = {}
+        self._shared_models: dict[str, list[SharedModel]] = {}
 
     async def complete_assignment(
         self, phone: Phone, assignment: Assignment, on_silence: Callable[[], None]
@@ -81,23 +82,28 @@ class ParticipationRunner:
                 await asyncio.sleep(config.silent_seconds / self._scenario.time_scale)
             raise DropoutError
 
-        shared_model = self._shared_models.get(assignment.job_id)
-        if shared_model is None or shared_model.digest != assignment.download.digest:
-            shared_model = self._shared_models[assignment.job_id] = SharedModel(assignment.download)
+        files = assignment.evaluated_models or (assignment.download,)
+        shared_models = self._shared_models.get(assignment.job_id, [])
+        if [model.digest for model in shared_models] != [file.digest for file in files]:
+            shared_models = self._shared_models[assignment.job_id] = list(map(SharedModel, files))
         link = Link(
             self._transport,
             self._scenario,
             assignment,
-            shared_model,
+            shared_models[0],
             behavior,
             self._counters,
             drop_out,
         )
         client = self._target.create_client(phone, link)
         try:
-            model = await self._download_model(client, assignment, shared_model)
-            if model is None:
-                return
+            models = []
+            for file, shared_model in zip(files, shared_models, strict=True):
+                link.start_download(shared_model)
+                model = await self._download_model(client, assignment, file, shared_model)
+                if model is None:
+                    return
+                models.append(model)
             trained_count = self._delta_source.count_examples(assignment, phone)
             training_seconds = trained_count / phone.examples_per_second
             fraction = behavior.get_dropout_fraction(DropoutPhase.TRAINING)
@@ -106,7 +112,7 @@ class ParticipationRunner:
             await asyncio.sleep(training_seconds / self._scenario.time_scale)
             if fraction is not None:
                 await drop_out()
-            await self._upload_delta(client, model, assignment, phone, behavior)
+            await self._upload_delta(client, models, assignment, phone, behavior)
         except DropoutError:
             pass
         except RefusalError as error:
@@ -115,10 +121,14 @@ class ParticipationRunner:
             self._counters.unknown_outcome_count += 1
 
     async def _download_model(
-        self, client: AsyncDeviceClient, assignment: Assignment, shared_model: SharedModel
+        self,
+        client: AsyncDeviceClient,
+        assignment: Assignment,
+        file: ModelVersion,
+        shared_model: SharedModel,
     ) -> Tensors | None:
         try:
-            content = await client.download_model(assignment.download, assignment.remaining_seconds)
+            content = await client.download_model(file, assignment.remaining_seconds)
         except ProtocolError:
             self._counters.failed_download_count += 1
             return None
@@ -127,12 +137,16 @@ class ParticipationRunner:
     async def _upload_delta(
         self,
         client: AsyncDeviceClient,
-        model: Tensors,
+        models: list[Tensors],
         assignment: Assignment,
         phone: Phone,
         behavior: Behavior,
     ) -> None:
-        update = await self._delta_source.create_update(model, assignment, phone, behavior)
+        if assignment.evaluated_models:
+            assert isinstance(self._delta_source, TrainedDeltaSource)
+            update = await self._delta_source.create_scores(models, assignment, phone)
+        else:
+            update = await self._delta_source.create_update(models[0], assignment, phone, behavior)
         if update is None:
             self._counters.declined_count += 1
             await client.abort_update(assignment)

@@ -127,7 +127,7 @@ class Scheduler:
             reply: CheckInReply = Pending()
             while isinstance(reply, Pending):
                 self.counters.check_in_count += 1
-                reply = await client.check_in()
+                reply = await client.check_in(can_evaluate=self._runner.can_evaluate)
         except RetryableError as error:
             self.counters.failed_check_in_count += 1
             delay = self._random.uniform(0, _MAX_FAILURE_DELAY_SECONDS)

@@ -13,6 +13,7 @@ class SharedModel:
 
     def __init__(self, version: ModelVersion) -> None:
         self.digest = version.digest
+        self.size = version.size
         self._buffer = bytearray(version.size)
         self._filled_bytes = 0
         self._tensors: Tensors | None = None

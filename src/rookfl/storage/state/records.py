@@ -38,6 +38,7 @@ _MAX_VALUE_SIZES = {
     "versions/": 2 * 1024,
     "outbox/": 4 * 1024,
     "invitations/": MAX_TRANSACTION_SIZE,
+    "receipts/": MAX_TRANSACTION_SIZE,
     "": 128 * 1024,
 }
 

@@ -1,0 +1,43 @@
+"""A device's part in an evaluation round: its training function measures each model."""
+
+import logging
+from collections.abc import Sequence
+
+import msgspec
+
+from rookfl.client.training import (
+    TrainingFunction,
+    TrainingResult,
+    Update,
+    call_training_function,
+    check_result,
+    select_metrics,
+)
+from rookfl.protocol.device import Assignment, Scores
+
+_logger = logging.getLogger(__name__)
+
+
+async def compute_scores(
+    train: TrainingFunction, model_contents: Sequence[bytes], assignment: Assignment
+) -> Update | None:
+    """Return None if `train` declines. A model on which it raises an exception has no metrics."""
+    results = []
+    for content in model_contents:
+        try:
+            results.append(await call_training_function(train, content, assignment))
+        except Exception:
+            # The operator must learn of a model that does not load, and training must go on.
+            _logger.exception("job %s: cannot evaluate a model", assignment.job_id)
+            results.append(TrainingResult({}, 1))
+    return encode_scores(results, assignment)
+
+
+def encode_scores(returned: Sequence[object], assignment: Assignment) -> Update | None:
+    """Return the upload for what a training function returned for each evaluated model."""
+    results = [result for result in map(check_result, returned) if result]
+    if len(results) < len(returned):
+        return None
+    scores = Scores([{**select_metrics(result.metrics, assignment)} for result in results])
+    example_count = max(int(result.example_count) for result in results)
+    return Update(msgspec.json.encode(scores), example_count)

@@ -1,0 +1,1 @@
+"""Evaluations: the queue of a job, and the operator API."""

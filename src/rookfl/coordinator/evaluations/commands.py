@@ -1,0 +1,83 @@
+"""The operator commands that start and cancel evaluations."""
+
+import asyncio
+
+from rookfl.coordinator.api.commands import JobCommands
+from rookfl.coordinator.evaluations.queue import add_evaluation, remove_evaluation
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation, describe_version
+from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
+from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation
+from rookfl.storage.state.view import ClusterView
+from rookfl.tensors import decode_tensors
+from rookfl.tensors.control_variates import is_control
+
+
+class EvaluationCommands:
+    """Each method returns once its change is committed. `key` is the idempotency key."""
+
+    def __init__(
+        self, view: ClusterView, replicator: BlobReplicator, commands: JobCommands
+    ) -> None:
+        self._view = view
+        self._replicator = replicator
+        self._commands = commands
+
+    async def start_evaluation(
+        self, job_id: str, key: str, request: EvaluationRequest
+    ) -> FleetEvaluation:
+        job = await self._view.read_job(job_id)
+        candidate = await self._resolve_model(job, request.candidate)
+        baseline = await self._resolve_model(job, request.baseline) if request.baseline else None
+
+        def change(job: Job) -> Job:
+            return add_evaluation(job, candidate, baseline, self._view.get_unix_time(), key)
+
+        description = f"evaluating {candidate}" + (f" against {baseline}" if baseline else "")
+        await self._commands.commit_change(job_id, key, description, change)
+        job = await self._view.get_job(job_id)
+        for evaluation_id in reversed(get_retained_ids(job)):
+            evaluation = await read_evaluation(self._view.store, job, evaluation_id)
+            if evaluation.idempotency_key == key:
+                return evaluation
+        raise RefusalError(ErrorCode.INVALID_REQUEST, "another command had this idempotency key")
+
+    async def cancel_evaluation(self, job_id: str, key: str, evaluation_id: int) -> None:
+        def change(job: Job) -> Job:
+            changed = remove_evaluation(job, evaluation_id)
+            if changed == job:
+                message = f"job {job_id!r} has no pending evaluation {evaluation_id}"
+                raise RefusalError(ErrorCode.NOT_FOUND, message)
+            if job.active_round and job.active_round.evaluation_id == evaluation_id:
+                reason = "an operator cancelled the evaluation"
+                return self._commands.abandon_active_round(changed, reason)
+            return changed
+
+        description = f"cancelled evaluation {evaluation_id}"
+        await self._commands.commit_change(job_id, key, description, change)
+
+    async def _resolve_model(self, job: Job, reference: VersionReference) -> EvaluatedModel:
+        source = await self._view.get_job(reference.job_id or job.job_id)
+        record = await self._replicator.versions.read_version(source, reference.version)
+        model = describe_version(source.job_id, record)
+        if record.is_lost or not source.retained.has_model(record.version):
+            raise RefusalError(ErrorCode.NOT_FOUND, f"the model of {model} is pruned or lost")
+        if source.job_id != job.job_id:
+            # Shapes may differ, as those of two vocabularies do.
+            names = await self._read_tensor_names(source, record)
+            expected_names = await self._read_tensor_names(job, job.latest)
+            if names != expected_names:
+                raise RefusalError(
+                    ErrorCode.INVALID_MODEL,
+                    f"the devices of job {job.job_id!r} cannot load {model}: only one of the two "
+                    f"has the tensor {min(names ^ expected_names)!r}",
+                )
+        return model
+
+    async def _read_tensor_names(self, job: Job, record: VersionRecord) -> set[str]:
+        blob_id = job.create_blob_id(record.version, record.model_digest)
+        model = await asyncio.to_thread(decode_tensors, await self._replicator.read_blob(blob_id))
+        return {name for name in model if not is_control(name)}

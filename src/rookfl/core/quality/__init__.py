@@ -1,0 +1,1 @@
+"""Model quality as devices measure it: evaluation rounds and the regression guard."""

@@ -1,0 +1,98 @@
+"""The records of evaluations and of the regression guard (docs/experiments.md)."""
+
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.system.serialization.unknown_fields import ExtensibleRecord
+
+EvaluationState = Literal["pending", "completed", "failed", "cancelled"]
+
+
+class EvaluatedModel(Struct, frozen=True):
+    job_id: str
+    version: int
+    model_digest: str
+    model_size: int
+
+    def __str__(self) -> str:
+        return f"{self.job_id}:{self.version}"
+
+
+class Estimate(Struct, frozen=True):
+    """A weighted mean over devices. `low` and `high` bound its 95% confidence interval."""
+
+    mean: float
+    low: float
+    high: float
+    standard_error: float
+
+    def __str__(self) -> str:
+        return f"{self.mean:.4g} [{self.low:.4g}, {self.high:.4g}]"
+
+
+class GroupScores(Struct, frozen=True):
+    device_count: int
+    candidate: Estimate
+    baseline: Estimate | None = None
+    # The candidate's value minus the baseline's, on each device.
+    difference: Estimate | None = None
+
+
+class MetricScores(Struct, frozen=True):
+    """A device counts only if it has a valid value for every model."""
+
+    # None if fewer than `min_metric_group_size` devices count.
+    overall: GroupScores | None
+    locales: dict[str, GroupScores]
+    # The devices whose value is missing, not finite, or outside the metric's range.
+    candidate_invalid_count: int = 0
+    baseline_invalid_count: int = 0
+
+
+class FleetEvaluation(ExtensibleRecord, frozen=True):
+    evaluation_id: int
+    candidate: EvaluatedModel
+    baseline: EvaluatedModel | None = None
+    state: EvaluationState = "pending"
+    requested_unix_time: float | None = None
+    idempotency_key: str | None = None
+    abandoned_round_count: int = 0
+    # The fields below are set when the evaluation ends.
+    ended_unix_time: float | None = None
+    failure_reason: str | None = None
+    round_id: int | None = None
+    device_count: int = 0
+    metrics: dict[str, MetricScores] = msgspec.field(default_factory=dict)
+
+    @property
+    def models(self) -> list[EvaluatedModel]:
+        return [self.candidate, self.baseline] if self.baseline else [self.candidate]
+
+
+class Regression(Struct, frozen=True):
+    """The values are means over all devices except the worst quarter."""
+
+    metric: str
+    last_good_version: int
+    last_good_value: float
+    version: int
+    value: float
+
+    @property
+    def summary(self) -> str:
+        """Has no values, which only the operators of a private job may read."""
+        return f"{self.metric} has regressed; the last good version is {self.last_good_version}"
+
+    def __str__(self) -> str:
+        return (
+            f"{self.metric} went from {self.last_good_value:.4g} at version "
+            f"{self.last_good_version}, the last good one, to {self.value:.4g} at version "
+            f"{self.version}"
+        )
+
+
+def describe_version(job_id: str, record: VersionRecord) -> EvaluatedModel:
+    return EvaluatedModel(job_id, record.version, record.model_digest, record.model_size)

@@ -1,0 +1,82 @@
+"""The decisions of the regression guard."""
+
+import math
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from rookfl.core.config import JobConfig
+from rookfl.core.quality.guard import advance_trends
+from rookfl.core.quality.histograms import create_histograms
+from rookfl.core.records.evaluation import add_metric_sums
+from rookfl.core.settings.privacy import PrivacyConfig
+
+CONFIG = JobConfig()
+
+
+def find_regression(rounds, config=CONFIG, metric="loss"):
+    """Each round is a list of (locale, value)."""
+    trends = {}
+    for version, reports in enumerate(rounds):
+        histograms = {}
+        for locale, value in reports:
+            add_metric_sums(
+                histograms, create_histograms(config, f"{locale}/0", 1, {metric: value})
+            )
+        trends, regression = advance_trends(config, trends, version, histograms)
+        if regression:
+            return regression
+    return None
+
+
+def create_rounds(values):
+    return [[("en", value)] * 100 for value in values]
+
+
+@pytest.mark.parametrize("bad_loss", [1.5, 1e6, math.nan, math.inf])
+def test_third_worse_round_names_the_last_good_version(bad_loss):
+    regression = find_regression(create_rounds([1, 1, bad_loss, bad_loss, 1, *[bad_loss] * 5]))
+    assert (regression.last_good_version, regression.version) == (4, 7)
+
+
+def test_slow_decline_is_measured_from_the_best_level():
+    regression = find_regression(create_rounds([1.01**index for index in range(100)]))
+    assert regression.last_good_value < 1.1
+    assert 2 < regression.value < 2.3
+
+
+def test_goals_give_the_direction():
+    rounds = create_rounds([0.3, 0.1, 0.1, 0.1])
+    assert find_regression(rounds) is None
+    assert find_regression(rounds, metric="accuracy")
+    assert not find_regression(rounds, JobConfig(regression_guard="off"), "accuracy")
+    assert not find_regression(rounds, JobConfig(metric_goals={"accuracy": "none"}), "accuracy")
+    config = JobConfig(metrics={"recall": (0, 1)}, metric_goals={"recall": "max"})
+    assert find_regression(rounds, config, "recall").metric == "recall"
+    with pytest.raises(ValueError, match="metrics has no 'recall'"):
+        JobConfig(metric_goals={"recall": "max"})
+
+
+def test_shift_between_locales_is_no_regression():
+    counts = [95] * 5 + [5] * 5 + [100] * 5 + [0] * 5
+    assert not find_regression([[("en", 1)] * n + [("hi", 9)] * (100 - n) for n in counts])
+
+
+def test_daily_cycle_within_a_locale_is_no_regression():
+    assert not find_regression(create_rounds(2 + 0.5 * np.sin(np.arange(150) * 2 * np.pi / 48)))
+
+
+@given(st.lists(st.floats(), max_size=10))
+def test_a_tenth_of_false_reports_is_no_regression(false_values):
+    [honest] = create_rounds([0.004])
+    mixed = honest + [("en", value) for value in false_values]
+    assert not find_regression([honest] * 2 + [mixed] * 4 + [honest] * 4)
+
+
+def test_private_job_is_not_paused_by_default():
+    assert (
+        JobConfig(privacy=PrivacyConfig(epsilon=8, delta=1e-8, round_count=10)).regression_guard
+        == "alert"
+    )
