@@ -180,6 +180,16 @@ async def test_stratum_metrics_integers_and_frozen_tensors(create_job, run_devic
     assert (entry.stratum, upload.request.headers["Rookfl-Example-Count"]) == ("he-il/2/low", "10")
 
 
+async def test_device_follows_pace_steering_and_leaves_controls_unchanged(create_job, start_device):
+    settings = {"max_version": 2, "check_in_period_seconds": 3, "control_variates": True}
+    job = await create_job(1, 1, {"w": [5, -3]}, **settings)
+    async with start_device(job) as process:
+        *events, last_event = await read_events(process)
+    assert list_names(events).count("accepted") == 2
+    assert (last_event["event"], last_event.get("delay_millis")) == ("job_finished", None)
+    assert await job.wait_for_values(2) == {"w": [2, 0], "rookfl.control/w": [0, 0]}
+
+
 async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job, run_device):
     job = await create_job(1, 1)
     await publish_versions(job, 2)
@@ -197,7 +207,6 @@ async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job
 
 
 async def test_round_fits_in_a_heap_of_four_times_the_model(create_job, run_device):
-    # One tensor is the worst case, because the delta needs a second copy of the largest one.
     job = await create_job(1, 1, {"w": np.zeros(2**21)}, max_version=2, clip_norm=1000)
     assert list_names(await run_device(job)) == ["training", "accepted"] * 2 + ["job_finished"]
     np.testing.assert_allclose((await job.wait_for_values(2))["w"], 0.75, atol=1e-6)

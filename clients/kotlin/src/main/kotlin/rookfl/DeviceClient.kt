@@ -127,6 +127,7 @@ constructor(
                 .put("locale", options.locale)
                 .put("link_class", options.linkClass)
                 .put("attributes", JSONObject(options.attributes))
+                .put("app_version", options.appVersion)
                 .put("highest_version", state.highestVersion)
                 .put("completed_round_id", state.completedRoundId)
                 .put("encodings", JSONArray(Encoding.entries.map { it.wireName }))

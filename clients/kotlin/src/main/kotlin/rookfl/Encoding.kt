@@ -25,9 +25,9 @@ internal enum class Encoding(private val bitCount: Int) {
     val wireName = name.lowercase()
     val rowSize = SCALE_SIZE + codeByteCount
 
-    fun decodeRow(row: ByteBuffer, values: FloatArray, start: Int, count: Int) {
+    fun decodeRow(row: ByteBuffer, block: FloatArray) {
         val scale = row.getFloat(0)
-        for (index in 0 until count) values[start + index] = decodeRatio(row, index) * scale
+        for (index in block.indices) block[index] = decodeRatio(row, index) * scale
     }
 
     /** Encodes the first [count] values of [block]. Integer codes are rounded stochastically. */

@@ -16,6 +16,12 @@ internal const val CONTROL_PREFIX = "rookfl.control/"
 internal fun allocateBuffer(size: Int): ByteBuffer =
     ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN)
 
+internal inline fun forEachBlock(valueCount: Int, action: (start: Int, count: Int) -> Unit) {
+    for (start in 0 until valueCount step BLOCK_SIZE) {
+        action(start, min(BLOCK_SIZE, valueCount - start))
+    }
+}
+
 internal fun JSONObject.listKeys(): List<String> = keys().asSequence().map { "$it" }.toList()
 
 internal fun JSONObject.getStringSet(key: String): Set<String> {
@@ -23,7 +29,7 @@ internal fun JSONObject.getStringSet(key: String): Set<String> {
     return List(array.length(), array::getString).toSet()
 }
 
-/** A plain or quantized safetensors file, whose digest is verified. Reads one tensor at a time. */
+/** A plain or quantized safetensors file, whose digest is verified. */
 internal class ModelFile(private val file: File) {
     private val headerSize = allocateBuffer(8).put(readBytes(0, 8)).getLong(0).toInt()
     private val header = JSONObject(String(readBytes(8, headerSize)))
@@ -43,29 +49,42 @@ internal class ModelFile(private val file: File) {
     fun readModel(): Map<String, Tensor> =
         shapes.keys.filterNot { it.startsWith(CONTROL_PREFIX) }.associateWith(::readTensor)
 
-    fun readTensor(name: String): Tensor {
-        val entry = header.getJSONObject(name)
-        val offsets = entry.getJSONArray("data_offsets")
-        val offset = 8 + headerSize + offsets.getLong(0)
-        val shape = shapes.getValue(name)
-        val dtype = entry.getString("dtype")
+    fun getDtype(name: String): String =
+        if (quantizedShapes.has(name)) "F32" else header.getJSONObject(name).getString("dtype")
+
+    fun readIntegers(name: String): IntegerTensor {
+        val (start, end) = getOffsets(name)
+        val bytes = readBytes(start, (end - start).toInt())
+        return IntegerTensor(getDtype(name), shapes.getValue(name), bytes)
+    }
+
+    /** Decodes the float32 tensor [name] into one reused block. */
+    fun readBlocks(name: String, consumeBlock: (FloatArray, start: Int, count: Int) -> Unit) {
         val encodingName = quantization?.takeIf { quantizedShapes.has(name) }?.getString("encoding")
         val encoding = encodingName?.let { Encoding.valueOf(it.uppercase()) }
-        if (encoding == null && dtype != "F32") {
-            val size = (offsets.getLong(1) - offsets.getLong(0)).toInt()
-            return IntegerTensor(dtype, shape, readBytes(offset, size))
-        }
-        val values = FloatArray(countValues(shape))
+        val block = FloatArray(BLOCK_SIZE)
         val row = allocateBuffer(4 * BLOCK_SIZE)
-        openStream(offset).use { stream ->
-            for (start in values.indices step BLOCK_SIZE) {
-                val count = min(BLOCK_SIZE, values.size - start)
+        openStream(getOffsets(name).first()).use { stream ->
+            forEachBlock(countValues(shapes.getValue(name))) { start, count ->
                 stream.readFully(row.array(), 0, encoding?.rowSize ?: (4 * count))
-                if (encoding == null) row.asFloatBuffer().get(values, start, count)
-                else encoding.decodeRow(row, values, start, count)
+                if (encoding == null) row.asFloatBuffer().get(block)
+                else encoding.decodeRow(row, block)
+                consumeBlock(block, start, count)
             }
         }
+    }
+
+    private fun readTensor(name: String): Tensor {
+        if (getDtype(name) != "F32") return readIntegers(name)
+        val shape = shapes.getValue(name)
+        val values = FloatArray(countValues(shape))
+        readBlocks(name) { block, start, count -> block.copyInto(values, start, 0, count) }
         return FloatTensor(shape, values)
+    }
+
+    private fun getOffsets(name: String): List<Long> {
+        val offsets = header.getJSONObject(name).getJSONArray("data_offsets")
+        return List(2) { 8 + headerSize + offsets.getLong(it) }
     }
 
     private fun openStream(offset: Long) =

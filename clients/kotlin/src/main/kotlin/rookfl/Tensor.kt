@@ -4,19 +4,19 @@ import java.nio.ByteBuffer
 import java.nio.ByteOrder
 
 /** Values are in row-major order. */
-sealed class Tensor(val shape: List<Int>) {
+sealed class Tensor(val dtype: String, val shape: List<Int>) {
     val size: Int = countValues(shape)
 }
 
-class FloatTensor(shape: List<Int>, val values: FloatArray) : Tensor(shape) {
+class FloatTensor(shape: List<Int>, val values: FloatArray) : Tensor("F32", shape) {
     init {
         require(values.size == size) { "values has size ${values.size}; shape $shape needs $size" }
     }
 }
 
 /** A tensor of dtype `I8` to `I64`, `U8` to `U64` or `BOOL`. A `U64` is the bits of a `Long`. */
-class IntegerTensor internal constructor(val dtype: String, shape: List<Int>, bytes: ByteArray) :
-    Tensor(shape) {
+class IntegerTensor internal constructor(dtype: String, shape: List<Int>, bytes: ByteArray) :
+    Tensor(dtype, shape) {
     private val buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN)
     private val bitCount = if (dtype == "BOOL") 8 else dtype.drop(1).toInt()
     private val mask = if (dtype.startsWith("I")) -1L else -1L ushr (64 - bitCount)

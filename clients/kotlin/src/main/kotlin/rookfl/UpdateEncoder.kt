@@ -2,12 +2,11 @@ package rookfl
 
 import java.io.OutputStream
 import java.security.SecureRandom
-import kotlin.math.min
 import kotlin.random.Random
 import org.json.JSONArray
 import org.json.JSONObject
 
-/** Streams the delta from [base] as an upload body, with one tensor of [base] in memory. */
+/** Streams the delta from [base] as an upload body, without a second model in memory. */
 internal class UpdateEncoder(
     private val base: ModelFile,
     private val encoding: Encoding?,
@@ -53,35 +52,43 @@ internal class UpdateEncoder(
         require(unknownNames.isEmpty()) { "the training result has unknown tensors $unknownNames" }
         output.write(allocateBuffer(8).putLong(header.size.toLong()).array())
         output.write(header)
-        for ((name, shape) in shapes) {
-            val baseTensor = base.readTensor(name)
-            val tensor = if (name.startsWith(CONTROL_PREFIX)) baseTensor else trained[name]
-            requireNotNull(tensor) { "the training result lacks tensor \"$name\"" }
-            require(tensor.shape == shape && tensor.javaClass == baseTensor.javaClass) {
-                "tensor \"$name\" is a ${tensor.javaClass.simpleName} of shape ${tensor.shape}; " +
-                    "expected a ${baseTensor.javaClass.simpleName} of shape $shape"
+        val row = allocateBuffer(4 * BLOCK_SIZE)
+        for (name in shapes.keys) {
+            val encoding = getEncoding(name)
+            computeDelta(name, trained[name]) { block, count ->
+                if (encoding == null) row.asFloatBuffer().put(block)
+                else encoding.encodeRow(block, count, row, random)
+                output.write(row.array(), 0, encoding?.rowSize ?: (4 * count))
             }
-            writeDelta(tensor, baseTensor, getEncoding(name), output)
         }
     }
 
     private fun getEncoding(name: String) = encoding.takeIf { name in quantizedShapes }
 
-    private fun writeDelta(tensor: Tensor, base: Tensor, encoding: Encoding?, output: OutputStream) {
-        val block = FloatArray(BLOCK_SIZE)
-        val row = allocateBuffer(4 * BLOCK_SIZE)
-        for (start in 0 until tensor.size step BLOCK_SIZE) {
-            val count = min(BLOCK_SIZE, tensor.size - start)
-            for (index in start until start + count) {
-                block[index - start] =
-                    when (tensor) {
-                        is FloatTensor -> tensor.values[index] - (base as FloatTensor).values[index]
-                        is IntegerTensor -> tensor.subtractValue(base as IntegerTensor, index)
-                    }
+    private fun computeDelta(name: String, tensor: Tensor?, writeBlock: (FloatArray, Int) -> Unit) {
+        val shape = shapes.getValue(name)
+        val delta = FloatArray(BLOCK_SIZE)
+        if (name.startsWith(CONTROL_PREFIX)) {
+            return forEachBlock(countValues(shape)) { _, count -> writeBlock(delta, count) }
+        }
+        requireNotNull(tensor) { "the training result lacks tensor \"$name\"" }
+        require(tensor.shape == shape && tensor.dtype == base.getDtype(name)) {
+            "tensor \"$name\" of the training result is ${tensor.dtype} ${tensor.shape}; " +
+                "expected ${base.getDtype(name)} $shape"
+        }
+        when (tensor) {
+            is FloatTensor ->
+                base.readBlocks(name) { block, start, count ->
+                    repeat(count) { delta[it] = tensor.values[start + it] - block[it] }
+                    writeBlock(delta, count)
+                }
+            is IntegerTensor -> {
+                val baseTensor = base.readIntegers(name)
+                forEachBlock(tensor.size) { start, count ->
+                    repeat(count) { delta[it] = tensor.subtractValue(baseTensor, start + it) }
+                    writeBlock(delta, count)
+                }
             }
-            if (encoding == null) row.asFloatBuffer().put(block)
-            else encoding.encodeRow(block, count, row, random)
-            output.write(row.array(), 0, encoding?.rowSize ?: (4 * count))
         }
     }
 }

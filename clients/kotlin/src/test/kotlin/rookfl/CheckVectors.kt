@@ -21,7 +21,7 @@ fun main(arguments: Array<String>) {
         encoding.encodeRow(values, values.size, row, Random(0))
         check(formatHex(row.array()) == vector.getString("row")) { "$name: the row differs" }
         val decoded = FloatArray(values.size)
-        encoding.decodeRow(row, decoded, 0, decoded.size)
+        encoding.decodeRow(row, decoded)
         check(decoded.contentEquals(vector.getFloats("decoded"))) { "$name: the values differ" }
         println(name)
     }
