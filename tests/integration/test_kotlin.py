@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from rookfl.client import issue_device_token
+from rookfl.core.config import TargetingConfig
 from rookfl.tensors import encode_tensors
 from testkit.conformance import MODEL, check_values
 from testkit.device_process import read_events, start_device_process
@@ -15,6 +16,7 @@ from testkit.fault_proxy import FaultProxy
 from testkit.waiting import wait_until
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_retention import run_command
+from tests.integration.test_targeting import refresh_aggregators
 from tests.programs import build_kotlin_client
 
 CONTENT = encode_tensors(MODEL)
@@ -188,6 +190,20 @@ async def test_device_follows_pace_steering_and_leaves_controls_unchanged(create
     assert list_names(events).count("accepted") == 2
     assert (last_event["event"], last_event.get("delay_millis")) == ("job_finished", None)
     assert await job.wait_for_values(2) == {"w": [2, 0], "rookfl.control/w": [0, 0]}
+
+
+async def test_device_is_routed_by_app_version(create_job, run_device):
+    entry = await create_job(1, 1)
+    targeting = TargetingConfig(entry_job=entry.job_id, app_versions=("1.0",))
+    job = await create_job(1, 1, {"w": [5]}, targeting=targeting, max_version=2)
+    await entry.operator.stop_job(entry.job_id)
+    await refresh_aggregators(entry)
+    async with FaultProxy(job.cluster) as proxy:
+        assert list_names(await run_device(entry, proxy))[-1] == "job_finished"
+    assert await job.wait_for_values(2) == {"w": [2]}
+    check_in = json.loads(proxy.list_exchanges("check_in")[-1].body)
+    assert check_in["routed_round_ids"] == {job.job_id: 2}
+    assert check_in["highest_version"] == check_in["completed_round_id"] == 0
 
 
 async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job, run_device):

@@ -14,6 +14,8 @@ fun interface Trainer {
 }
 
 class TrainingTask(
+    /** The client's job, or one to which the server routed the device. */
+    val jobId: String,
     val model: Map<String, Tensor>,
     /** The job's `training` table. */
     val settings: JSONObject,

@@ -25,7 +25,7 @@ class DeviceClient
 @JvmOverloads
 constructor(
     entryUrls: List<String>,
-    jobId: String,
+    private val jobId: String,
     tokenProvider: TokenProvider,
     storageDirectory: File,
     private val options: DeviceOptions = DeviceOptions(),
@@ -118,7 +118,7 @@ constructor(
                 return RoundResult(Outcome.WAITING, null, error = error)
             }
         }
-        return Round(this, options.appVersion).completeAssignment(trainer, isResumed)
+        return Round(this, jobId, options.appVersion).completeAssignment(trainer, isResumed)
     }
 
     private fun Session.sendCheckIn(): JSONObject {
@@ -130,13 +130,19 @@ constructor(
                 .put("app_version", options.appVersion)
                 .put("highest_version", state.highestVersion)
                 .put("completed_round_id", state.completedRoundId)
+                .put("routed_round_ids", state.routedRoundIds ?: JSONObject())
                 .put("encodings", JSONArray(Encoding.entries.map { it.wireName }))
         val body = RequestBody.create(MediaType.get("application/json"), "$message")
         // One dead aggregator explains the first timeout. A second one suggests an overload.
         val maxTimeoutCount = if (state.checkInBackoffMillis == 0L) 2 else 1
         return retryRequest("$jobPath/check-in", REQUEST_TIMEOUT_MILLIS, maxTimeoutCount) { request ->
             val reply = fetchJson(request.post(body))
-            reply.optJSONObject("model")?.let { checkMinimum(it, "version", state.highestVersion) }
+            // The versions of a job to which the device is routed have their own numbers.
+            if (reply.opt("job_id") == jobId) {
+                val model = reply.getJSONObject("model")
+                checkMinimum(model, "version", state.highestVersion)
+                state.highestVersion = model.getLong("version")
+            }
             reply
         }
     }
@@ -169,7 +175,6 @@ private fun recordCheckIn(state: DeviceState, reply: JSONObject) {
     if (reply.getString("status") == "assigned") {
         state.assignment = reply
         state.deadline = computeDeadline(reply)
-        state.highestVersion = reply.getJSONObject("model").getLong("version")
         state.roundCount++
     }
     state.saveFields()

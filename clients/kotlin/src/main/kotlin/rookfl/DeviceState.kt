@@ -33,6 +33,7 @@ internal class DeviceState(val directory: File, private val options: DeviceOptio
     var highestVersion by LongField("highest_version")
     var highestRelease by LongField("highest_release")
     var completedRoundId by LongField("completed_round_id")
+    var routedRoundIds by ObjectField("routed_round_ids")
     var checkInTime by LongField("check_in_time")
     var checkInBackoffMillis by LongField("check_in_backoff_millis")
     /** The size of the last round's download and upload. */

@@ -16,9 +16,15 @@ internal fun computeDeadline(reply: JSONObject): Long =
     System.currentTimeMillis() + (1000 * reply.getDouble("remaining_seconds")).toLong()
 
 /** Takes the stored assignment to its outcome, from whichever step was last persisted. */
-internal class Round(private val session: Session, private val appVersion: String) {
+internal class Round(
+    private val session: Session,
+    private val entryJobId: String,
+    private val appVersion: String,
+) {
     private val state = session.state
+    private val cancellation = session.cancellation
     private val assignment = checkNotNull(state.assignment)
+    private val jobId = assignment.getString("job_id")
     private val updateId: String?
         get() = state.updateHeaders?.getString(UPDATE_ID_HEADER)
 
@@ -35,7 +41,7 @@ internal class Round(private val session: Session, private val appVersion: Strin
                 if (error.code == UNAUTHENTICATED) throw error
                 return finishRound(if (error.status == 409) null else abortAssignment(), error)
             } catch (error: Exception) {
-                session.cancellation.throwIfCancelled()
+                cancellation.throwIfCancelled()
                 finishRound(abortAssignment(), null)
                 throw error
             }
@@ -71,8 +77,8 @@ internal class Round(private val session: Session, private val appVersion: Strin
         state.checkByteLimit(encoder.bodySize)
         state.saveByteCount()
         val settings = assignment.optJSONObject("training") ?: JSONObject()
-        val task = TrainingTask(base.readModel(), settings, frozenNames, session.cancellation)
-        session.cancellation.throwIfCancelled()
+        val task = TrainingTask(jobId, base.readModel(), settings, frozenNames, cancellation)
+        cancellation.throwIfCancelled()
         val result = trainer.trainModel(task)?.takeIf { it.exampleCount > 0 } ?: return false
         writeDurably(state.updateFile) { encoder.writeBody(result.model, it) }
         state.updateHeaders = createHeaders(result)
@@ -140,7 +146,9 @@ internal class Round(private val session: Session, private val appVersion: Strin
                 else -> Outcome.NOT_COUNTED
             }
         val result = RoundResult(outcome, null, updateId, error.takeUnless { isAccepted })
-        state.completedRoundId = assignment.getLong("round_id")
+        val roundId = assignment.getLong("round_id")
+        if (jobId == entryJobId) state.completedRoundId = roundId
+        else state.routedRoundIds = JSONObject().put(jobId, roundId)
         state.assignment = null
         state.updateHeaders = null
         state.saveFields()

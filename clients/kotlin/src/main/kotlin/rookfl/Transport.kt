@@ -103,15 +103,22 @@ internal class Transport(
         }
     }
 
-    private fun resolveUrl(target: String): HttpUrl =
-        requireNotNull(entryUrls[entryIndex].resolve(target)) { "\"$target\" is not an HTTP URL" }
+    private fun resolveUrl(target: String): HttpUrl {
+        val entryUrl = entryUrls[entryIndex]
+        val url = requireNotNull(entryUrl.resolve(target)) { "\"$target\" is not an HTTP URL" }
+        // A misconfigured node must not make the client send its token without TLS.
+        return if (entryUrl.isHttps && !url.isHttps) resolveUrl(getPathAndQuery(url)) else url
+    }
 
     private fun selectFailoverUrl(url: HttpUrl): HttpUrl {
-        val target = url.encodedPath() + url.encodedQuery()?.let { "?$it" }.orEmpty()
+        val target = getPathAndQuery(url)
         if (resolveUrl(target) == url) entryIndex = (entryIndex + 1) % entryUrls.size
         return resolveUrl(target)
     }
 }
+
+private fun getPathAndQuery(url: HttpUrl) =
+    url.encodedPath() + url.encodedQuery()?.let { "?$it" }.orEmpty()
 
 private fun readJson(response: Response): JSONObject =
     parseJson(response) ?: throw IOException("the reply of ${response.request().url()} is not JSON")
