@@ -13,7 +13,8 @@ from rookfl.tensors import encode_tensors
 from testkit.conformance import MODEL, check_values
 from testkit.device_process import read_events, start_device_process
 from testkit.fault_proxy import FaultProxy
-from testkit.waiting import wait_until
+from testkit.jobs import encode_values
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_retention import run_command
 from tests.integration.test_targeting import refresh_aggregators
@@ -204,6 +205,16 @@ async def test_device_is_routed_by_app_version(create_job, run_device):
     check_in = json.loads(proxy.list_exchanges("check_in")[-1].body)
     assert check_in["routed_round_ids"] == {job.job_id: 2}
     assert check_in["highest_version"] == check_in["completed_round_id"] == 0
+
+
+async def test_device_scores_both_models_of_an_evaluation(create_job, start_device):
+    settings = {"max_version": 1, "min_metric_group_size": 1, "download_encoding": "int8"}
+    job = await create_job(1, 1, {"loss": [3] * 2048}, **settings)
+    await job.operator.start_evaluation(job.job_id, encode_values({"loss": [1] * 2048}), 0)
+    async with start_device(job) as process:
+        result = await job.operator.wait_for_evaluation(job.job_id, 1, WAIT_TIMEOUT_SECONDS)
+        assert list_names(await read_events(process)).count("accepted") == 2
+    assert result.metrics["loss"].overall.difference.mean == pytest.approx(1 - 3)
 
 
 async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job, run_device):

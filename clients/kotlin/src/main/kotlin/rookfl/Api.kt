@@ -21,6 +21,8 @@ class TrainingTask(
     val settings: JSONObject,
     /** Changes to these tensors are not uploaded. */
     val frozenTensors: Set<String>,
+    /** If true, only the result's metrics and example count are used, so training can be skipped. */
+    val isEvaluation: Boolean,
     /** Call `throwIfCancelled` between training steps. */
     val cancellation: Cancellation,
 )

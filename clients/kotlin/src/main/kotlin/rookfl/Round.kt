@@ -3,6 +3,7 @@ package rookfl
 import java.security.SecureRandom
 import kotlin.math.max
 import okhttp3.Request
+import org.json.JSONArray
 import org.json.JSONObject
 
 private const val UPDATE_ID_HEADER = "Rookfl-Update-Id"
@@ -25,6 +26,10 @@ internal class Round(
     private val cancellation = session.cancellation
     private val assignment = checkNotNull(state.assignment)
     private val jobId = assignment.getString("job_id")
+    private val frozenNames = assignment.getStringSet("frozen_tensors")
+    private val evaluatedModels: List<JSONObject> =
+        assignment.optJSONArray("evaluated_models")?.run { List(length(), ::getJSONObject) }.orEmpty()
+    private val isEvaluation = evaluatedModels.isNotEmpty()
     private val updateId: String?
         get() = state.updateHeaders?.getString(UPDATE_ID_HEADER)
 
@@ -61,46 +66,70 @@ internal class Round(
             if (status.getString("status") != "missing") return status
             state.deadline = computeDeadline(status)
         }
-        return if (storeUpdate(trainer)) uploadUpdate(mayBeSent = false) else abortAssignment()
+        val headers = if (isEvaluation) writeScores(trainer) else writeDelta(trainer)
+        state.updateHeaders = headers ?: return abortAssignment()
+        state.saveFields()
+        return uploadUpdate(mayBeSent = false)
     }
 
-    /** Downloads and trains. Returns false if [trainer] declines. */
-    private fun storeUpdate(trainer: Trainer): Boolean {
+    /** Returns the upload's headers, or null if [trainer] declines. */
+    private fun writeDelta(trainer: Trainer): JSONObject? {
         val model = assignment.optJSONObject("quantized_model") ?: assignment.getJSONObject("model")
-        state.roundSize = model.getLong("size")
-        val base = ModelFile(session.downloadModel(model, "base", remainingMillis))
-        val frozenNames = assignment.getStringSet("frozen_tensors")
+        val base = downloadModels(listOf(model)).single()
         val exactNames = assignment.getStringSet("exact_tensors")
         val encoding = Encoding.findByName(assignment.optString("upload_encoding"))
         val encoder = UpdateEncoder(base, encoding, exactNames, frozenNames)
         state.roundSize += encoder.bodySize
         state.checkByteLimit(encoder.bodySize)
-        state.saveByteCount()
-        val settings = assignment.optJSONObject("training") ?: JSONObject()
-        val task = TrainingTask(jobId, base.readModel(), settings, frozenNames, cancellation)
-        cancellation.throwIfCancelled()
-        val result = trainer.trainModel(task)?.takeIf { it.exampleCount > 0 } ?: return false
+        val result = callTrainer(trainer, base) ?: return null
         writeDurably(state.updateFile) { encoder.writeBody(result.model, it) }
-        state.updateHeaders = createHeaders(result)
-        state.saveFields()
-        return true
+        val updateId = formatHex(ByteArray(16).also(SecureRandom()::nextBytes))
+        return createHeaders(updateId, result.exampleCount)
+            .put("Rookfl-Metrics", "${selectMetrics(result)}")
     }
 
-    private fun createHeaders(result: TrainingResult): JSONObject {
+    /** Like [writeDelta], in an evaluation round. */
+    private fun writeScores(trainer: Trainer): JSONObject? {
+        val results = downloadModels(evaluatedModels).map { callTrainer(trainer, it) ?: return null }
+        val scores = JSONObject().put("metrics", JSONArray(results.map(::selectMetrics)))
+        writeDurably(state.updateFile) { it.write("$scores".toByteArray()) }
+        return createHeaders("0".repeat(32), results.maxOf { it.exampleCount })
+    }
+
+    private fun downloadModels(models: List<JSONObject>): List<ModelFile> {
+        state.roundSize = models.sumOf { it.getLong("size") }
+        return models.mapIndexed { index, model ->
+            ModelFile(session.downloadModel(model, "assigned-$index", remainingMillis))
+        }
+    }
+
+    private fun callTrainer(trainer: Trainer, file: ModelFile): TrainingResult? {
+        state.saveByteCount()
+        val settings = assignment.optJSONObject("training") ?: JSONObject()
+        val model = file.readModel()
+        val task = TrainingTask(jobId, model, settings, frozenNames, isEvaluation, cancellation)
+        cancellation.throwIfCancelled()
+        return trainer.trainModel(task)?.takeIf { it.exampleCount > 0 }
+    }
+
+    private fun selectMetrics(result: TrainingResult): JSONObject {
         val metrics = JSONObject()
         for (name in assignment.getStringSet("metrics")) {
             val value = result.metrics[name] ?: continue
             val hasRange = assignment.optJSONObject("metric_ranges")?.has(name) == true
             if (value.isFinite()) metrics.put(name, value)
-            else if (hasRange) metrics.put(name, JSONObject.NULL)
+            else if (hasRange || isEvaluation) metrics.put(name, JSONObject.NULL)
         }
+        return metrics
+    }
+
+    private fun createHeaders(updateId: String, exampleCount: Long): JSONObject {
         val model = assignment.getJSONObject("model")
         return JSONObject()
-            .put(UPDATE_ID_HEADER, formatHex(ByteArray(16).also(SecureRandom()::nextBytes)))
+            .put(UPDATE_ID_HEADER, updateId)
             .put("Rookfl-Base-Version", "${model.getLong("version")}")
             .put("Rookfl-Base-Digest", model.getString("digest"))
-            .put("Rookfl-Example-Count", "${result.exampleCount}")
-            .put("Rookfl-Metrics", "$metrics")
+            .put("Rookfl-Example-Count", "$exampleCount")
             .putOpt("Rookfl-App-Version", appVersion.trim().ifEmpty { null })
     }
 

@@ -44,6 +44,7 @@ private fun trainModel(task: TrainingTask): TrainingResult? {
         "decline" -> return null
         "omit_tensors" -> return TrainingResult(emptyMap(), 1)
     }
+    val loss = (task.model["loss"] as? FloatTensor)?.values?.first() ?: 2.5f
     for (tensor in task.model.values) {
         for (index in 0 until tensor.size) {
             when (tensor) {
@@ -52,7 +53,7 @@ private fun trainModel(task: TrainingTask): TrainingResult? {
             }
         }
     }
-    val metrics = mapOf("loss" to 2.5, "accuracy" to Double.NaN, "not_collected" to 1.0)
+    val metrics = mapOf("loss" to loss.toDouble(), "accuracy" to Double.NaN, "not_collected" to 1.0)
     return TrainingResult(task.model, 10, metrics)
 }
 
