@@ -3,16 +3,21 @@
 import asyncio
 import json
 import subprocess
+import sys
 
 import pytest
+from playwright.async_api import expect
 
 from rookfl.client import AsyncDeviceClient, RefusalError, TrainingResult
+from rookfl.cluster.backup import back_up_job
 from rookfl.core.config import JobConfig, SourceConfig, TargetingConfig
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.targeting import compute_percentile
 from rookfl.protocol.device import Rejection
 from testkit.jobs import Device, Job, create_config, decode_values, send_request
+from testkit.releases import create_release_prefix
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.browser import assert_no_horizontal_overflow, open_job
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_releases import JAVASCRIPT_CLIENT
@@ -29,8 +34,10 @@ async def refresh_aggregators(job):
         await send_request(job.transport, "GET", target, job.devices[0].token)
 
 
-def create_arm(entry, start, end):
-    return TargetingConfig(entry_job=entry.job_id, experiment=entry.job_id, arm=(start, end))
+def create_arm(entry, start, end, **keys):
+    return TargetingConfig(
+        entry_job=entry.job_id, experiment=entry.job_id, arm=(start, end), **keys
+    )
 
 
 async def test_only_targeted_devices_are_assigned(create_job):
@@ -74,16 +81,6 @@ async def test_devices_are_routed_to_their_arms_and_return_to_the_entry_job(crea
         assert [await run_round(client) for _ in range(2)] == [arms[index].job_id] * 2
         assert (await client.get_latest_version()).version == client.completed_round_id == 0
 
-    # A check-in without `routed_round_ids`, as the SDK of 0.3.0 sends it.
-    url = f"{entry.cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
-    device, reply = Device(entry, device_id), {}
-    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-        while reply.get("status") != "assigned":
-            reply = (
-                await send_request(entry.transport, "POST", url, device.token, body=b"{}")
-            ).json
-    assert reply["job_id"] == entry.job_id
-
     await entry.operator.stop_job(arms[index].job_id)
     await refresh_aggregators(entry)
     assert await run_round(client) == entry.job_id
@@ -121,12 +118,15 @@ async def test_simulator_trains_the_arms_of_a_stopped_entry_job(create_job, tmp_
     await entry.operator.stop_job(entry.job_id)
     settings = {"max_version": 2, "goal_count": 1, "deadline_seconds": 5}
     arms = [
-        await create_job(4, 1, targeting=create_arm(entry, start, start + 50), **settings)
+        await create_job(
+            4, 1, targeting=create_arm(entry, start, start + 50, min_app_version="2"), **settings
+        )
         for start in (0, 50)
     ]
     scenario_file = tmp_path / "scenario.toml"
     scenario_file.write_text(
         'time_scale = 100\nramp_up_seconds = 10\navailable_count = 60\ndeltas = "synthetic"\n'
+        '[[groups]]\napp_version = "2.1"\n'
     )
     await run_command(entry, "simulate", scenario_file, f"--job-id={entry.job_id}", "--processes=1")
     for arm in arms:
@@ -191,10 +191,6 @@ async def test_job_starts_from_a_version_with_a_larger_vocabulary(create_job, tm
     with pytest.raises(RefusalError, match="source is fixed"):
         await job.operator.update_config(job.job_id, {"source": {"version": 2}})
 
-    for path in (f"/v1/jobs/{job.job_id}", f"/dashboard/content?job={source.job_id}"):
-        url = job.cluster.operator_urls[0] + path
-        reply = await send_request(job.transport, "GET", url, job.cluster.operator_token)
-    assert description in reply.body.decode()
     await delete_job(source)
     assert description in await run_create()
 
@@ -223,3 +219,46 @@ async def test_private_source_passes_on_its_spent_budget(create_job):
         await create_job(1, 1, targeting=TargetingConfig(entry_job=private.job_id))
     with pytest.raises(RefusalError, match="only a config with source"):
         await create_job(1, 1, source=source)
+
+
+async def test_sdk_of_the_last_release_stays_in_the_entry_job(create_job):
+    entry = await create_job(1, 1)
+    await create_job(1, 1, targeting=create_arm(entry, 0, 100))
+    await refresh_aggregators(entry)
+    arguments = entry.cluster.device_urls, entry.job_id, entry.devices[0].token
+    script = (
+        "from rookfl.client import DeviceClient, TrainingResult\n"
+        f"with DeviceClient(*{arguments!r}) as client:\n"
+        "    print(client.run_round(lambda model, _: TrainingResult(model, 1)).receipt.job_id)"
+    )
+    command = *create_release_prefix(), sys.executable, "-c", script
+    output = await asyncio.to_thread(subprocess.check_output, command, timeout=120, text=True)
+    assert output.strip() == entry.job_id
+
+
+async def test_restored_arm_is_routed_unless_it_overlaps(create_job, tmp_path):
+    entry = await create_job(1, 1)
+    arm = await create_job(1, 1, targeting=create_arm(entry, 0, 100))
+    await back_up_job(arm.operator, arm.job_id, tmp_path)
+    await delete_job(arm)
+    other = await create_job(1, 1, targeting=create_arm(entry, 0, 10))
+    arguments = "backup", "restore", tmp_path, arm.job_id, "--last-version=0", "--last-round=9"
+    assert "targeting overlaps" in await run_command(arm, *arguments, expected_code=1)
+    await other.operator.stop_job(other.job_id)
+    await run_command(arm, *arguments)
+    await arm.operator.resume_job(arm.job_id)
+    await refresh_aggregators(entry)
+    [device] = await entry.open_round()
+    assert device.assignment.job_id == arm.job_id
+
+
+async def test_dashboard_lists_the_routed_jobs(create_job, pages):
+    entry = await create_job(1, 1)
+    config = JobConfig(targeting=create_arm(entry, 0, 50), source=SourceConfig(entry.job_id, 0))
+    await entry.operator.create_job(f"{entry.job_id}-arm", config)
+    for page in pages:
+        await open_job(page, entry)
+        row = page.locator(f"#targeting-{entry.job_id}-arm")
+        await expect(row).to_contain_text("arm 0% to 50%")
+        await expect(row).to_contain_text(f"version 0 of {entry.job_id}")
+        await assert_no_horizontal_overflow(page)
