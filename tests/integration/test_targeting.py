@@ -262,3 +262,20 @@ async def test_dashboard_lists_the_routed_jobs(create_job, pages):
         await expect(row).to_contain_text("arm 0% to 50%")
         await expect(row).to_contain_text(f"version 0 of {entry.job_id}")
         await assert_no_horizontal_overflow(page)
+
+
+async def test_finished_arm_gets_only_the_devices_that_can_evaluate(create_job):
+    entry = await create_job(1, 1)
+    finished = await create_job(
+        1, 1, targeting=create_arm(entry, 0, 100), max_version=1, min_metric_group_size=1
+    )
+    await publish_versions(finished, 1)
+    successor = await create_job(1, 1, targeting=create_arm(entry, 0, 100))
+    await finished.operator.start_evaluation(finished.job_id, 1)
+    await refresh_aggregators(entry)
+    client = entry.devices[0].client
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        assert (await client.wait_for_assignment(can_evaluate=True)).job_id == finished.job_id
+        await successor.operator.stop_job(successor.job_id)
+        await refresh_aggregators(entry)
+        assert (await client.wait_for_assignment()).job_id == entry.job_id

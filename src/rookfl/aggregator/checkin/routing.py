@@ -1,5 +1,8 @@
 """Selects the job that answers a check-in, from the node's snapshot alone."""
 
+import bisect
+from typing import NamedTuple
+
 from msgspec import structs
 
 from rookfl.core.rounds.jobs import Job
@@ -7,10 +10,18 @@ from rookfl.core.settings.targeting import TargetingConfig, is_targeted
 from rookfl.protocol.device import CheckIn
 
 
+class _Route(NamedTuple):
+    """Sorts a finished job first: it only evaluates, and another job may have taken its arm."""
+
+    is_training: bool
+    job_id: str
+    targeting: TargetingConfig
+
+
 class JobRouter:
     def __init__(self) -> None:
-        # The jobs with further rounds, by entry job and then by ID. Unfinished ones are disjoint.
-        self._routes: dict[str, dict[str, TargetingConfig]] = {}
+        # The jobs with further rounds, by entry job. Unfinished ones are disjoint.
+        self._routes: dict[str, list[_Route]] = {}
         self._targeted_job_ids: set[str] = set()
 
     def update_routes(self, job_id: str, before: Job | None, job: Job | None) -> None:
@@ -19,13 +30,13 @@ class JobRouter:
         else:
             self._targeted_job_ids.discard(job_id)
         if before and before.targeting and (entry_id := before.targeting.entry_job):
-            routes = self._routes.pop(entry_id, {})
-            routes.pop(job_id, None)
+            routes = [route for route in self._routes.pop(entry_id, []) if route.job_id != job_id]
             if routes:
                 self._routes[entry_id] = routes
         has_rounds = job and (not job.is_finished or job.pending_evaluations)
         if job and job.targeting and job.targeting.entry_job and has_rounds:
-            self._routes.setdefault(job.targeting.entry_job, {})[job_id] = job.targeting
+            routes = self._routes.setdefault(job.targeting.entry_job, [])
+            bisect.insort(routes, _Route(not job.is_finished, job_id, job.targeting))
 
     def has_targeting(self, job_id: str) -> bool:
         """Whether the job is targeted, or is the entry job of one that is."""
@@ -39,8 +50,10 @@ class JobRouter:
     ) -> tuple[str, CheckIn]:
         """Return the device's job, and `request` with the device's progress in that job."""
         if entry_id in self._routes and request.routed_round_ids is not None:
-            for job_id, targeting in self._routes[entry_id].items():
-                if matches_check_in(targeting, device_id, request):
+            for is_training, job_id, targeting in self._routes[entry_id]:
+                # A finished job would answer `job_finished`, which ends the device's check-ins.
+                has_work = is_training or request.can_evaluate
+                if has_work and matches_check_in(targeting, device_id, request):
                     round_id = request.routed_round_ids.get(job_id, 0)
                     return job_id, structs.replace(
                         request, highest_version=0, completed_round_id=round_id
