@@ -10,13 +10,16 @@ import signal
 import pytest
 
 from rookfl.client.training import TrainingResult
+from rookfl.coordinator.leader.maintenance import erase_private_sums
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.locales import normalize_locale
 from rookfl.core.records.quality import MetricScores
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.device import SCORES_UPDATE_ID
 from rookfl.protocol.errors import HTTP_STATUSES, RefusalError
 from rookfl.protocol.evaluations import VersionReference
 from rookfl.simulator.model import create_model
+from rookfl.storage.state.records import decode_job
 from rookfl.tensors import encode_tensors
 from testkit.deployment import run_rookfl
 from testkit.jobs import (
@@ -144,6 +147,28 @@ async def test_devices_of_the_last_release_keep_training(cluster, transport):
     evaluation = await wait_for_result(job)
     assert evaluation.state == "failed"
     assert re.match(r"0 of \d+ waiting devices have an app that can", evaluation.failure_reason)
+
+
+async def test_private_job_spends_no_budget_and_keeps_its_audit_period(
+    create_job, cluster, transport
+):
+    privacy = PrivacyConfig(epsilon=8, delta=1e-8, round_count=1)
+    job = await create_job(2, 2, privacy=privacy, clip_norm=1, min_metric_group_size=1)
+    await run_round(job)
+    await job.wait_for_values(1)
+    published = await job.operator.get_job(job.job_id)
+    await job.operator.start_evaluation(job.job_id, 0)
+    await run_round(job)
+
+    assert (await wait_for_result(job)).state == "completed"
+    record = decode_job((await job.operator.get_backup(job.job_id)).job_record)
+    assert record.latest == published.latest
+    expiry_time = published.ended_rounds[0].phase_started_at + record.config.privacy_audit_seconds
+    assert erase_private_sums(record, expiry_time).last_erased_version == 1
+    url = f"{cluster.operator_urls[0]}/dashboard/content?job={job.job_id}"
+    for token in (cluster.operator_token, cluster.monitoring_token):
+        page = (await send_request(transport, "GET", url, token)).body
+        assert (b'id="evaluations"' in page) == (token == cluster.operator_token)
 
 
 async def test_rounds_without_a_quorum_give_no_result(create_job):

@@ -64,3 +64,16 @@ async def test_reported_candidate_is_not_displaced_until_the_next_report():
     for pseudonym in (b"6", b"5", b"4"):
         await pool.wait_for_release(pseudonym, "en/0")
     assert b"9" not in pool
+
+
+async def test_devices_that_cannot_evaluate_displace_none_that_can():
+    pool = CandidatePool(round_id=1, cohort_size=2, hold_seconds=60, return_seconds=60)
+    pool.has_evaluation = True
+    waits = [pool.wait_for_release(bytes([rank]), "en/0", 0, rank >= 15) for rank in range(30)]
+    tasks = list(map(asyncio.create_task, waits))
+    await asyncio.sleep(0)
+
+    assert list(pool.get_candidates()) == [bytes([0]), bytes([1])]
+    assert list(pool.get_candidates(is_evaluation=True)) == [bytes([15]), bytes([16])]
+    pool.release_all()
+    assert all(await asyncio.gather(*tasks))

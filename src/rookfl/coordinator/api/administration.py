@@ -260,6 +260,7 @@ def _create_restored_job(
         version_page_count=len(restore.page_digests),
         requested_state="paused" if is_paused else "stopped",
         idempotency_keys=(),
+        pending_evaluations=(),
         releases=skip_release_numbers(
             job.releases, max(restore.last_release, tombstone.last_release)
         ),

@@ -5,19 +5,18 @@ from the stored state and a write with an unknown outcome needs no special case.
 """
 
 import asyncio
-import contextlib
 import logging
 import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import partial
 
-import msgspec
 from msgspec import structs
 
 from rookfl import tensors
 from rookfl.coordinator.evaluations.queue import find_evaluation_failure, remove_evaluation
 from rookfl.coordinator.leader.arrivals import ArrivalMonitor
+from rookfl.coordinator.leader.candidates import CandidateCollector
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.reduction import ShardReducer
 from rookfl.coordinator.plugin_process import PluginProcess
@@ -49,7 +48,7 @@ from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import opening, transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Invitation, Job, ShardHead
-from rookfl.core.rounds.nodes import Node, count_domains
+from rookfl.core.rounds.nodes import count_domains
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import InvalidRoundError, Publication, derive_version
 from rookfl.node import peers
@@ -68,7 +67,6 @@ _DRAIN_POLL_SECONDS = 0.015
 # The leader notices that an open round is due within this fraction of the round's age.
 _POLL_FRACTION = 0.1
 # In multiples of node_timeout_seconds.
-_CANDIDATE_TIMEOUT_FACTOR = 0.5
 _DRAIN_TIMEOUT_FACTOR = 2
 _HOLDER_TIMEOUT_FACTOR = 10
 _FETCH_TIMEOUT_FACTOR = 30
@@ -85,20 +83,16 @@ class JobDriver:
         job_id: str,
     ) -> None:
         self._view = view
-        self._transport = transport
         self._replicator = replicator
         self._task_group = task_group
-        self._job_id = job_id
         self._loop = asyncio.get_running_loop()
         self._arrivals = ArrivalMonitor(view, job_id)
+        self._collector = CandidateCollector(view, transport, job_id)
         self._eligibility = EligibilityFilter(replicator)
         self._reducer = ShardReducer(view, transport)
         self._plugin_process = PluginProcess(plugin_timeout_seconds)
         self._wait_reported_at = 0.0
-        self._had_candidates = False
         self._quorum_reached_at: float | None = None
-        # An evaluation's ID, and since when only devices that cannot evaluate have filled a quorum.
-        self._training_delayed_since: dict[int, float] = {}
         self._holders_missing_since: float | None = None
 
     def close(self) -> None:
@@ -121,7 +115,11 @@ class JobDriver:
     def get_poll_seconds(self, snapshot: Snapshot, job: Job) -> float:
         active = job.active_round
         if active is None:
-            return _FAST_POLL_SECONDS if self._expects_candidates(snapshot, job) else math.inf
+            return (
+                _FAST_POLL_SECONDS
+                if self._collector.expects_candidates(snapshot, job)
+                else math.inf
+            )
         if active.phase is Phase.OPEN and not job.selecting_round:
             age_seconds = self._view.clock.get_time() - active.opened_at
             return max(_FAST_POLL_SECONDS, _POLL_FRACTION * age_seconds)
@@ -154,12 +152,17 @@ class JobDriver:
         if self._view.clock.get_time() < opens_at:
             return None
         is_evaluation = bool(job.pending_evaluations)
-        candidates = await self._gather_candidates(snapshot, selecting.round_id, is_evaluation)
+        candidates = await self._collector.gather_candidates(
+            snapshot, selecting.round_id, is_evaluation
+        )
         if not is_evaluation:
             candidates = await self._eligibility.filter_candidates(job, candidates)
-        elif reason := find_evaluation_failure(
-            snapshot, job
-        ) or await self._find_evaluator_shortage(snapshot, job, selecting, len(candidates)):
+        elif reason := (
+            find_evaluation_failure(snapshot, job)
+            or await self._collector.find_evaluator_shortage(
+                snapshot, job, selecting, len(candidates)
+            )
+        ):
             failed = structs.replace(
                 job.pending_evaluations[0], state="failed", failure_reason=reason
             )
@@ -201,25 +204,6 @@ class JobDriver:
         self._quorum_reached_at = None
         return await self.commit_job(snapshot, opened, puts)
 
-    async def _find_evaluator_shortage(
-        self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int
-    ) -> str | None:
-        """Return a reason once training has waited too long for devices that can evaluate."""
-        config, number = job.config, job.pending_evaluations[0].evaluation_id
-        since = self._training_delayed_since.pop(number, self._loop.time())
-        if evaluator_count >= config.quorum or not job.is_running:
-            return None
-        count = len(await self._gather_candidates(snapshot, selecting.round_id, False))
-        if count < config.quorum:
-            return None
-        self._training_delayed_since = {number: since}
-        if self._loop.time() < since + config.selection_timeout_seconds:
-            return None
-        return (
-            f"{evaluator_count} of {count} waiting devices have an app that can evaluate; "
-            f"the quorum is {config.quorum}"
-        )
-
     def _check_disk_space(self, job: Job) -> None:
         if reason := self._replicator.find_disk_shortage(job.config, job.latest.model_size):
             raise JobBlockedError(reason)
@@ -232,46 +216,6 @@ class JobDriver:
             self._wait_reported_at = now
             selecting = structs.replace(selecting, wait_reason=reason)
             await self.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
-
-    def _expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
-        if job.selecting_round is None or self._view.clock.get_time() < job.earliest_selection_time:
-            return False
-        if self._had_candidates:
-            # Each heartbeat of an aggregator with many jobs lists only some of them.
-            return True
-        # A heartbeat takes up to three polls to report the devices that arrive after a round.
-        idle_since = max(r.phase_started_at for r in [job.selecting_round, *job.ended_rounds])
-        return self._view.clock.get_time() < idle_since + self._view.timeout_seconds or any(
-            self._job_id in snapshot.heartbeats[node.name].jobs_with_candidates
-            for node in snapshot.live_nodes.values()
-        )
-
-    async def _gather_candidates(
-        self, snapshot: Snapshot, round_id: int, is_evaluation: bool
-    ) -> dict[bytes, str]:
-        """Return the candidates of the aggregators that answer in time."""
-        candidates: dict[bytes, str] = {}
-        if self._expects_candidates(snapshot, snapshot.jobs[self._job_id]):
-            # Asking all of them keeps the delay of a heartbeat from excluding any device.
-            request = peers.GetCandidates(self._job_id, round_id, is_evaluation)
-            for reply in await self._call_aggregators(request):
-                candidates |= msgspec.msgpack.decode(reply, type=dict[bytes, str])
-        self._had_candidates = bool(candidates)
-        return candidates
-
-    async def _call_aggregators(self, request: peers.PeerRequest) -> list[bytes]:
-        replies = []
-
-        async def call(node: Node) -> None:
-            with contextlib.suppress(UnavailableError, TimeoutError):
-                async with asyncio.timeout(_CANDIDATE_TIMEOUT_FACTOR * self._view.timeout_seconds):
-                    replies.append(await self._transport.call(node.peer_url, request))
-
-        nodes = [n for n in self._view.snapshot.live_nodes.values() if n.role == "aggregator"]
-        await asyncio.gather(*map(call, nodes))
-        if nodes and not replies and isinstance(request, peers.GetCandidates):
-            raise UnavailableError("no aggregator answered")
-        return replies
 
     async def _monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         now = self._view.clock.get_time()
@@ -471,7 +415,7 @@ class JobDriver:
         )
         if stored := result.jobs.get(job.job_id):
             _log_transition(snapshot.jobs[job.job_id], stored)
-        self._task_group.create_task(self._call_aggregators(peers.ReadState()))
+        self._task_group.create_task(self._collector.call_aggregators(peers.ReadState()))
 
 
 def _has_live_holder(snapshot: Snapshot, head: ShardHead) -> bool:

@@ -86,7 +86,9 @@ def erase_private_sums(job: Job, now: float) -> Job:
     budget, account = job.config.privacy, job.latest.privacy
     if not (budget and account and job.is_finished and job.ended_rounds):
         return job
-    if now < job.ended_rounds[-1].phase_started_at + job.config.privacy_audit_seconds:
+    # An evaluation round must not extend the period.
+    last_round = job.last_training_round or job.ended_rounds[0]
+    if now < last_round.phase_started_at + job.config.privacy_audit_seconds:
         return job
     is_final = job.state == "stopped" or account.spent_round_count >= budget.round_count
     return structs.replace(

@@ -1,0 +1,45 @@
+# The regression guard
+
+A job's reported loss rose from 0.004 to 100 with no warning. A guard that is on by default must catch
+that, and almost never pause a healthy job.
+
+## Method
+
+Every device's loss, accuracy, stratum and weight was recorded once, for the 40 generated cases of seed 1
+and two time-zone scenarios (2,810 rounds), and replayed with changes (`benchmarks/regression_guard.py`).
+Faults multiply the recorded loss from version 40 on, so the delays are those of a given worsening, not
+of a given cause. The limits were chosen before any replay, and no alternative below replaced them.
+
+## Each part alone
+
+Runs with an alarm, of the first 36 that were recorded. The last column is the median delay in rounds.
+
+| Change | As recorded | 30 devices | 1% false | 5% false | Loss +5% per round |
+|---|---|---|---|---|---|
+| None | 0 | 0 | 0 | 0 | 13 |
+| Ordinary means, as in the manifest | 0 | 0 | 18 | 36 | 17 |
+| One round instead of three | 2 | 2 | 2 | 2 | 10.5 |
+| No allowance for sampling error | 0 | 1 | 0 | 0 | 10.5 |
+| Recent limit 1.1 instead of 1.25 | 2 | 0 | 2 | 2 | 6 |
+| Recent limit 1.05 | 4 | 3 | 4 | 4 | 4 |
+| Total limit 1.25 instead of 2 | 0 | 0 | 0 | 0 | 8 |
+
+- The manifest's means are unusable: 1% of devices that report 100 add 1 to a loss of 2. Checkpoints
+  therefore hold sums per locale and octave, from which the leader takes a trimmed mean.
+- A total limit of 1.25 wins here, but only a long job can test it. The best level is a minimum over the
+  job's life, and these runs have at most 110 rounds, with no weekly or seasonal change. It stays at 2.
+- Wrong guess: time zones would be the hard case. They raise no alarm even with the locales hidden, so
+  these runs show no gain from comparing by locale. It stays for fleets whose languages differ more in
+  loss. The hard case is the start of fine-tuning, where the loss really rises for several rounds.
+
+## Held out
+
+The 40 cases of seed 2 (2,600 rounds) were replayed once. None raised an alarm as recorded, with fewer
+devices or with false reports. With the locales hidden, `pretrained-0-lora` did: its trimmed loss went
+from 2.47 to 3.46 in four versions. That run is at the limit, so an occasional pause early in
+fine-tuning is to be expected. No alarm in 40 runs bounds the rate only at 7% per run (95% confidence).
+
+## Private jobs
+
+Devices see a pause, which depends on metrics without noise. Such a job only alerts by default, for the
+same reason that its optimizer gets no metrics.
