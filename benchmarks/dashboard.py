@@ -154,7 +154,7 @@ async def measure_page(directory, versions, job_count):
 
     async def time_request():
         started_at = time.perf_counter()
-        content = await page.render_content(PageQuery("model"), is_operator=True)
+        content = await page.render_content(PageQuery("model"), "trainer")
         return 1000 * (time.perf_counter() - started_at), len(content)
 
     started_at, max_lag = time.perf_counter(), 0.0

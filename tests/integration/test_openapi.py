@@ -12,7 +12,7 @@ import pytest
 
 from rookfl.client import RefusalError, Response, TrainingResult
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.protocol import administration, device, evaluations, operator
+from rookfl.protocol import access, administration, device, evaluations, metrics, operator
 from rookfl.protocol.openapi import format_description
 from testkit.jobs import Job, create_config, encode_values, send_request
 
@@ -86,7 +86,7 @@ def test_description_is_valid_and_has_every_path():
     openapi_spec_validator.validate(DESCRIPTION)
     assert DESCRIPTION["paths"].keys() == {
         path
-        for module in (device, evaluations, operator, administration)
+        for module in (access, metrics, device, evaluations, operator, administration)
         for name, path in vars(module).items()
         if name.endswith("_PATH")
     }
@@ -147,6 +147,11 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     with pytest.raises(RefusalError):
         await client.restore_job(job_id, administration.Restore(backup, 9, "0" * 32))
     await client.remove_node("absent")
+    await client.list_metrics(job_id)
+    await client.create_operator(job_id, "viewer")
+    await client.revoke_operator(job_id)
+    await client.list_operators()
+    await client.prune_audit_log((await client.get_audit_page(access.AuditQuery())).log_id, 2)
     await client.delete_job(job_id)
 
     assert [name for name, statuses in transport.statuses.items() if not statuses] == []

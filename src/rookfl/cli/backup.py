@@ -12,7 +12,7 @@ from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import format_size
 from rookfl.cli.job.versions import remove_controls
 from rookfl.cli.node import ConfigArgument
-from rookfl.protocol.errors import RefusalError
+from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
@@ -30,7 +30,8 @@ ExistingDirectoryArgument = Annotated[
 @app.command("create")
 @operator_command
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
-    """Copy every job of a running cluster. A later run copies only what is new."""
+    """Copy every job and the audit log. A later run copies only what is new."""
+    from rookfl.cluster.audit import save_audit_log
     from rookfl.cluster.backup import back_up_job
     from rookfl.system.errors import ClusterError
 
@@ -43,6 +44,14 @@ async def create_backup(client: "OperatorClient", directory: DirectoryArgument) 
             errors.append(str(error))
     for job_id, reason in (await client.get_cluster()).unreadable_jobs.items():
         errors.append(f"job {job_id!r} is not saved: {reason}")
+    try:
+        await save_audit_log(client.get_audit_page, directory)
+    except ClusterError as error:
+        errors.append(str(error))
+    except RefusalError as error:
+        # A coordinator of release 0.3.0 has no audit log.
+        if error.code != ErrorCode.NOT_FOUND:
+            raise
     _report_backups(backup_files, errors)
 
 

@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from rookfl.cli import (
+    access,
     backup,
     demo,
     deployment,
@@ -21,6 +22,7 @@ from rookfl.cli import (
 )
 from rookfl.cli.cluster import cluster_app
 from rookfl.cli.common.options import CommandError
+from rookfl.cli.common.output import escape_unprintable
 from rookfl.cli.job import release
 from rookfl.cli.job.evaluations import evaluation_app
 from rookfl.cli.node import node_app, start_aggregator, start_coordinator
@@ -41,6 +43,8 @@ app.add_typer(deployment.app, name="deployment")
 app.add_typer(node_app, name="node")
 app.add_typer(rotation.secret_app, name="secret")
 app.add_typer(rotation.certificate_app, name="certificate")
+app.add_typer(access.operator_app, name="operator")
+app.add_typer(access.audit_app, name="audit")
 app.add_typer(backup.app, name="backup")
 app.command("coordinator")(start_coordinator)
 app.command("aggregator")(start_aggregator)
@@ -76,14 +80,10 @@ def declare_global_options(
     pass
 
 
-def _escape_unprintable(text: str) -> str:
-    return "".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text)
-
-
 def run_cli() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     try:
         app(prog_name="rookfl")
     except (ClusterError, CommandError, ConfigError, CorpusError, OSError, ProtocolError) as error:
-        sys.exit(f"error: {_escape_unprintable(str(error))}")
+        sys.exit(f"error: {escape_unprintable(str(error))}")

@@ -4,9 +4,12 @@ from importlib import import_module
 from typing import TYPE_CHECKING
 
 from rookfl.auth.tokens import issue_device_token
+from rookfl.client.blocking_operator import BlockingOperatorClient
 from rookfl.client.http.transport import HttpTransport, Request, Response, Transport, TransportError
 from rookfl.client.operator import OperatorClient
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
+from rookfl.protocol.evaluations import VersionReference
+from rookfl.protocol.metrics import format_metrics_csv
 
 if TYPE_CHECKING:
     from rookfl.client.blocking import DeviceClient
@@ -26,6 +29,7 @@ else:
 
 __all__ = [
     "AsyncDeviceClient",
+    "BlockingOperatorClient",
     "DeviceClient",
     "DriftCorrection",
     "ErrorCode",
@@ -42,7 +46,9 @@ __all__ = [
     "TrainingResult",
     "Transport",
     "TransportError",
+    "VersionReference",
     "decode_quantized",
     "encode_delta",
+    "format_metrics_csv",
     "issue_device_token",
 ]

@@ -3,15 +3,14 @@
 import asyncio
 import functools
 import inspect
-from collections.abc import Callable, Coroutine, Mapping, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import Future
 from pathlib import Path
-from queue import SimpleQueue
-from typing import Any, Self, TypeVar
+from typing import Any, TypeVar
 
 from rookfl.client.device import AsyncDeviceClient, RoundResult
 from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
-from rookfl.client.http.transport import HttpTransport
+from rookfl.client.http.runner import BlockingClient
 from rookfl.client.training import TrainingFunction, TrainingResult
 from rookfl.core.config import TrainingSettings
 from rookfl.protocol.device import ModelVersion, ServedRelease
@@ -21,7 +20,7 @@ from rookfl.tensors import Tensors
 T = TypeVar("T")
 
 
-class DeviceClient:
+class DeviceClient(BlockingClient):
     """A blocking `AsyncDeviceClient` with its own connections. Use it as a context manager."""
 
     def __init__(
@@ -39,10 +38,7 @@ class DeviceClient:
         highest_release: int = 0,
         retry_timeout_seconds: float = DEFAULT_RETRY_TIMEOUT_SECONDS,
     ) -> None:
-        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
-        # Functions for the calling thread to run. None follows the last one of an operation.
-        self._calls: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
-        self._transport = HttpTransport(ca_file)
+        super().__init__(ca_file)
         self._client = AsyncDeviceClient(
             urls,
             job_id,
@@ -56,12 +52,6 @@ class DeviceClient:
             highest_release=highest_release,
             retry_timeout_seconds=retry_timeout_seconds,
         )
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
 
     @property
     def highest_version(self) -> int:
@@ -92,27 +82,6 @@ class DeviceClient:
 
     def download_tensors(self, model: ModelVersion) -> Tensors:
         return decode_quantized(self._run_coroutine(self._client.download_model(model)))
-
-    def close(self) -> None:
-        self._run_coroutine(self._transport.close())
-        with ThreadPoolExecutor(1) as executor:
-            executor.submit(self._runner.close).result()
-
-    def _run_coroutine(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        """Run the event loop on another thread, because the calling one may have a running loop."""
-        loop = self._runner.get_loop()
-        task = loop.create_task(coroutine)
-        self._calls = SimpleQueue()
-        with ThreadPoolExecutor(1) as executor:
-            try:
-                future = executor.submit(loop.run_until_complete, task)
-                future.add_done_callback(lambda _: self._calls.put(None))
-                while call := self._calls.get():
-                    call()
-            except BaseException:
-                loop.call_soon_threadsafe(task.cancel)
-                raise
-        return future.result()
 
 
 def _resolve_future(future: Future[T], function: Callable[[], T]) -> None:

@@ -22,7 +22,7 @@ from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifes
 from rookfl.core.records.migrations import import_record
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Phase, Round
-from rookfl.protocol import administration
+from rookfl.protocol import access, administration, metrics
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.evaluations import (
@@ -159,11 +159,7 @@ class OperatorClient:
 
     async def delete_job(self, job_id: str) -> None:
         """Delete a stopped or finished job with all its versions, pinned ones included."""
-        path = format_job_path(wire.JOB_PATH, job_id)
-        headers = {wire.IDEMPOTENCY_KEY_HEADER: secrets.token_hex(16)}
-        await self._client.fetch_message(
-            "DELETE", path, object, self._retry_timeout_seconds, headers
-        )
+        await self._send_message("DELETE", format_job_path(wire.JOB_PATH, job_id))
 
     async def start_evaluation(
         self,
@@ -223,6 +219,60 @@ class OperatorClient:
         """Return what each registered node has loaded, or None if it does not answer."""
         reply_type = dict[str, administration.NodeCredentials | None]
         return await self._get_message(administration.CREDENTIALS_PATH, reply_type)
+
+    async def create_operator(self, name: str, role: access.OperatorRole) -> str:
+        """Return the new operator's token. The cluster stores only its hash."""
+        request = access.NewOperator(name, role)
+        await self._send_message("POST", access.OPERATORS_PATH, request)
+        return request.token
+
+    async def list_operators(self) -> list[access.OperatorStatus]:
+        return await self._get_message(access.OPERATORS_PATH, list[access.OperatorStatus])
+
+    async def revoke_operator(self, name: str) -> None:
+        """No coordinator accepts the operator's token once this returns."""
+        await self._send_message("DELETE", access.OPERATOR_PATH.format(name=quote(name, safe="")))
+
+    async def get_audit_page(self, query: access.AuditQuery) -> access.AuditPage:
+        parameters = {"count": query.count} | (
+            {} if query.before is None else {"before": query.before}
+        )
+        return await self._get_message(
+            f"{access.AUDIT_PATH}?{urlencode(parameters)}", access.AuditPage
+        )
+
+    async def list_audit_entries(
+        self,
+        subject: str | None = None,
+        before_sequence: int | None = None,
+        count: int | None = wire.DEFAULT_LIST_COUNT,
+    ) -> list[access.AuditEntry]:
+        """Return the last `count` entries, or all, newest first. `subject` filters them."""
+        page_size = wire.MAX_LIST_COUNT
+        if subject is None and count is not None:
+            page_size = min(count, page_size)
+        entries: list[access.AuditEntry] = []
+        while True:
+            page = await self.get_audit_page(access.AuditQuery(before_sequence, page_size))
+            entries += (entry for entry in page.entries if subject in (None, entry.subject))
+            if len(page.entries) < page_size or (count is not None and len(entries) >= count):
+                return entries[:count]
+            before_sequence = page.entries[-1].sequence
+
+    async def prune_audit_log(self, log_id: str, before_sequence: int) -> None:
+        """Delete the earlier entries. `rookfl.cluster.audit.save_audit_log` stores them."""
+        request = access.AuditPrune(log_id, before_sequence)
+        await self._send_message("POST", access.AUDIT_PRUNE_PATH, request)
+
+    async def list_metrics(self, job_id: str, first_version: int = 0) -> list[metrics.MetricRow]:
+        """Return the means by version and stratum, except those in archived manifests."""
+        job, path = await self.get_job(job_id), format_job_path(metrics.JOB_METRICS_PATH, job_id)
+        versions = range(max(first_version, job.first_manifest_version - 1), job.latest.version)
+        rows: list[metrics.MetricRow] = []
+        for start in versions[:: metrics.DEFAULT_VERSION_COUNT]:
+            query = f"?first_version={start}&count={metrics.DEFAULT_VERSION_COUNT}"
+            rows += await self._get_message(path + query, list[metrics.MetricRow])
+        return rows
 
     async def get_backup(self, job_id: str) -> administration.JobBackup:
         path = format_job_path(administration.BACKUP_PATH, job_id)
@@ -378,6 +428,13 @@ class OperatorClient:
         headers, body = _create_command_headers(), msgspec.json.encode(message)
         return await self._client.fetch_message(
             "POST", path, FleetEvaluation, self._retry_timeout_seconds, headers, body
+        )
+
+    async def _send_message(self, method: str, path: str, message: object = None) -> None:
+        headers = {wire.IDEMPOTENCY_KEY_HEADER: secrets.token_hex(16)}
+        body = None if message is None else msgspec.json.encode(message)
+        await self._client.fetch_message(
+            method, path, object, self._retry_timeout_seconds, headers, body
         )
 
     async def _fetch_status(

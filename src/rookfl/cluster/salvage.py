@@ -6,9 +6,11 @@ import shutil
 import socket
 import tempfile
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from rookfl.cluster.audit import save_audit_log
 from rookfl.cluster.backup import BackupFile, write_backup
 from rookfl.cluster.local import choose_loopback_address, find_free_ports
 from rookfl.core.records.identifiers import BlobId
@@ -23,6 +25,7 @@ from rookfl.storage.blobs import BlobStore
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
+from rookfl.storage.state.audit import get_head, read_audit_page
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.system.errors import ClusterError
@@ -58,6 +61,7 @@ async def salvage_jobs(config: CoordinatorConfig, directory: Path) -> list[Backu
             versions = await VersionIndex(store, read_page).read_all_versions(job)
             job_record = records.encode_record(job)
             backups.append(JobBackup(job_record, versions, snapshot.get_cluster_key_id()))
+        await save_audit_log(partial(read_audit_page, store, get_head(snapshot)), directory)
     return [await write_backup(backup, read_blob, directory) for backup in backups]
 
 

@@ -7,7 +7,10 @@ import msgspec
 from aiohttp import web
 
 from rookfl.auth.secret_files import Secret
+from rookfl.coordinator.access.middleware import create_access_middleware
+from rookfl.coordinator.access.routes import create_access_routes
 from rookfl.coordinator.api.administration import AdministrationRoutes
+from rookfl.coordinator.api.metrics import create_metrics_route
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
 from rookfl.coordinator.evaluations.routes import create_evaluation_routes
@@ -20,7 +23,7 @@ from rookfl.core.optimizers.dispatch import compile_optimizers
 from rookfl.core.privacy.noise import compile_sampler
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.node.config import CoordinatorConfig
-from rookfl.node.http import create_json_response, create_token_middleware, serve_routes
+from rookfl.node.http import create_json_response, serve_routes
 from rookfl.node.http_protocol import HalfCloseHandler
 from rookfl.node.listener import READY_PATH
 from rookfl.node.peers import GetActivity, GetAttempts, PeerRequest
@@ -68,11 +71,16 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                 raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")
             return create_json_response(readiness)
 
+        check_access = create_access_middleware(
+            runtime.view, coordinator.replicator.versions, operator_token
+        )
         routes = [
             web.get(READY_PATH, get_readiness),
             *OperatorRoutes(coordinator).create_routes(),
             *create_evaluation_routes(coordinator.view, coordinator.evaluations),
             *AdministrationRoutes(runtime, coordinator.replicator).create_routes(),
+            *create_access_routes(runtime.view),
+            create_metrics_route(runtime.view, coordinator.replicator),
             *monitoring.create_routes(),
         ]
         async with (
@@ -81,9 +89,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                 config.listener,
                 config.tls,
                 routes,
-                monitoring.extend_middleware(
-                    create_token_middleware(operator_token, "operator token"), get_readiness
-                ),
+                monitoring.extend_middleware(check_access, get_readiness),
                 MAX_REQUEST_SIZE,
                 HalfCloseHandler,
             ),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import AsyncIterator, Iterable
+from typing import TypeVar
 
 import msgspec
 from aiohttp import web
@@ -32,9 +33,18 @@ from rookfl.protocol.errors import (
 _LINGER_SECONDS = 120.0
 _SHUTDOWN_SECONDS = 0.1
 
+Query = TypeVar("Query")
+
 
 def create_json_response(message: object) -> web.Response:
     return web.Response(body=msgspec.json.encode(message), headers=JSON_HEADERS)
+
+
+def parse_query(request: web.Request, query_type: type[Query]) -> Query:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise RefusalError(ErrorCode.INVALID_REQUEST, f"the query is invalid: {error}") from error
 
 
 def has_token(request: web.Request, key_ring: KeyRing) -> bool:

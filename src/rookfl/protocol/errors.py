@@ -9,6 +9,7 @@ from msgspec import Struct
 class ErrorCode(enum.StrEnum):
     INVALID_REQUEST = "invalid_request"
     UNAUTHENTICATED = "unauthenticated"
+    FORBIDDEN = "forbidden"
     NOT_FOUND = "not_found"
     UNKNOWN_JOB = "unknown_job"
     JOB_FINISHED = "job_finished"
@@ -43,6 +44,7 @@ class ErrorCode(enum.StrEnum):
 HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.INVALID_REQUEST: HTTPStatus.BAD_REQUEST,
     ErrorCode.UNAUTHENTICATED: HTTPStatus.UNAUTHORIZED,
+    ErrorCode.FORBIDDEN: HTTPStatus.FORBIDDEN,
     ErrorCode.NOT_FOUND: HTTPStatus.NOT_FOUND,
     ErrorCode.UNKNOWN_JOB: HTTPStatus.NOT_FOUND,
     ErrorCode.JOB_FINISHED: HTTPStatus.GONE,

@@ -11,8 +11,8 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest, VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Phase, Round
+from rookfl.protocol import access, device, metrics, operator
 from rookfl.protocol import administration as admin
-from rookfl.protocol import device, operator
 from rookfl.protocol.errors import ErrorCode, ErrorReply
 from rookfl.protocol.evaluations import (
     CANCEL_EVALUATION_PATH,
@@ -21,6 +21,7 @@ from rookfl.protocol.evaluations import (
     EvaluationRequest,
 )
 from rookfl.protocol.operator import ClusterStatus, JobStatus
+from rookfl.protocol.roles import get_access_rule
 from rookfl.system.serialization.unknown_fields import UNKNOWN_FIELDS_KEY
 
 Json = dict[str, Any]
@@ -70,6 +71,11 @@ _ROUND_QUERY = [
         _TEXT | {"enum": [Phase.PUBLISHED, Phase.EVALUATED, Phase.ABANDONED]},
         False,
     ),
+]
+_METRIC_QUERY = [
+    *_FIRST,
+    _ROUND_QUERY[1],
+    _describe_parameter("format", "query", _TEXT | {"enum": ["json", "csv"]}, False),
 ]
 _RANGE = [_describe_parameter(name, "header", _TEXT, False) for name in ("Range", "If-Range")]
 _KEY = [_describe_parameter(operator.IDEMPOTENCY_KEY_HEADER, "header", _TEXT, False)]
@@ -134,6 +140,16 @@ _OPERATOR_OPERATIONS = [
     ),
     _Operation("getEvaluation", "get", EVALUATION_PATH, FleetEvaluation),
     _Operation("cancelEvaluation", "post", CANCEL_EVALUATION_PATH, FleetEvaluation, None, _KEY),
+    _Operation(
+        "listMetrics", "get", metrics.JOB_METRICS_PATH, list[metrics.MetricRow], None, _METRIC_QUERY
+    ),
+    _Operation(
+        "createOperator", "post", access.OPERATORS_PATH, access.NewOperator, access.NewOperator
+    ),
+    _Operation("listOperators", "get", access.OPERATORS_PATH, list[access.OperatorStatus]),
+    _Operation("revokeOperator", "delete", access.OPERATOR_PATH, Json, None, _KEY),
+    _Operation("getAuditPage", "get", access.AUDIT_PATH, access.AuditPage, None, _ROUND_QUERY[:2]),
+    _Operation("pruneAuditLog", "post", access.AUDIT_PRUNE_PATH, Json, access.AuditPrune),
     _Operation("removeNode", "delete", admin.NODE_PATH, Json),
     _Operation(
         "getCredentials", "get", admin.CREDENTIALS_PATH, dict[str, admin.NodeCredentials | None]
@@ -201,13 +217,15 @@ def _describe_operation(operation: _Operation, tag: str, schemas: Mapping[Any, J
             return {"multipart/form-data": {"schema": form}}
         return {"application/json": {"schema": schemas[message_type]}}
 
-    responses = {
+    responses: Json = {
         "200": {"description": "Success", "content": describe_content(operation.reply)},
         "4XX": {"description": "Refused, with no effect", "content": describe_content(ErrorReply)},
         "503": {"description": "Unknown outcome; retry", "content": describe_content(ErrorReply)},
     }
     if operation.parameters is _RANGE:
         responses["206"] = responses["200"] | {"description": "The requested range"}
+    if operation.parameters is _METRIC_QUERY:
+        responses["200"]["content"]["text/csv"] = {"schema": _TEXT}
     path_parameters = [
         _describe_parameter(name, "path", _PATH_PARAMETERS[name])
         for name in re.findall(r"\{(\w+)\}", operation.path)
@@ -219,6 +237,9 @@ def _describe_operation(operation: _Operation, tag: str, schemas: Mapping[Any, J
         "parameters": [*path_parameters, *operation.parameters],
         "responses": responses,
     }
+    if tag == "operator":
+        role = get_access_rule(operation.method.upper(), operation.path).role
+        described["description"] = f"Needs at least the role {role}."
     if operation.body is not None:
         described["requestBody"] = {"required": True, "content": describe_content(operation.body)}
     return described

@@ -27,15 +27,23 @@ def print_table(headers: list[str], rows: Iterable[Iterable[object]]) -> None:
         typer.echo("  ".join(map(str.ljust, line, widths)).rstrip())
 
 
-def create_progress() -> "Progress":
-    """Return progress bars that appear only if stderr is a terminal."""
+def escape_unprintable(text: str) -> str:
+    return "".join(c if c.isprintable() or c == "\n" else ascii(c)[1:-1] for c in text)
+
+
+def create_progress(has_own_estimate: bool = False) -> "Progress":
+    """Return progress bars that appear only if stderr is a terminal.
+
+    With `has_own_estimate`, a task's field `estimate` replaces that from the last 30 seconds.
+    """
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress, TextColumn
 
-    _, *columns = Progress.get_default_columns()
+    _, *columns, estimate_column = Progress.get_default_columns()
     return Progress(
         TextColumn("{task.description}", markup=False),
         *columns,
+        TextColumn("{task.fields[estimate]}") if has_own_estimate else estimate_column,
         MofNCompleteColumn(),
         console=Console(stderr=True),
         transient=True,

@@ -2,7 +2,7 @@
 
 import typer
 
-from rookfl.cli.job import control, history, retention, status, versions
+from rookfl.cli.job import control, export, history, retention, status, versions
 
 app = typer.Typer(help="Create, control and inspect training jobs.", no_args_is_help=True)
 app.command("create")(control.create_job)
@@ -23,4 +23,5 @@ app.command("archive")(retention.archive_manifests)
 app.command("delete")(retention.delete_job)
 app.command("fetch")(versions.fetch_version)
 app.command("strata")(versions.print_strata)
+app.command("export")(export.export_metrics)
 app.command("metrics")(versions.print_metrics)

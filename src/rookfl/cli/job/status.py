@@ -1,6 +1,7 @@
 """The `rookfl job` commands that show a job's present state."""
 
 from collections.abc import Iterable
+from datetime import timedelta
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
@@ -19,10 +20,13 @@ from rookfl.core.records.releases import describe_release, list_served_releases
 from rookfl.core.settings.privacy import format_budget
 from rookfl.core.settings.source import describe_source
 from rookfl.core.settings.targeting import describe_targeting
+from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, DiskForecast, JobStatus, format_unix_time
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
+
+_MAX_ESTIMATE_SECONDS = 9999 * 86_400
 
 _PRINTED_ROUND_COUNT = 10
 
@@ -51,7 +55,13 @@ async def print_status(
     job = await client.get_job(await resolve_job_id(client, job_id))
     print_job(job, as_json)
     if not as_json:
-        manifest = await client.get_manifest(job.job_id, job.latest.version)
+        try:
+            manifest = await client.get_manifest(job.job_id, job.latest.version)
+        except RefusalError as error:
+            # A viewer cannot read a private job's manifests.
+            if error.code == ErrorCode.FORBIDDEN:
+                return
+            raise
         for name, count in manifest.invalid_metric_counts.items():
             print(f"Warning: {format_invalid_values(manifest.config, name, count)}")
         # A private job is meant to clip most updates.
@@ -77,12 +87,15 @@ async def wait_for_version(
     job = await client.get_job(await resolve_job_id(client, job_id))
     if version is None:
         version = job.config.max_version or job.latest.version + 1
-    with create_progress() as progress:
-        task = progress.add_task("", total=version, completed=job.latest.version)
+    with create_progress(has_own_estimate=True) as progress:
+        task = progress.add_task("", total=version, completed=job.latest.version, estimate="")
 
         def show_status(status: JobStatus) -> None:
             progress.update(
-                task, completed=status.latest.version, description=_format_state(status)
+                task,
+                completed=status.latest.version,
+                description=_format_state(status),
+                estimate=format_estimate(status, version),
             )
 
         try:
@@ -91,6 +104,14 @@ async def wait_for_version(
             message = f"version {version} was not published within {timeout_seconds} s"
             raise CommandError(message) from None
     print_job(await client.get_job(job.job_id), as_json)
+
+
+def format_estimate(job: JobStatus, version: int) -> str:
+    """Return the time until `version`, from the median interval of the recent versions."""
+    if job.state != "running" or job.disk is None:
+        return ""
+    seconds = (version - job.latest.version) * job.disk.seconds_per_version
+    return f"about {timedelta(seconds=round(min(seconds, _MAX_ESTIMATE_SECONDS)))} left"
 
 
 def print_job(job: JobStatus, as_json: bool) -> None:

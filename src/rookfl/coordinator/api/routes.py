@@ -9,9 +9,11 @@ from typing import Any, TypeVar
 
 import aiohttp
 from aiohttp import web
+from msgspec import structs
 
 from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
 from rookfl.coordinator.api.sources import is_created_with, load_source_model
+from rookfl.coordinator.dashboard.routes import ROLE_KEY
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_record
@@ -20,10 +22,12 @@ from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node.http import create_json_response
 from rookfl.node.listener import parse_integer
 from rookfl.protocol import operator
+from rookfl.protocol.access import OperatorRole
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.protocol.messages import decode_message
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
+from rookfl.protocol.roles import get_statistics_role, includes_role
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
@@ -90,7 +94,7 @@ class OperatorRoutes:
 
     async def _get_jobs(self, request: web.Request) -> web.Response:
         snapshot = await self._read_snapshot()
-        return create_json_response(await self._get_statuses(list(snapshot.jobs.values())))
+        return create_json_response(await self._get_statuses(request, list(snapshot.jobs.values())))
 
     async def _put_job(self, request: web.Request) -> web.Response:
         job_id = operator.parse_job_id(request.match_info["job_id"])
@@ -176,17 +180,18 @@ class OperatorRoutes:
         self._view.check_readiness()
         job_id = request.match_info["job_id"]
         await command(job_id, key, argument)
-        [status] = await self._get_statuses([await self._view.get_job(job_id)])
+        [status] = await self._get_statuses(request, [await self._view.get_job(job_id)])
         return create_json_response(status)
 
-    async def _get_statuses(self, jobs: list[Job]) -> list[dict[str, Any]]:
+    async def _get_statuses(self, request: web.Request, jobs: list[Job]) -> list[dict[str, Any]]:
         snapshot = self._view.snapshot
+        jobs = [_redact_job(job, request[ROLE_KEY]) for job in jobs]
         forecasts = await self._coordinator.forecaster.forecast_jobs(jobs)
         return [_get_status(snapshot, *item) for item in zip(jobs, forecasts, strict=True)]
 
     async def _get_job(self, request: web.Request) -> web.Response:
         job = await self._read_job(request)
-        return create_json_response((await self._get_statuses([job]))[0])
+        return create_json_response((await self._get_statuses(request, [job]))[0])
 
     async def _get_version(self, request: web.Request) -> web.Response:
         _, record = await self._read_version(request)
@@ -254,6 +259,13 @@ def get_idempotency_key(request: web.Request) -> str:
         message = f"{operator.IDEMPOTENCY_KEY_HEADER} must be 1 to 64 visible ASCII characters"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)
     return key
+
+
+def _redact_job(job: Job, role: OperatorRole) -> Job:
+    """A regression has the values of metrics."""
+    if includes_role(role, get_statistics_role(job.is_private)):
+        return job
+    return structs.replace(job, regression=None)
 
 
 def _get_status(snapshot: Snapshot, job: Job, disk: operator.DiskForecast) -> dict[str, Any]:

@@ -8,8 +8,11 @@ from urllib.parse import urlencode
 
 import jinja2
 import msgspec
+from async_lru import alru_cache
 from msgspec import Struct
 
+from rookfl.coordinator.access.audit import MAX_LOG_SIZE
+from rookfl.coordinator.access.operators import get_operators
 from rookfl.coordinator.api.targeting import list_related_jobs
 from rookfl.coordinator.dashboard.archiver import AttemptArchiver
 from rookfl.coordinator.dashboard.attempts import STAGE_NAMES, Funnel, create_funnel
@@ -27,12 +30,16 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import format_budget
 from rookfl.core.settings.source import describe_source
 from rookfl.core.settings.targeting import describe_targeting
+from rookfl.protocol.access import AuditEntry, AuditQuery, OperatorRole, format_changes
 from rookfl.protocol.errors import UnavailableError
 from rookfl.protocol.operator import DISK_WARNING_SECONDS, format_unix_time
+from rookfl.protocol.roles import get_statistics_role, includes_role
+from rookfl.storage.state.audit import AuditHead, get_head, read_audit_page
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluations
 from rookfl.storage.state.view import ClusterView
 
 _ATTEMPTS_PER_PAGE = 20
+_AUDIT_QUERY = AuditQuery(count=10)
 _LISTED_EVALUATION_COUNT = 8
 
 
@@ -78,6 +85,7 @@ class DashboardPage:
         self._history = history
         self._archiver = archiver
         self._forecaster = forecaster
+        self._load_audit_entries = alru_cache(1)(self._read_audit_entries)
         environment = jinja2.Environment(
             loader=jinja2.PackageLoader(__package__),
             autoescape=True,
@@ -95,6 +103,7 @@ class DashboardPage:
             describe_source=describe_source,
             describe_targeting=describe_targeting,
             list_related_jobs=list_related_jobs,
+            format_changes=format_changes,
             format_budget=format_budget,
             get_release_state=get_release_state,
             stage_names=STAGE_NAMES,
@@ -102,15 +111,17 @@ class DashboardPage:
         )
         self._template = environment.get_template("content.html")
 
-    def get_series(self, job_id: str, series_id: str, offset: int, is_operator: bool) -> SeriesPage:
+    def get_series(
+        self, job_id: str, series_id: str, offset: int, role: OperatorRole | None
+    ) -> SeriesPage:
         job = self._view.snapshot.jobs.get(job_id)
-        if job is None or _is_restricted(job, is_operator):
+        if job is None or _is_restricted(job, role):
             return SeriesPage("", [], 0)
         return self._history.get_series(job, series_id, offset)
 
-    async def render_content(self, query: PageQuery, is_operator: bool) -> str:
+    async def render_content(self, query: PageQuery, role: OperatorRole | None) -> str:
         """Return the page's sections. The default job is the most urgent one."""
-        view, monitor = self._view, self._monitor
+        view, monitor, access = self._view, self._monitor, await self._describe_access(role)
         snapshot, now = view.snapshot, view.clock.get_time()
         age = None if monitor.observed_at is None else time.monotonic() - monitor.observed_at
         jobs = list_job_health(snapshot, now)
@@ -129,10 +140,11 @@ class DashboardPage:
             jobs=jobs,
             health=health,
             job=job,
-            is_restricted=job and _is_restricted(job, is_operator),
+            is_restricted=job and _is_restricted(job, role),
             query=msgspec.structs.replace(query, job=health.job_id) if health else query,
             evaluations=await self._list_evaluations(job) if job else [],
             disk=(await self._forecaster.forecast_jobs([job]))[0] if job else None,
+            **access,
             **(await self._describe_attempts(job, query) if job else {}),
         )
 
@@ -143,6 +155,21 @@ class DashboardPage:
             ids = get_retained_ids(job)[::-1][:_LISTED_EVALUATION_COUNT]
             return await read_evaluations(self._view.store, job, ids)
         return list(reversed(job.pending_evaluations))
+
+    async def _describe_access(self, role: OperatorRole | None) -> dict[str, object]:
+        snapshot, entries = self._view.snapshot, None
+        head = get_head(snapshot)
+        with contextlib.suppress(UnavailableError):
+            entries = await self._load_audit_entries(head) if role else []
+        return {
+            "audit_entries": entries,
+            "audit_usage": head.size / MAX_LOG_SIZE,
+            "operators": get_operators(snapshot).values() if role == "administrator" else (),
+        }
+
+    async def _read_audit_entries(self, head: AuditHead) -> list[AuditEntry]:
+        self._view.check_connection()
+        return (await read_audit_page(self._view.store, head, _AUDIT_QUERY)).entries
 
     async def _describe_attempts(self, job: Job, query: PageQuery) -> dict[str, object]:
         archiver, archive_error, requested = self._archiver, None, []
@@ -194,9 +221,9 @@ class DashboardPage:
         return {"attributes": attributes, "strata": rows, "statistics": statistics, "means": means}
 
 
-def _is_restricted(job: Job, is_operator: bool) -> bool:
+def _is_restricted(job: Job, role: OperatorRole | None) -> bool:
     """The means and the counts by stratum of a private job have no noise."""
-    return job.is_private and not is_operator
+    return not includes_role(role or "viewer", get_statistics_role(job.is_private))
 
 
 def _format_duration(seconds: float) -> str:

@@ -1,6 +1,6 @@
 """The dashboard's HTTP routes. The static files hold no data, and need no token."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from importlib import resources
 
 import msgspec
@@ -9,11 +9,14 @@ from aiohttp import web
 from rookfl.coordinator.dashboard.page import DashboardPage, PageQuery
 from rookfl.node.http import create_json_response
 from rookfl.node.listener import parse_integer
+from rookfl.protocol.access import OperatorRole
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 DASHBOARD_PATH = "/dashboard/"
 CONTENT_PATH = "/dashboard/content"
 SERIES_PATH = "/dashboard/series"
+# Absent from a request with the monitoring token.
+ROLE_KEY = web.RequestKey[OperatorRole]("role")
 
 _SCRIPTS = ("dashboard.js", "charts.js", "vendor/chart.umd.min.js", "vendor/idiomorph.min.js")
 # The file name and the content type, by path.
@@ -40,9 +43,7 @@ _HEADERS = {
 }
 
 
-def create_dashboard_routes(
-    page: DashboardPage, is_operator: Callable[[web.Request], bool]
-) -> list[web.RouteDef]:
+def create_dashboard_routes(page: DashboardPage) -> list[web.RouteDef]:
     directory = resources.files(__package__) / "static"
     texts = {
         path: (directory / name).read_text("utf-8") for path, (name, _) in _STATIC_FILES.items()
@@ -53,14 +54,14 @@ def create_dashboard_routes(
         return web.Response(text=texts[request.path], content_type=content_type, headers=_HEADERS)
 
     async def get_content(request: web.Request) -> web.Response:
-        content = await page.render_content(parse_page_query(request.query), is_operator(request))
+        content = await page.render_content(parse_page_query(request.query), request.get(ROLE_KEY))
         return web.Response(text=content, content_type="text/html", headers=_HEADERS)
 
     async def get_series(request: web.Request) -> web.Response:
         job_id, series_id = request.query.get("job", ""), request.query.get("series_id", "")
         offset = parse_integer(request.query.get("offset", "0"), "offset")
         return create_json_response(
-            page.get_series(job_id, series_id, offset, is_operator(request))
+            page.get_series(job_id, series_id, offset, request.get(ROLE_KEY))
         )
 
     async def redirect_to_dashboard(request: web.Request) -> web.Response:
@@ -77,7 +78,7 @@ def create_dashboard_routes(
 def parse_page_query(parameters: Mapping[str, str]) -> PageQuery:
     """Unknown and empty parameters are ignored. Raises `RefusalError`."""
     fields = {
-        name: parse_integer(text, name) if name in ("round", "before") else text
+        name: parse_integer(text, name) if name in ("round", "before", "evaluation") else text
         for name, value in parameters.items()
         if (text := value.rstrip(_TRAILING_PUNCTUATION).lstrip())
     }

@@ -2,11 +2,9 @@
 
 import asyncio
 
-import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from rookfl.auth.secret_files import Secret
 from rookfl.coordinator.dashboard.archive import ARCHIVE_FILE, AttemptArchive
 from rookfl.coordinator.dashboard.archiver import AttemptArchiver
 from rookfl.coordinator.dashboard.history import VersionHistory
@@ -21,7 +19,7 @@ from rookfl.coordinator.dashboard.routes import (
 from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring.metrics import CoordinatorCollector
 from rookfl.coordinator.replication.forecast import DiskForecaster
-from rookfl.node.http import create_json_response, has_token
+from rookfl.node.http import create_json_response, has_token, parse_query
 from rookfl.node.monitoring.metrics import (
     LIVE_PATH,
     LIVE_REPLY,
@@ -30,9 +28,11 @@ from rookfl.node.monitoring.metrics import (
     NodeMetrics,
 )
 from rookfl.node.runtime import NodeRuntime
-from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import ROUNDS_PATH, RoundQuery
 from rookfl.system.serialization.unknown_fields import export_fields
+
+# The monitoring token and every operator may read these.
+MONITORING_PATHS = METRICS_PATH, CONTENT_PATH, SERIES_PATH
 
 
 class Monitoring:
@@ -63,14 +63,11 @@ class Monitoring:
                 task_group.create_task(service.run())
 
     def create_routes(self) -> list[web.RouteDef]:
-        operator_token = self._runtime.key_rings[Secret.OPERATOR_TOKEN]
         return [
             web.get(LIVE_PATH, self._get_liveness),
             web.get(METRICS_PATH, self._get_metrics),
             web.get(ROUNDS_PATH, self._get_rounds),
-            *create_dashboard_routes(
-                self._page, lambda request: has_token(request, operator_token)
-            ),
+            *create_dashboard_routes(self._page),
         ]
 
     def extend_middleware(
@@ -86,7 +83,7 @@ class Monitoring:
                 return await check_health(request)
             if request.path in (LIVE_PATH, *PUBLIC_PATHS):
                 return await handler(request)
-            if request.path in (METRICS_PATH, CONTENT_PATH, SERIES_PATH) and has_token(
+            if request.path in MONITORING_PATHS and has_token(
                 request, self._runtime.monitoring_token
             ):
                 return await handler(request)
@@ -98,11 +95,7 @@ class Monitoring:
         return create_json_response(LIVE_REPLY)
 
     async def _get_rounds(self, request: web.Request) -> web.Response:
-        try:
-            query = msgspec.convert(dict(request.query), RoundQuery, strict=False)
-        except msgspec.ValidationError as error:
-            message = f"the query is invalid: {error}"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+        query = parse_query(request, RoundQuery)
         self._runtime.view.check_readiness()
         job = await self._runtime.view.read_job(request.match_info["job_id"])
         await self.archiver.catch_up()

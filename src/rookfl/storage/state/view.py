@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
@@ -23,6 +23,9 @@ logger = logging.getLogger(__name__)
 
 _RETRY_SECONDS = 0.05
 _MAX_POLL_SECONDS = 0.25
+
+TransactionRunner = Callable[[Transaction], Awaitable[Snapshot]]
+CommitInterceptor = Callable[[Transaction, TransactionRunner], Awaitable[Snapshot]]
 
 
 class ClusterView:
@@ -45,6 +48,9 @@ class ClusterView:
         # Only for the times that operators read. No decision uses it.
         self.get_unix_time = get_unix_time
         self.store = store
+        # These add audit entries to the commits of the tasks that serve operators. A context
+        # variable would also reach the leader's tasks, which a snapshot listener starts.
+        self.commit_interceptors: dict[asyncio.Task[object] | None, CommitInterceptor] = {}
 
         self._detector = FailureDetector(timeout_seconds, 1.5 * self.poll_seconds)
         self._replica = StateReplica(store)
@@ -121,10 +127,11 @@ class ClusterView:
     ) -> Snapshot:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
         encoded = {key: encode_record(record) for key, record in puts.items()}
+        writes = Transaction((), expected, encoded, delete_prefixes, delete_keys)
         async with self._commit_lock:
-            return await self._run_transaction(
-                Transaction((), expected, encoded, delete_prefixes, delete_keys)
-            )
+            if intercept_commit := self.commit_interceptors.get(asyncio.current_task()):
+                return await intercept_commit(writes, self._run_transaction)
+            return await self._run_transaction(writes)
 
     async def _run_transaction(self, writes: Transaction) -> Snapshot:
         async with self._lock:

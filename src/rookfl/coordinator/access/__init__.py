@@ -1,0 +1,1 @@
+"""Named operators, the checks of their roles, and the audit log."""

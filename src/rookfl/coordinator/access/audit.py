@@ -1,0 +1,137 @@
+"""Adds an audit entry to each transaction of an operator's request (journal/access-control.md).
+
+A transaction compares the records that it changes, so it has their old and new values, and a
+command needs no code of its own to be audited. It must commit from the request's own task.
+"""
+
+import dataclasses
+from collections.abc import Callable
+
+from msgspec import structs
+
+from rookfl.coordinator.access.operators import (
+    OPERATOR_PREFIX,
+    Identity,
+    OperatorRecord,
+    identify_operator,
+)
+from rookfl.core.rounds.audit import compute_difference, get_audited_fields
+from rookfl.core.rounds.nodes import Node
+from rookfl.protocol.access import AuditEntry, AuditPrune
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import audit
+from rookfl.storage.state.audit import HEAD_KEY, AuditHead
+from rookfl.storage.state.records import JOB_PREFIX, NODE_PREFIX, decode_job, decode_record
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView, TransactionRunner
+from rookfl.system.serialization.unknown_fields import Fields, export_fields
+
+MAX_LOG_SIZE = 64 * 2**20
+# A trainer who fills the log must not prevent a revocation or a withdrawal.
+_ADMINISTRATOR_RESERVE_SIZE = 16 * 2**20
+_MAX_ATTEMPT_COUNT = 10
+
+# By key prefix: the fields of a stored value that the log shows.
+_DECODERS: dict[str, Callable[[bytes], Fields]] = {
+    JOB_PREFIX: lambda value: get_audited_fields(decode_job(value)),
+    NODE_PREFIX: lambda value: export_fields(decode_record(value, Node)),
+    OPERATOR_PREFIX: lambda value: structs.asdict(decode_record(value, OperatorRecord).status),
+    HEAD_KEY: lambda value: {"first_sequence": decode_record(value, AuditHead).first_sequence},
+}
+
+
+@dataclasses.dataclass(frozen=True)
+class AuditedRequest:
+    view: ClusterView
+    identity: Identity
+    action: str
+    # The job in the request's path. Its transactions may also update the pins of other jobs.
+    job_id: str | None
+    idempotency_key: str | None
+
+    async def commit_writes(self, writes: Transaction, run: TransactionRunner) -> Snapshot:
+        """A `CommitInterceptor`. It retries while only other entries precede this one."""
+        snapshot, subject = self.view.snapshot, self._find_subject(writes)
+        if subject is None or snapshot.format_version < 3:
+            return await run(writes)
+        key = "".join(subject)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            previous_head = audit.get_head(snapshot)
+            snapshot = await run(self._add_entry(writes, snapshot, *subject))
+            # An applied transaction changes `key`, which also makes a repetition fail.
+            has_changed = snapshot.values.get(key) != writes.expected[key]
+            if has_changed or audit.get_head(snapshot) == previous_head:
+                break
+        return snapshot
+
+    def _find_subject(self, writes: Transaction) -> tuple[str, str] | None:
+        """Return the prefix and the name of the audited record that `writes` changes."""
+        subjects = [
+            (prefix, key.removeprefix(prefix))
+            for key in (*writes.puts, *writes.delete_keys)
+            for prefix in _DECODERS
+            if key.startswith(prefix)
+        ]
+        return min(subjects, key=lambda subject: subject[1] != self.job_id, default=None)
+
+    def _add_entry(
+        self, writes: Transaction, snapshot: Snapshot, prefix: str, name: str
+    ) -> Transaction:
+        # A revocation changes the head, so no request that began before it commits after it.
+        if self.identity.token_digest:
+            identify_operator(snapshot, self.identity.token_digest)
+        if pruned_head := writes.puts.get(HEAD_KEY):
+            head = decode_record(pruned_head, AuditHead)
+        else:
+            head = audit.get_head(snapshot)
+            self._check_capacity(head)
+        values = writes.expected[prefix + name], writes.puts.get(prefix + name)
+        before, after = compute_difference(*(_DECODERS[prefix](v) if v else {} for v in values))
+        entry = AuditEntry(
+            sequence=head.last_sequence + 1,
+            unix_time=self.view.get_unix_time(),
+            operator=self.identity.name,
+            role=self.identity.role,
+            action=self.action,
+            subject=name,
+            idempotency_key=self.idempotency_key,
+            before=before,
+            after=after,
+        )
+        return dataclasses.replace(
+            writes,
+            expected={**snapshot.get_expected(HEAD_KEY), **writes.expected},
+            puts={**writes.puts, **audit.encode_append(head, entry)},
+        )
+
+    def _check_capacity(self, head: AuditHead) -> None:
+        limit = MAX_LOG_SIZE + _ADMINISTRATOR_RESERVE_SIZE * (self.identity.role == "administrator")
+        if head.size >= limit:
+            raise RefusalError(
+                ErrorCode.INVALID_REQUEST,
+                f"the audit log has {head.size} bytes, and the limit is {limit}; "
+                "an administrator must run `rookfl audit archive`",
+            )
+
+
+async def prune_entries(view: ClusterView, request: AuditPrune) -> None:
+    snapshot, sequence = await view.read(), request.before_sequence
+    head = audit.get_head(snapshot)
+    if request.log_id != head.log_id or sequence > head.last_sequence + 1:
+        raise RefusalError(
+            ErrorCode.INVALID_REQUEST,
+            f"expected log_id {head.log_id!r} and a before_sequence of at most "
+            f"{head.last_sequence + 1}, got {request.log_id[:80]!r} and {sequence}",
+        )
+    if sequence <= head.first_sequence:
+        return
+    offset = head.end_offset
+    if sequence <= head.last_sequence:
+        offset = (await audit.read_entries(view.store, sequence, sequence + 1))[0].offset
+    head = structs.replace(head, first_sequence=sequence, start_offset=offset)
+    snapshot = await view.commit(
+        snapshot.get_expected(HEAD_KEY), {HEAD_KEY: head}, audit.list_prefixes_before(sequence)
+    )
+    if audit.get_head(snapshot).first_sequence < sequence:
+        raise UnavailableError("the audit log changed meanwhile")

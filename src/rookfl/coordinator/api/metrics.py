@@ -1,0 +1,48 @@
+"""Serves a job's metrics, so that a client need not download every manifest."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.node.http import create_json_response, parse_query
+from rookfl.protocol import metrics
+from rookfl.protocol.metrics import MetricRow
+from rookfl.storage.state.view import ClusterView
+
+
+class _ManifestMetrics(msgspec.Struct):
+    evaluation: Evaluation = msgspec.field(default_factory=dict)
+
+
+def create_metrics_route(view: ClusterView, replicator: BlobReplicator) -> web.RouteDef:
+    async def get_metrics(request: web.Request) -> web.Response:
+        query = parse_query(request, metrics.MetricQuery)
+        view.check_readiness()
+        job = await view.read_job(request.match_info["job_id"])
+        # The metrics of version N are in the manifest of version N + 1.
+        start = max(query.first_version + 1, job.first_manifest_version)
+        count = min(query.first_version + query.count, job.latest.version) + 1 - start
+        rows: list[MetricRow] = []
+        if count > 0:
+            for record in (await replicator.versions.read_all_versions(job, start, count))[:count]:
+                blob_id = job.create_blob_id(record.version, record.manifest_digest)
+                content = await replicator.read_blob(blob_id)
+                rows += await asyncio.to_thread(_decode_rows, job.job_id, record, content)
+        if query.format == "csv":
+            return web.Response(text=metrics.format_metrics_csv(rows), content_type="text/csv")
+        return create_json_response(rows)
+
+    return web.get(metrics.JOB_METRICS_PATH, get_metrics)
+
+
+def _decode_rows(job_id: str, record: VersionRecord, manifest: bytes) -> list[MetricRow]:
+    version, unix_time = record.version - 1, record.published_unix_time
+    return [
+        MetricRow(job_id, version, unix_time, name, stratum, group.device_count, group.mean)
+        for name, summary in msgspec.json.decode(manifest, type=_ManifestMetrics).evaluation.items()
+        for stratum, group in [(metrics.OVERALL_STRATUM, summary), *summary.strata.items()]
+    ]

@@ -1,0 +1,79 @@
+"""The role that each request of the operator API needs, and its action in the audit log."""
+
+from typing import NamedTuple, get_args
+
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.protocol import access, administration, evaluations, metrics, operator
+from rookfl.protocol.access import OperatorRole
+
+
+class AccessRule(NamedTuple):
+    role: OperatorRole
+    action: str = ""
+
+
+# `get_statistics_role` applies to these too.
+STATISTICS_PATHS = (
+    metrics.JOB_METRICS_PATH,
+    evaluations.EVALUATIONS_PATH,
+    evaluations.EVALUATION_PATH,
+)
+_VIEWER_PATHS = (
+    operator.CLUSTER_PATH,
+    operator.JOBS_PATH,
+    operator.JOB_PATH,
+    operator.ROUNDS_PATH,
+    operator.VERSION_PATH,
+    # `get_blob_role` applies too.
+    operator.BLOB_PATH,
+    *STATISTICS_PATHS,
+    access.AUDIT_PATH,
+)
+_RULES = {
+    **{("GET", path): AccessRule("viewer") for path in _VIEWER_PATHS},
+    ("PUT", operator.JOB_PATH): AccessRule("trainer", "job.create"),
+    ("PATCH", operator.CONFIG_PATH): AccessRule("trainer", "job.update"),
+    ("POST", operator.PAUSE_PATH): AccessRule("trainer", "job.pause"),
+    ("POST", operator.RESUME_PATH): AccessRule("trainer", "job.resume"),
+    ("POST", operator.STOP_PATH): AccessRule("trainer", "job.stop"),
+    ("POST", operator.ROLLBACK_PATH): AccessRule("trainer", "job.rollback"),
+    ("POST", operator.PIN_PATH): AccessRule("trainer", "job.pin"),
+    ("POST", operator.UNPIN_PATH): AccessRule("trainer", "job.unpin"),
+    ("POST", operator.RELEASES_PATH): AccessRule("trainer", "release.create"),
+    ("POST", operator.ROLLOUT_PATH): AccessRule("trainer", "release.extend"),
+    ("POST", operator.WITHDRAW_PATH): AccessRule("trainer", "release.withdraw"),
+    ("POST", evaluations.EVALUATIONS_PATH): AccessRule("trainer", "evaluation.start"),
+    ("POST", evaluations.CANCEL_EVALUATION_PATH): AccessRule("trainer", "evaluation.cancel"),
+    ("POST", operator.PRUNE_PATH): AccessRule("administrator", "job.prune"),
+    ("POST", operator.ARCHIVE_PATH): AccessRule("administrator", "job.archive"),
+    ("DELETE", operator.JOB_PATH): AccessRule("administrator", "job.delete"),
+    ("POST", administration.RESTORE_PATH): AccessRule("administrator", "job.restore"),
+    ("DELETE", administration.NODE_PATH): AccessRule("administrator", "node.remove"),
+    ("POST", access.OPERATORS_PATH): AccessRule("administrator", "operator.create"),
+    ("DELETE", access.OPERATOR_PATH): AccessRule("administrator", "operator.revoke"),
+    ("POST", access.AUDIT_PRUNE_PATH): AccessRule("administrator", "audit.prune"),
+}
+
+
+def get_access_rule(method: str, path: str) -> AccessRule:
+    """`path` is a route's template. A route without a rule is for administrators only."""
+    return _RULES.get((method, path), AccessRule("administrator", f"{method} {path}"))
+
+
+def get_statistics_role(is_private: bool) -> OperatorRole:
+    """The manifests and metrics of a private job have no noise."""
+    return "trainer" if is_private else "viewer"
+
+
+def get_blob_role(record: VersionRecord, digest: str, is_private: bool) -> OperatorRole:
+    """The sums and the privacy state of a private job would remove the noise from its models."""
+    if digest == record.model_digest:
+        return "viewer"
+    if digest == record.manifest_digest:
+        return get_statistics_role(is_private)
+    return "administrator" if is_private else "trainer"
+
+
+def includes_role(role: OperatorRole, required_role: OperatorRole) -> bool:
+    roles = get_args(OperatorRole)
+    return roles.index(role) >= roles.index(required_role)
