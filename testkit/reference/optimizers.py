@@ -129,17 +129,15 @@ class _AdaptiveReference:
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
         total_slope, decays = 1e-100, {}
         for name, delta in deltas.items():
-            scale = 0.2
+            share = len(delta) / max(len(delta), row_count)
+            scale = 0.38 * share**0.5
             if delta.shape[1] > 1:
-                rms = max(_compute_rms(tensors[name]), 0.1)
-                scale = 0.75 * rms**0.625 * (len(delta) / row_count) ** 0.25
-            scale = gains[name] * max(scale, _compute_rms(delta))
+                scale = 0.85 * max(_compute_rms(tensors[name]), 0.12) ** 0.5 * share**0.375
+            width_factor = min(1, 32 / delta.shape[1]) ** 0.5
+            scale = gains[name] * max(scale * width_factor, _compute_rms(delta))
             whitened, activities = self._whiten(name, delta, 0.003 * norm / mean.size**0.5)
-            momentum = self._update_average((name, "first"), whitened, config.beta1)
-            momentum += 0.5 * (1 - config.beta1) * (whitened - momentum)
-            bounds = np.minimum(momentum, 0), np.maximum(momentum, 0)
-            steps[name][:] = scale * np.clip(momentum + 3 * whitened, *bounds)
-            decays[name] = activities * tensors[name]
+            steps[name][:] = scale * self._add_momentum(name, whitened, count)
+            decays[name] = min(1, gains[name] ** 2) * width_factor * activities * tensors[name]
             slope = max(0, np.sum(delta * whitened))
             total_slope += scale * slope
             slope = max(np.sum(delta * self.state[name, "first"]), 0.35 * slope)
@@ -148,8 +146,8 @@ class _AdaptiveReference:
         safe_rate = min(0.025 * norm**2 / total_slope, 0.015)
         max_rate = 1000 * norm / (np.linalg.norm(step) + 1e-100)
         rate = self._advance_rate(agreement, count, safe_rate, max_rate)
-        decay = min(1, config.weight_decay * min(rate, rate**2 / 0.2))
-        weight = max(5 / (4 + self._step_number), 0.08)
+        decay = min(1, config.weight_decay * rate**2)
+        weight = max(6 / (5 + self._step_number), 0.08)
         for name, matrix in steps.items():
             change = rate * matrix - decay * decays[name]
             distance = self._previous.get((name, "lag"), 0) + change
@@ -158,33 +156,48 @@ class _AdaptiveReference:
         return step
 
     def _advance_rate(self, agreement, count, safe_rate, max_rate):
-        config, loss = self._config, self._metrics.get("loss", -math.inf)
-        initial = (0, 0, 0, loss, self._metrics.get("accuracy", 1))
-        previous, age, _, reference_loss, accuracy = self._previous.get("rate", initial)
-        has_gained = 0 < loss < reference_loss * (0.97 - count**-0.5)
-        credited = max(agreement, min(agreement + 0.4, 0.15)) if has_gained else agreement
-        is_untrained, evidence = accuracy < 0.02, min(1, credited - 0.17 / count**0.5)
-        if self._step_number == 1:
-            rate = 0.1 * is_untrained
-        elif evidence > 0:
+        config, accuracy = self._config, self._metrics.get("accuracy", math.nan)
+        previous, age, _, first_accuracy = self._previous.get("rate", (0, 0, 0, accuracy))
+        has_gained, has_risen = self._compare_loss(previous, count)
+        credited = max(agreement, min(agreement + 0.5, 0.15)) if has_gained else agreement
+        evidence = min(1, credited - 0.27 / count**0.5)
+        if evidence > 0:
             rate = previous * min(16, (1 + 0.7 * evidence) / max(1 - evidence, 1e-9))
-            if not is_untrained:
+            if not accuracy > 2 * abs(first_accuracy) + 4 / count:
                 rate = min(rate, previous + evidence * (0.04 + 0.7 * previous))
         else:
             tolerance = min(3 * previous, 1) / (1 + 50 / count)
             rate = previous / np.clip(1 + (-credited - tolerance) * (0.5 + 6 / count), 1, 3)
-        if self._step_number <= 2 or math.isinf(reference_loss):
-            reference_loss = max(reference_loss, loss)
-        elif loss > reference_loss and not is_untrained:
-            rate, reference_loss = min(rate, previous / 2), 0.9 * reference_loss + 0.1 * loss
+        if has_risen:
+            rate = min(rate, previous / 2)
         progress = min(9, age / config.decay_rounds)
         fraction = max(1 - progress, config.tail_rate_fraction / max(1, progress) ** 0.5)
         scheduled = config.learning_rate * fraction / (1 + 250 / count) ** 0.5
+        if self._step_number == 1 and 0 < accuracy < 0.02:
+            rate = 0.03 * scheduled
         rate = min(max(rate, min(safe_rate, 0.15 * scheduled)), scheduled, max_rate)
-        speed = rate / (scheduled + 1e-100) * (1 + 3 * np.clip(-agreement, 0, 1))
+        speed = rate / (scheduled + 1e-100) * (1 + 2.5 * np.clip(-agreement, 0, 1))
         age += max(0.3, speed)
-        self._store("rate", [rate, age, rate == scheduled, reference_loss, accuracy])
+        self._store("rate", [rate, age, rate == scheduled, first_accuracy])
         return rate
+
+    def _compare_loss(self, rate, count):
+        """Return whether the loss is clearly below its start, and whether it exceeds its limit."""
+        if "loss" not in self._metrics:
+            self.state |= {key: value for key, value in self._previous.items() if key == "loss"}
+            return False, False
+        loss = float(np.float32(self._metrics["loss"]))
+        start, last, limit = self._previous.get("loss", [loss] * 3)
+        next_limit = max(limit, loss)
+        if self._step_number <= 2:
+            start = max(start, loss)
+        elif limit < loss < limit + 0.05 * abs(loss):
+            next_limit = 0.9 * limit + 0.1 * loss
+        if 0 < loss < last / (1 + 10 * rate):
+            start *= loss / last
+        self._store("loss", [start, loss, next_limit])
+        has_risen = self._step_number > 2 and (loss > limit or "loss" not in self._previous)
+        return 0 < loss < start * (0.97 - count**-0.5), has_risen
 
     def _measure_agreement(self, deltas):
         if not self._previous:
@@ -193,23 +206,53 @@ class _AdaptiveReference:
         after = np.array([np.sum(d * self._previous[name, "first"]) for name, d in deltas.items()])
         agreement = scales @ after / (scales @ before + 1e-100)
         own = np.clip(after / (before + 1e-100), -1, 1)
-        changes = 0.1 * (own - np.clip(agreement, -1, 1))
+        changes = 0.15 * (own - np.clip(agreement, -1, 1))
         changes += 0.25 * (own - 0.2) * np.where(own > 0.2, self._previous["rate"][2], gains > 1)
         gains = np.clip(gains * (2 + changes) / (2 - changes), 0.25, 1000)
         return agreement, dict(zip(deltas, gains, strict=True))
 
     def _whiten(self, name, delta, epsilon):
-        config, powers = self._config, np.mean(delta**2, axis=1, keepdims=True)
-        second = self._update_average((name, "second"), powers, config.beta2)
+        powers = np.mean(delta**2, axis=1, keepdims=True)
+        second = self._update_average((name, "second"), powers, 0.25)
         divisors = second + epsilon**2 + 0.04**2 * second.mean() + 1e-100
-        blocks = np.split(delta / divisors**0.5, range(64, delta.shape[1], 64), axis=1)
-        for index, block in enumerate(blocks):
-            gram = self._update_average((name, index), block.T @ block, config.beta2)
-            blocks[index] = block @ _invert_damped(gram, config.damping)
-        whitened = np.hstack(blocks)
+        rows = whitened = delta / divisors**0.5
+        if rows.shape[1] > 1:
+            is_two_sided = len(rows) <= 24 * rows.shape[1]
+            whitened = self._decorrelate((name, 1), rows, rows, -0.5 if is_two_sided else -1)
+            if is_two_sided:
+                whitened = self._decorrelate((name, 0), whitened.T, rows.T, -0.5).T
         before, after = powers / divisors, np.mean(whitened**2, axis=1, keepdims=True) + 1e-100
         factors = np.minimum(before.sum() / after.sum(), 1.7**2 * before / after) ** 0.5
         return whitened * factors, second / divisors
+
+    def _decorrelate(self, key, values, sample, exponent):
+        result = np.empty(values.shape)
+        for index, columns in enumerate(_list_blocks(values.shape[1])):
+            gram = _correlate_columns(sample[:, columns], sample[:, columns])
+            gram = self._update_average((*key, index), gram, self._config.beta2)
+            eigenvalues, vectors = np.linalg.eigh(gram)
+            factors = (eigenvalues + self._config.damping) ** exponent
+            factors /= (abs(np.mean(factors**2 * eigenvalues)) + 1e-100) ** 0.5
+            result[:, columns] = values[:, columns] @ (vectors * factors) @ vectors.T
+        return result
+
+    def _add_momentum(self, name, whitened, count):
+        """Return the cautious momentum, multiplied by the gains of its column directions."""
+        beta, previous = self._config.beta1, self._previous.get((name, "first"), 0 * whitened)
+        momentum = self._update_average((name, "first"), whitened, beta)
+        momentum += 0.6 * (1 - beta) * (whitened - momentum)
+        step = np.clip(momentum + 3 * whitened, np.minimum(momentum, 0), np.maximum(momentum, 0))
+        max_norm = 1.5 * np.linalg.norm(step)
+        rate = 0.45 * min(1, self._step_number / 20) ** 2 * count / (count + 250)
+        for index, columns in enumerate(_list_blocks(step.shape[1])):
+            change = _correlate_columns(whitened[:, columns], previous[:, columns])
+            identity, key = np.eye(len(change)), (name, "log_gain", index)
+            change -= np.mean(np.diag(change)) * identity
+            log_gain = 0.95 * self._previous.get(key, 0) + rate * change
+            log_gain = np.linalg.solve(identity + 0.05 * log_gain @ log_gain, log_gain)
+            self._store(key, log_gain)
+            step[:, columns] @= np.linalg.matrix_power(identity + log_gain / 4, 4)
+        return step * min(1, max_norm / (np.linalg.norm(step) + 1e-100))
 
     def _update_average(self, key, value, beta):
         weight = (1 - beta) / (1 - beta**self._step_number)
@@ -219,6 +262,16 @@ class _AdaptiveReference:
 
     def _store(self, key, values):
         self.state[key] = np.asarray(values, np.float32).astype(np.float64)
+
+
+def _list_blocks(column_count):
+    count = math.ceil(column_count / 64)
+    return np.split(np.arange(column_count), np.arange(1, count) * column_count // count)
+
+
+def _correlate_columns(left, right):
+    product = left.T @ right / (np.linalg.norm(left) * np.linalg.norm(right) + 1e-100)
+    return len(product) * (product + product.T) / 2
 
 
 def _list_tensors(shapes):

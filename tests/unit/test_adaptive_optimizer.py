@@ -50,7 +50,7 @@ def test_step_has_the_same_bits_on_every_machine():
     for number in range(1, 7):
         delta = (values + np.roll(values, number)) / 1000
         step, state = compute_step(AdaptiveConfig(), state, model, delta, number, 100.0, 0.2)
-    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == "053a8d5004c613f4"
+    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == "37e14a665be1273f"
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,8 @@ import numpy as np
 import pytest
 
 from rookfl.core.config import AdaptiveConfig, JobConfig
-from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers.dispatch import compute_step, create_optimizer
 from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import downgrade_config, upgrade_config
@@ -171,3 +172,35 @@ def test_rising_loss_holds_the_rate_down_and_the_versions_verify():
 
     losses = [2.0, 2.1, 2.2, 2.3, 2.4, 2.5]
     assert 0 < compute_distance(losses) < compute_distance(losses[::-1]) / 10
+
+
+def fit_target(get_metrics, distance, round_count=30):
+    """Return each version's RMS error. `get_metrics` takes the step number and the true loss."""
+    generator, state, errors = np.random.default_rng(0), {}, []
+    model = {"w": generator.normal(0, 0.3, (30, 8)).astype(np.float32)}
+    target = model["w"] + generator.normal(0, distance, (30, 8))
+    for number in range(1, round_count + 1):
+        delta = ((target - model["w"]) / 100 + generator.normal(0, 1e-3, (30, 8))).ravel()
+        metrics = get_metrics(number, 1 + np.mean((target - model["w"]) ** 2))
+        inputs = StepInput(model, delta, state, number, 3000.0, 0.8, metrics)
+        step, state = create_optimizer(AdaptiveConfig()).compute_step(inputs)
+        model["w"] += step.reshape(30, 8)
+        errors.append(np.std(target - model["w"]))
+    return errors
+
+
+@pytest.mark.parametrize("factor", [1.44, 4])
+def test_lasting_rise_of_the_reported_loss_does_not_stall_training(factor):
+    errors = fit_target(lambda number, loss: {"loss": loss * factor ** (number > 3)}, 1, 20)
+    assert errors[-1] < 0.15
+
+
+def test_sudden_fall_of_the_reported_loss_does_not_raise_a_converged_rate():
+    errors = fit_target(lambda number, loss: {"loss": loss * 4 ** (number < 3)}, 0)
+    assert max(errors) <= max(fit_target(lambda *_: {}, 0))
+
+
+@pytest.mark.parametrize("accuracy", [0, 0.01])
+def test_low_reported_accuracy_does_not_damage_a_converged_model(accuracy):
+    errors = fit_target(lambda *_: {"accuracy": accuracy}, 0)
+    assert max(errors) < 1.5 * max(fit_target(lambda *_: {}, 0))

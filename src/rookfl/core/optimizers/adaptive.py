@@ -2,14 +2,21 @@
 
 import math
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.optimizer_interface import StepInput, Vector
-from rookfl.core.optimizers import rate_control, whitening
-from rookfl.core.optimizers.rate_control import TINY, Measurements, RateState
+from rookfl.core.optimizers import preconditioner, rate_control, whitening
+from rookfl.core.optimizers.preconditioner import (
+    TINY,
+    compute_correlations,
+    map_blocks,
+    multiply_blocks,
+)
+from rookfl.core.optimizers.rate_control import Measurements, RateState
 from rookfl.core.optimizers.whitening import Matrix, compute_inner_product, compute_row_powers
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.tensors import Tensors, get_schema, split_vector
@@ -18,21 +25,24 @@ from rookfl.tensors import Tensors, get_schema, split_vector
 # proportional to the mean delta, and so to the weight of the few devices that changed the row.
 _UPDATE_EPSILON = 0.003
 _TENSOR_EPSILON = 0.04
+_ROW_POWER_DECAY = 0.25
 _MAX_ROW_AMPLIFICATION = 1.7
+# The rows of a taller matrix are usually words, whose correlations are not worth their cost.
+_MAX_ASPECT_RATIO = 24
+_MAX_NORM_GAIN = 1.5
 
-_MATRIX_SCALE = 0.75
-_MIN_MATRIX_RMS = 0.1
-_VECTOR_SCALE = 0.2
-# Weight decay fades below this rate, since small, noisy steps cannot restore what it removes.
-_FULL_DECAY_RATE = 0.2
+_MATRIX_SCALE = 0.85
+_REFERENCE_WIDTH = 32
+_MIN_MATRIX_RMS = 0.12
+_VECTOR_SCALE = 0.38
 
-_NESTEROV_FRACTION = 0.5
+_NESTEROV_FRACTION = 0.6
 _CAUTION = 3.0
 _MIN_SLOPE_FRACTION = 0.35
 
 # The model is mostly a moving average of the iterates, so it is accurate even at a high rate.
 _AVERAGE_FRACTION = 0.65
-_AVERAGE_ORDER = 5
+_AVERAGE_ORDER = 6
 _MIN_AVERAGE_WEIGHT = 0.08
 
 
@@ -51,8 +61,8 @@ class _Direction:
 
     values: Matrix
     scale: float
-    # Per row, from 0 if no device changed it to 1 if it is far above the epsilons.
-    activities: Matrix
+    # Per row, at most 1. It is 0 if no device changed the row.
+    decay_factors: Matrix
     # The inner product of the mean delta with its whitened form.
     slope: float
 
@@ -108,39 +118,72 @@ class _StepComputation:
         delta, beta = self._deltas[name], self._config.beta1
         values, activities = self._whiten_delta(name)
         slope = max(0.0, compute_inner_product(delta, values))
+        column_gain = self._adapt_column_gain(name, values) if delta.shape[1] > 1 else None
         self._update_average("first", name, values, beta, _NESTEROV_FRACTION * (1 - beta), _CAUTION)
+        if column_gain is not None:
+            max_norm = _MAX_NORM_GAIN * _compute_norm(values)
+            values = multiply_blocks(values, column_gain)
+            values *= min(1.0, max_norm / (_compute_norm(values) + TINY))
         # Momentum can point uphill, and a slope near 0 would make the agreement arbitrary.
         momentum_slope = compute_inner_product(delta, self.next_state[f"first/{name}"])
         momentum_slope = max(momentum_slope, _MIN_SLOPE_FRACTION * slope)
         scale = gain * _compute_scale(self._inputs.model[name], delta, self._row_count)
         self.next_state[f"gain/{name}"] = np.array([gain, scale, momentum_slope], np.float32)
-        return _Direction(values, scale, activities, slope)
+        # Small steps could not restore what the full weight decay removes.
+        decay_factors = activities * (min(1.0, gain * gain) * _compute_width_factor(delta))
+        return _Direction(values, scale, decay_factors, slope)
 
     def _whiten_delta(self, name: str) -> tuple[Matrix, Matrix]:
-        """Return the delta with normalized rows and decorrelated columns, and the activities."""
-        config, delta = self._config, self._deltas[name]
+        """Return the whitened delta, and per row how far it is above the epsilons, from 0 to 1."""
+        delta = self._deltas[name]
         powers = compute_row_powers(delta)
         second = powers.copy()
-        self._update_average("second", name, second, config.beta2)
+        self._update_average("second", name, second, _ROW_POWER_DECAY)
         epsilon = _UPDATE_EPSILON * self._update_norm / math.sqrt(self._inputs.mean_delta.size)
         tensor_epsilon = _TENSOR_EPSILON * _compute_rms(np.sqrt(second))
         divisors = second + (epsilon * epsilon + tensor_epsilon * tensor_epsilon + TINY)
         values = delta / np.sqrt(divisors)
         if delta.shape[1] > 1:
-            gram = whitening.compute_gram_blocks(values)
-            self._update_average("gram", name, gram, config.beta2)
-            whitening.multiply_by_inverse(values, gram, float(config.damping), result=values)
+            values = self._decorrelate_matrix(name, values)
             before, after = np.sqrt(powers / divisors), np.sqrt(compute_row_powers(values) + TINY)
             # The matrix keeps its norm, but a row that few devices changed must stay small.
             factor = _compute_norm(before) / _compute_norm(after)
             values *= np.minimum(factor, _MAX_ROW_AMPLIFICATION * before / after)
         return values, second / divisors
 
+    def _decorrelate_matrix(self, name: str, values: Matrix) -> Matrix:
+        """Apply Shampoo's inverse roots to both sides, or the whole inverse to the columns."""
+        is_two_sided = len(values) <= _MAX_ASPECT_RATIO * values.shape[1]
+        invert = (
+            preconditioner.compute_inverse_root if is_two_sided else preconditioner.compute_inverse
+        )
+
+        def compute_multiplier(kind: str, matrix: Matrix) -> Matrix:
+            gram = compute_correlations(matrix, matrix)
+            self._update_average(kind, name, gram, self._config.beta2)
+            return map_blocks(partial(invert, damping=self._config.damping), gram)
+
+        column_multiplier = compute_multiplier("column_gram", values)
+        if is_two_sided:
+            values = multiply_blocks(values.T, compute_multiplier("row_gram", values.T)).T
+        return multiply_blocks(values, column_multiplier)
+
+    def _adapt_column_gain(self, name: str, values: Matrix) -> Matrix:
+        momentum = self._get_state("first", name, values).astype(float)
+        correlations = compute_correlations(values, momentum)
+        log_gain = self._get_state("column_gain", name, correlations).astype(float)
+        rate = rate_control.compute_column_gain_rate(self._inputs.step_number, self._update_count)
+        advance = partial(preconditioner.advance_log_gain, rate=rate)
+        log_gain = map_blocks(advance, log_gain, correlations)
+        self.next_state[f"column_gain/{name}"] = log_gain.astype(np.float32)
+        return map_blocks(preconditioner.compute_gain, log_gain)
+
     def _compute_tensor_step(self, name: str, direction: _Direction, rate: float) -> Matrix:
         """Overwrites `direction.values`."""
         step, tensor = direction.values, self._inputs.model[name]
-        decay = self._config.weight_decay * rate * min(1.0, rate / _FULL_DECAY_RATE)
-        decays = min(decay, 1.0) * direction.activities
+        # Noise adds to the squared norm in proportion to the squared rate.
+        decay = self._config.weight_decay * rate * rate
+        decays = min(decay, 1.0) * direction.decay_factors
         parameters = np.array(whitening.view_as_tall_matrix(tensor, tensor.shape), order="C")
         whitening.combine_rows(step, rate * direction.scale, parameters, -decays)
         weight = _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + self._inputs.step_number)
@@ -187,13 +230,19 @@ def _describe_updates(inputs: StepInput) -> tuple[float, float]:
 
 
 def _compute_scale(tensor: NDArray[Any], delta: Matrix, total_row_count: int) -> float:
-    scale = _VECTOR_SCALE
+    # The changes of all tensors add up in the model's output.
+    root_share = math.sqrt(len(delta) / max(len(delta), total_row_count))
+    scale = _VECTOR_SCALE * root_share
     if delta.shape[1] > 1:
         # With a step proportional to the RMS itself, a tensor could grow exponentially.
-        root = math.sqrt(max(_compute_rms(tensor), _MIN_MATRIX_RMS))
-        # The changes of all matrices add up in the model's output.
-        scale = _MATRIX_SCALE * root * math.sqrt(math.sqrt(root * len(delta) / total_row_count))
-    return max(scale, _compute_rms(delta))
+        rms = max(_compute_rms(tensor), _MIN_MATRIX_RMS)
+        scale = _MATRIX_SCALE * math.sqrt(rms * root_share * math.sqrt(root_share))
+    return max(scale * _compute_width_factor(delta), _compute_rms(delta))
+
+
+def _compute_width_factor(delta: Matrix) -> float:
+    """An output sums over a matrix's width, so a wide matrix needs a smaller step per value."""
+    return math.sqrt(min(1.0, _REFERENCE_WIDTH / delta.shape[1]))
 
 
 def _compute_rms(values: NDArray[Any]) -> float:

@@ -9,18 +9,18 @@ overshot so far that it gained nothing.
 import math
 from typing import NamedTuple
 
-from rookfl.core.optimizer_interface import StepInput
-from rookfl.core.settings.optimizer import AdaptiveConfig
+import numpy as np
 
-# Keeps 0 / 0 at 0. Every other divisor is many orders of magnitude larger.
-TINY = 1e-100
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers.preconditioner import TINY
+from rookfl.core.settings.optimizer import AdaptiveConfig
 
 _SAFE_LOSS_FRACTION = 0.025
 _MAX_SAFE_RATE = 0.015
 _MAX_SAFE_FRACTION = 0.15
-# Below this reported accuracy a model has nothing to lose, and its rate may rise at once.
-_UNTRAINED_ACCURACY = 0.02
-_UNTRAINED_RATE = 0.1
+# A model that reports less has little to lose, and starts at this fraction of the schedule.
+_LOW_ACCURACY = 0.02
+_LOW_ACCURACY_FRACTION = 0.03
 
 _OVERSHOOT = 0.7
 _MAX_INCREASE_FACTOR = 16.0
@@ -30,30 +30,36 @@ _DECREASE = 0.5
 _MAX_DECREASE_FACTOR = 3.0
 _TOLERANCE_PER_RATE = 3.0
 # These count less as the update count grows: few updates need more evidence to raise the rate.
-_NOISE_MARGIN = 0.17
+_NOISE_MARGIN = 0.27
 _NOISE_DECREASE = 6.0
 _NOISE_INTOLERANCE = 50.0
 _NOISY_UPDATE_COUNT = 250.0
 
 # The first round has no history for its dropout correction, so its loss is not comparable.
 _REFERENCE_ROUND_COUNT = 2
-_REFERENCE_LOSS_WEIGHT = 0.1
+# A step lowers the loss by a factor of at most 1 + this * rate. More is a change of the reports.
+_MAX_LOSS_GAIN_PER_RATE = 10.0
+# A larger rise is accepted at once: harder text or a faulty report must not hold the rate down.
+_MAX_GRADUAL_LOSS_RISE = 0.05
+_MAX_LOSS_WEIGHT = 0.1
 _MIN_LOSS_GAIN = 0.03
-_AGREEMENT_CREDIT = 0.4
+_AGREEMENT_CREDIT = 0.5
 _MAX_CREDITED_AGREEMENT = 0.15
 
 _MAX_STEP_NORM_RATIO = 1000.0
 
 _MIN_AGE_INCREMENT = 0.3
-_AGE_PER_OVERSHOOT = 3.0
+_AGE_PER_OVERSHOOT = 2.5
 # The schedule stops decaying here, so that an old job still learns new words.
 _MAX_PROGRESS = 9.0
 
 _GAIN_THRESHOLD = 0.2
 _GAIN_INCREASE = 0.25
-_GAIN_EQUALIZATION = 0.1
+_GAIN_EQUALIZATION = 0.15
 _MIN_GAIN = 0.25
 _MAX_GAIN = 1000.0
+_COLUMN_GAIN_RATE = 0.45
+_COLUMN_GAIN_WARMUP_STEP_COUNT = 20
 
 
 class RateState(NamedTuple):
@@ -64,7 +70,10 @@ class RateState(NamedTuple):
     is_limited: float = 0.0
     # What devices reported in the first rounds.
     reference_loss: float = -math.inf
-    reference_accuracy: float = 1.0
+    reference_accuracy: float = math.inf
+    previous_loss: float = -math.inf
+    # A higher loss halves the rate, and raises this limit.
+    max_loss: float = -math.inf
 
 
 class Measurements(NamedTuple):
@@ -80,35 +89,30 @@ def advance_rate(
     config: AdaptiveConfig, state: RateState, inputs: StepInput, measured: Measurements
 ) -> RateState:
     """Return the state whose `rate` is that of this round's step."""
-    loss, reference_loss = inputs.metrics.get("loss", -math.inf), state.reference_loss
-    accuracy = state.reference_accuracy
-    if inputs.step_number == 1:
-        accuracy = inputs.metrics.get("accuracy", accuracy)
-    is_untrained = accuracy < _UNTRAINED_ACCURACY
+    previous, state = state, _record_metrics(state, inputs)
     agreement, count = measured.agreement, measured.update_count
-    if 0 < loss < reference_loss * (1 - _MIN_LOSS_GAIN - 1 / math.sqrt(count)):
+    loss, accuracy = inputs.metrics.get("loss", 0.0), inputs.metrics.get("accuracy", 0.0)
+    if 0 < loss < state.reference_loss * (1 - _MIN_LOSS_GAIN - 1 / math.sqrt(count)):
         # Part of what the model has gained may be risked, since only large steps leave a plateau.
         agreement = max(agreement, min(agreement + _AGREEMENT_CREDIT, _MAX_CREDITED_AGREEMENT))
-    rate = _adapt_rate(state.rate, agreement, count, is_untrained)
-    if inputs.step_number == 1 and is_untrained:
-        rate = _UNTRAINED_RATE
-    if inputs.step_number <= _REFERENCE_ROUND_COUNT or reference_loss == -math.inf:
-        reference_loss = max(reference_loss, loss)
-    elif loss > reference_loss and not is_untrained:
+    # The margin exceeds what one device's report adds to the mean.
+    has_doubled = accuracy > 2 * (abs(state.reference_accuracy) + 2 / count)
+    rate = _adapt_rate(state.rate, agreement, count, has_doubled)
+    if inputs.step_number > _REFERENCE_ROUND_COUNT and state.max_loss > previous.max_loss:
         # Local steps bias the deltas, which can then agree on a direction that does harm.
         rate = min(rate, state.rate / 2)
-        # If the text has become harder, training must resume.
-        reference_loss += _REFERENCE_LOSS_WEIGHT * (loss - reference_loss)
 
     scheduled_rate = _compute_scheduled_rate(config, state.age, count)
     safe_rate = min(_compute_safe_rate(measured), _MAX_SAFE_FRACTION * scheduled_rate)
+    if inputs.step_number == 1 and 0 < accuracy < _LOW_ACCURACY:
+        rate = _LOW_ACCURACY_FRACTION * scheduled_rate
     rate = min(max(rate, safe_rate), scheduled_rate)
     # If every device's update is negligible, so is the step.
     rate = min(rate, _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY))
     # The schedule advances slowly while the rate is below it, and fast while steps overshoot.
     speed = 1 + _AGE_PER_OVERSHOOT * _clamp(-measured.agreement, 0, 1)
     age = state.age + max(_MIN_AGE_INCREMENT, speed * rate / (scheduled_rate + TINY))
-    return RateState(rate, age, float(rate == scheduled_rate), reference_loss, accuracy)
+    return state._replace(rate=rate, age=age, is_limited=float(rate == scheduled_rate))
 
 
 def adapt_gain(gain: float, agreement: float, model_agreement: float, state: RateState) -> float:
@@ -121,13 +125,38 @@ def adapt_gain(gain: float, agreement: float, model_agreement: float, state: Rat
     return _clamp(gain * (2 + change) / (2 - change), _MIN_GAIN, _MAX_GAIN)
 
 
-def _adapt_rate(rate: float, agreement: float, count: float, is_untrained: bool) -> float:
+def compute_column_gain_rate(step_number: int, update_count: float) -> float:
+    """In the first steps, or with few updates, one direction would take all of the gain."""
+    warmup = min(1.0, step_number / _COLUMN_GAIN_WARMUP_STEP_COUNT)
+    return _COLUMN_GAIN_RATE * warmup * warmup / (1 + _NOISY_UPDATE_COUNT / update_count)
+
+
+def _record_metrics(state: RateState, inputs: StepInput) -> RateState:
+    if inputs.step_number == 1:
+        state = state._replace(reference_accuracy=inputs.metrics.get("accuracy", math.inf))
+    if "loss" not in inputs.metrics:
+        return state
+    # The state is stored in float32, and an equal loss must not exceed `max_loss`.
+    loss, reference_loss = float(np.float32(inputs.metrics["loss"])), state.reference_loss
+    is_reference = inputs.step_number <= _REFERENCE_ROUND_COUNT or reference_loss == -math.inf
+    if is_reference:
+        reference_loss = max(reference_loss, loss)
+    if 0 < loss * (1 + _MAX_LOSS_GAIN_PER_RATE * state.rate) < state.previous_loss:
+        reference_loss *= loss / state.previous_loss
+    max_loss, excess = max(state.max_loss, loss), loss - state.max_loss
+    if not is_reference and 0 < excess < _MAX_GRADUAL_LOSS_RISE * abs(loss):
+        max_loss = state.max_loss + _MAX_LOSS_WEIGHT * excess
+    return state._replace(reference_loss=reference_loss, previous_loss=loss, max_loss=max_loss)
+
+
+def _adapt_rate(rate: float, agreement: float, count: float, has_doubled: bool) -> float:
+    """`has_doubled` is true if this job has produced most of the reported accuracy."""
     if (evidence := min(1.0, agreement - _NOISE_MARGIN / math.sqrt(count))) > 0:
         # On a parabola the minimum is 1 / (1 - agreement) steps from the start.
         factor = min(_MAX_INCREASE_FACTOR, (1 + _OVERSHOOT * evidence) / (1 - evidence + TINY))
         # The loss of a trained model can fall linearly up to a step that destroys it.
         max_increase = evidence * (_MAX_ABSOLUTE_INCREASE + _MAX_RELATIVE_INCREASE * rate)
-        return rate * factor if is_untrained else min(rate * factor, rate + max_increase)
+        return rate * factor if has_doubled else min(rate * factor, rate + max_increase)
     # Training is fastest when the sharpest directions oscillate. Only a model that had much to
     # learn reaches a high rate, so the tolerance for that grows with the rate.
     tolerance = min(_TOLERANCE_PER_RATE * rate, 1.0) / (1 + _NOISE_INTOLERANCE / count)

@@ -137,6 +137,22 @@ def _add_product(result: Matrix, left: Matrix, right: Matrix) -> None:
                 sums[column] += factor * right[index, column]
 
 
+def multiply_matrices(left: Matrix, right: Matrix) -> Matrix:
+    product = np.zeros((len(left), right.shape[1]))
+    _add_product(product, np.ascontiguousarray(left), np.ascontiguousarray(right))
+    return product
+
+
+@numba.njit(nogil=True, cache=True)
+def multiply_transposed(left: Matrix, right: Matrix) -> Matrix:
+    """Return `left.T @ right`."""
+    product = np.zeros((left.shape[1], right.shape[1]))
+    for row in range(0, len(left), _TILE_ROW_COUNT):
+        stop = row + _TILE_ROW_COUNT
+        _add_product(product, left[row:stop].T, right[row:stop])
+    return product
+
+
 @numba.njit(nogil=True, cache=True)
 def _copy_values(target: Matrix, source: Matrix, count: int) -> None:
     """The compiler vectorizes this loop, but not a slice assignment."""
@@ -181,12 +197,18 @@ def has_correlated_columns(matrix: Matrix) -> bool:
 
 @numba.njit(nogil=True, cache=True)
 def _invert_damped(block: Matrix, damping: float) -> Matrix:
-    """Invert `identity + block / (damping * mean eigenvalue)` by Gauss-Jordan elimination."""
+    """Invert `identity + block / (damping * mean eigenvalue)`."""
     size = block.shape[0]
     trace = 0.0
     for index in range(size):
         trace += block[index, index]
-    inverse = block * (size / trace / damping if trace > 0 else 0.0)
+    return invert_with_identity(block * (size / trace / damping if trace > 0 else 0.0))
+
+
+@numba.njit(nogil=True, cache=True)
+def invert_with_identity(block: Matrix) -> Matrix:
+    """Invert `identity + block` by Gauss-Jordan elimination."""
+    size, inverse = len(block), block.copy()
     for index in range(size):
         inverse[index, index] += 1
     # The matrix is positive definite, so no pivot is 0 and no row exchange is needed.

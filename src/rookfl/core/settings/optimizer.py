@@ -36,13 +36,13 @@ class YogiConfig(AdamConfig, frozen=True, tag_field="kind", tag="yogi"):
 class AdaptiveConfig(Settings, frozen=True, tag_field="kind", tag="adaptive"):
     """Whitened steps that grow, up to a schedule, only while consecutive rounds agree."""
 
-    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 1.0
+    learning_rate: Annotated[float, Meta(gt=0, le=2)] = 1.1
     beta1: DecayRate = 0.6
-    beta2: DecayRate = 0.3
-    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.05
+    beta2: DecayRate = 0.7
+    damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = 0.012
     decay_rounds: PositiveInt = 38
-    tail_rate_fraction: Fraction = 0.3
-    weight_decay: Fraction = 0.06
+    tail_rate_fraction: Fraction = 0.32
+    weight_decay: Fraction = 0.19
 
 
 class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):

@@ -1,0 +1,114 @@
+"""Block-diagonal matrices that reshape the default optimizer's steps.
+
+A tall matrix's columns are split into blocks of nearly equal size. One square matrix per block is
+stored stacked, and padded with zeros. journal/two-sided-preconditioner.md has the measurements.
+"""
+
+import math
+from collections.abc import Callable
+from itertools import pairwise
+
+import numpy as np
+
+from rookfl.core.optimizers.whitening import (
+    BLOCK_SIZE,
+    Matrix,
+    compute_inner_product,
+    invert_with_identity,
+    multiply_matrices,
+    multiply_transposed,
+)
+
+# Keeps 0 / 0 at 0. Every other divisor is many orders of magnitude larger.
+TINY = 1e-100
+
+_ROOT_TOLERANCE = 1e-10
+
+_GAIN_DECAY = 0.95
+# Limits the eigenvalues of a log gain to 1 / (2 * sqrt(this)).
+_GAIN_SATURATION = 0.05
+
+
+def compute_correlations(left: Matrix, right: Matrix) -> Matrix:
+    """Return the blocks of `left.T @ right`. A block's mean eigenvalue is its inputs' cosine."""
+    blocks = _create_blocks(left.shape[1])
+    for span, size in _split_columns(len(blocks)):
+        first, second = np.ascontiguousarray(left[:, span]), np.ascontiguousarray(right[:, span])
+        squares = compute_inner_product(first, first) * compute_inner_product(second, second)
+        factor = size / (math.sqrt(squares) + TINY)
+        blocks[span, :size] = multiply_transposed(first, second) * factor
+    return blocks
+
+
+def multiply_blocks(matrix: Matrix, blocks: Matrix) -> Matrix:
+    return np.hstack(
+        [
+            multiply_matrices(matrix[:, span], blocks[span, :size])
+            for span, size in _split_columns(len(blocks))
+        ]
+    )
+
+
+def map_blocks(function: Callable[..., Matrix], *arguments: Matrix) -> Matrix:
+    result = _create_blocks(len(arguments[0]))
+    for span, size in _split_columns(len(result)):
+        result[span, :size] = function(*(blocks[span, :size].copy() for blocks in arguments))
+    return result
+
+
+def compute_inverse_root(gram: Matrix, damping: float) -> Matrix:
+    """Return `(gram + damping * identity) ** -0.5`, scaled to keep the norm of what it whitens.
+
+    This is the coupled Newton-Schulz iteration, which needs only exactly rounded operations.
+    """
+    root = identity = np.eye(len(gram))
+    remainder = gram + damping * identity
+    norm = math.sqrt(compute_inner_product(remainder, remainder))
+    remainder /= norm
+    # The eigenvalues of `root @ remainder` lie between `bound ** 2` and 1.
+    bound = math.sqrt(damping / norm / 2)
+    while bound < 1 - _ROOT_TOLERANCE:
+        square = 3 / (1 + bound + bound * bound)
+        scale = math.sqrt(square) / 2
+        factor = scale * (3 * identity - square * multiply_matrices(root, remainder))
+        remainder, root = multiply_matrices(remainder, factor), multiply_matrices(factor, root)
+        bound *= scale * (3 - square * bound * bound)
+    return _normalize_multiplier(root, gram)
+
+
+def compute_inverse(gram: Matrix, damping: float) -> Matrix:
+    """Like `compute_inverse_root`, with the exponent -1."""
+    return _normalize_multiplier(invert_with_identity(gram / damping), gram)
+
+
+def advance_log_gain(log_gain: Matrix, correlation: Matrix, rate: float) -> Matrix:
+    """Move gain to the directions in which the delta continues the momentum."""
+    size = len(correlation)
+    mean = math.fsum(correlation.diagonal()) / size
+    change = (correlation + correlation.T) / 2 - mean * np.eye(size)
+    log_gain = _GAIN_DECAY * log_gain + rate * change
+    square = multiply_matrices(log_gain, log_gain)
+    return multiply_matrices(log_gain, invert_with_identity(_GAIN_SATURATION * square))
+
+
+def compute_gain(log_gain: Matrix) -> Matrix:
+    """Approximate the matrix exponential by `(identity + log_gain / 4) ** 4`."""
+    factor = np.eye(len(log_gain)) + log_gain / 4
+    square = multiply_matrices(factor, factor)
+    return multiply_matrices(square, square)
+
+
+def _normalize_multiplier(multiplier: Matrix, gram: Matrix) -> Matrix:
+    power = compute_inner_product(multiply_matrices(multiplier, gram), multiplier) / len(gram)
+    return multiplier / math.sqrt(abs(power) + TINY)
+
+
+def _create_blocks(column_count: int) -> Matrix:
+    return np.zeros((column_count, max(size for _, size in _split_columns(column_count))))
+
+
+def _split_columns(column_count: int) -> list[tuple[slice, int]]:
+    """Return each block's columns and their number."""
+    block_count = -(-column_count // BLOCK_SIZE)
+    bounds = [index * column_count // block_count for index in range(block_count + 1)]
+    return [(slice(start, stop), stop - start) for start, stop in pairwise(bounds)]
