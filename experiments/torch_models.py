@@ -60,7 +60,13 @@ class UniformPhones:
 def train_federated(task_name, pretraining_step_count, update_count, optimizer):
     """Return the initial test accuracy, then that of each attempt, or 0 if it was abandoned."""
     phones, model = UniformPhones(task_name), pretrain_model(task_name, pretraining_step_count)
-    config = JobConfig(cohort_size=update_count, quorum=update_count, optimizer=optimizer)
+    format_version = 2 if isinstance(optimizer, WhitenedConfig) else 3
+    config = JobConfig(
+        cohort_size=update_count,
+        quorum=update_count,
+        optimizer=optimizer,
+        format_version=format_version,
+    )
     attempts = VirtualJob(config, model, phones, phones, seed=0).run_attempts(ROUND_COUNT)
     return np.ravel([phones.compute_accuracies(model), *(a.accuracies or [0] for a in attempts)])
 

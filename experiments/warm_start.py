@@ -33,7 +33,9 @@ def pretrain_model(round_count):
 
 def run_arm(pretraining_rounds, cohort_size, settings):
     model = pretrain_model(pretraining_rounds)
-    recipe = create_default_recipe(cohort_size, optimizer=WhitenedConfig(**settings))
+    recipe = create_default_recipe(
+        cohort_size, optimizer=WhitenedConfig(**settings), format_version=2
+    )
     job = InProcessJob(CASE, recipe, "validation", initial_model=model)
     held_out_set = Language(CASE.scenario.language_seed).generate_held_out_set("validation")
     curve = [np.mean(compute_accuracies(model, held_out_set))]

@@ -90,7 +90,7 @@ def compute_private_step(optimizer, shapes, parent, moments, mean, step_number, 
         agreement = np.sum(values * history) + mean.size * covariance / 2 - 2 * error - signal / 5
         gain = 0.995 * gain + rate * max(0, agreement) / 8 / (power + 1) ** 0.5
         target = 0.2 * gain * (power + 1) ** 0.5 / (signal + mean.size / 25 + 1)
-        rate = np.clip(np.clip(target, rate / 1.3, rate * 1.08), limit / 100, limit)
+        rate = np.clip(np.clip(target, rate / 1.3, rate * 1.08), limit / 100, limit / 4)
         covariance = 1 + 21 / 64 * covariance - 3 / 16 * variance
         state["control"] = np.float32([rate, gain, covariance]).astype(np.float64)
         state["history"] = np.float32(values + 7 / 8 * history).astype(np.float64)

@@ -83,7 +83,7 @@ def test_converged_model_with_uncorrelated_columns_keeps_its_accuracy(is_private
 @pytest.mark.parametrize("deviation", [0.001, 2.0])
 def test_any_initial_scale_trains(deviation, fine_tune):
     job = PrivateJob(create_random_model(deviation), config=create_config(fine_tune=fine_tune))
-    assert job.train_rounds(200)[-1] > BEST_ACCURACY - 2
+    assert np.mean(job.train_rounds(200)[-10:]) > BEST_ACCURACY - 2
     assert job.is_version_rederived()
 
 

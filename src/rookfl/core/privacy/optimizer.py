@@ -27,6 +27,8 @@ from rookfl.core.settings.optimizer import WhitenedConfig
 from rookfl.tensors import Tensors, get_schema, split_vector
 
 _MIN_RATE_FRACTION = 0.01
+# Adapters can lower the loss without gaining accuracy, which the full rate would then reduce.
+_MAX_RATE_FRACTION = 0.25
 # With faster growth, momentum carries a miscalibrated model or fresh adapters past the minimum.
 _MAX_INCREASE_FACTOR = 1.08
 _MAX_DECREASE_FACTOR = 1.3
@@ -37,7 +39,7 @@ _GAIN_DECAY = 0.995
 _STANDARD_ERROR = 1.5
 # Sampling error alone makes consecutive releases agree by up to this fraction of their power.
 _MIN_AGREEMENT = 0.2
-# A job that began with small steps keeps the full rate for longer.
+# A job that began with small steps keeps its highest rate for longer.
 _SCHEDULE_FACTOR = 1.4
 
 _MIN_VECTOR_SCALE = 0.1
@@ -61,8 +63,8 @@ class PrivateOptimizer:
         next_state: Tensors = {"fine_tune": np.array([is_controlled], np.float32)}
         rate = get_learning_rate(config, inputs.release.round_number, False, 1.0)
         if is_controlled:
-            max_rate = min(config.learning_rate, _SCHEDULE_FACTOR * rate)
-            rate = _control_rate(inputs, deltas, max_rate, next_state)
+            full_rate = min(config.learning_rate, _SCHEDULE_FACTOR * rate)
+            rate = _control_rate(inputs, deltas, full_rate, next_state)
         rate *= compute_depth_factor(inputs.model) / inputs.get_bias_correction(config.beta1)
 
         step = np.empty_like(inputs.mean_delta)
@@ -83,7 +85,7 @@ class PrivateOptimizer:
 
 
 def _control_rate(
-    inputs: StepInput, deltas: dict[str, Vector], max_rate: float, next_state: Tensors
+    inputs: StepInput, deltas: dict[str, Vector], full_rate: float, next_state: Tensors
 ) -> float:
     """Return a rate that risks a part of the loss gained, and add its state to `next_state`."""
     rate, gain, covariance = map(float, inputs.state.get("control", (0, 0, 0)))
@@ -103,7 +105,7 @@ def _control_rate(
     risk_per_rate = (signal_power + size * correlation.PERSISTENT_VARIANCE + 1) / norm
     target = _MAX_RISK_RATIO * gain / risk_per_rate
     rate = min(max(target, rate / _MAX_DECREASE_FACTOR), rate * _MAX_INCREASE_FACTOR)
-    rate = min(max(rate, _MIN_RATE_FRACTION * max_rate), max_rate)
+    rate = min(max(rate, _MIN_RATE_FRACTION * full_rate), _MAX_RATE_FRACTION * full_rate)
     next_state["control"] = np.array([rate, gain, noise.next_buffer_covariance], np.float32)
     return rate
 

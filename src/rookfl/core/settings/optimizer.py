@@ -54,7 +54,7 @@ class WhitenedConfig(Settings, frozen=True, tag_field="kind", tag="whitened"):
     damping: Annotated[float, Meta(ge=1e-4, le=1e6)] = DERIVED
     decay_rounds: PositiveInt = DERIVED
     tail_rate_fraction: Fraction = DERIVED
-    # False gives a private job the full rate at once, instead of after about 60 rounds. That
+    # False gives a private job the full rate, which gains several points on a random model. That
     # destroys a trained model, so set it only if every trained tensor of version 0 is random
     # (journal/private-step-sizes.md).
     fine_tune: bool | None = None
