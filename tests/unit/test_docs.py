@@ -10,8 +10,10 @@ from msgspec import inspect
 from rookfl.cli.main import app
 from rookfl.cluster.inventory import Inventory
 from rookfl.core.config import MANAGED_KEYS, JobConfig
+from rookfl.core.records.manifest import Manifest
 from rookfl.node.config import AggregatorConfig, CoordinatorConfig
 from rookfl.protocol.errors import HTTP_STATUSES
+from rookfl.protocol.operator import ClusterStatus, JobStatus
 from rookfl.simulator.scenario import Scenario
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -28,15 +30,18 @@ def list_anchors(page):
     return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
 
 
-def collect_keys(info):
+def collect_keys(info, opaque_keys=()):
     """Return the keys of the table that `info` describes, and of the tables within it."""
     match info:
         case inspect.StructType(fields=fields):
-            return {key for field in fields for key in (field.name, *collect_keys(field.type))}
+            nested = [
+                collect_keys(f.type, opaque_keys) for f in fields if f.name not in opaque_keys
+            ]
+            return {field.name for field in fields}.union(*nested)
         case inspect.UnionType(types=types):
-            return {key for member in types for key in collect_keys(member)}
+            return {key for member in types for key in collect_keys(member, opaque_keys)}
         case inspect.CollectionType(item_type=item) | inspect.DictType(value_type=item):
-            return collect_keys(item)
+            return collect_keys(item, opaque_keys)
     return set()
 
 
@@ -67,6 +72,14 @@ def test_every_configuration_key_is_documented(config_type, page_names):
     prose = "".join(read_prose(DOCS_DIRECTORY / name) for name in page_names)
     documented_keys = set(re.findall(r"\w+", " ".join(re.findall(r"`([^`\n]+)`", prose))))
     assert collect_keys(inspect.type_info(config_type)) - documented_keys - {*MANAGED_KEYS} == set()
+
+
+@pytest.mark.parametrize("record_type", [JobStatus, ClusterStatus, Manifest])
+def test_every_field_of_a_reply_or_manifest_is_documented(record_type):
+    documented_keys = set(re.findall(r"`(\w+)`", read_prose(DOCS_DIRECTORY / "records.md")))
+    other_pages = "config", "next_config", "pending_evaluations", "regression", "releases"
+    keys = collect_keys(inspect.type_info(record_type), other_pages)
+    assert keys - documented_keys - {*MANAGED_KEYS} == set()
 
 
 def test_documented_commands_and_options_exist():
