@@ -47,6 +47,7 @@ _CHECKS = [
     command_checks.check_configs,
     command_checks.check_rollbacks,
     command_checks.check_refusals,
+    command_checks.check_audit_log,
     command_checks.check_evaluations,
     release_checks.check_release_reads,
     release_checks.check_release_order,

@@ -1,5 +1,6 @@
-"""The promises about operator commands (C1 to C4) and evaluation metrics (E1)."""
+"""The promises about operator commands (C1 to C4), their audit (A1) and evaluation metrics (E1)."""
 
+import itertools
 import json
 import math
 from collections import defaultdict
@@ -7,6 +8,8 @@ from collections import defaultdict
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest
 from rookfl.protocol import device as wire
+from rookfl.protocol.operator import IDEMPOTENCY_KEY_HEADER
+from tests.robustness.history import AuditLog
 from tests.robustness.index import HistoryIndex
 from tests.robustness.update_checks import Violations
 
@@ -62,6 +65,21 @@ def check_refusals(index: HistoryIndex) -> Violations:
         is_finished = command.refusal_code == "job_finished" and _has_finished(index, command.end)
         if not (is_pruned or is_finished):
             yield "C4", f"{command} was refused"
+
+
+def check_audit_log(index: HistoryIndex) -> Violations:
+    """A1: each coordinator lists exactly the acknowledged commands, once each and in order."""
+    starts, ends = {}, {}
+    for exchange in index.exchanges:
+        if key := exchange.headers.get(IDEMPOTENCY_KEY_HEADER):
+            starts.setdefault(key, exchange.start)
+            if exchange.status == 200:
+                ends.setdefault(key, exchange.end)
+    for log in index.history.select_events(AuditLog):
+        if sorted(log.keys) != sorted(ends):
+            yield "A1", f"the audit log has the commands {log.keys}; expected {list(ends)}"
+        elif any(ends[later] < starts[key] for key, later in itertools.combinations(log.keys, 2)):
+            yield "A1", "the audit log lists a command before one that had ended at its start"
 
 
 def _has_finished(index: HistoryIndex, time: float) -> bool:

@@ -108,6 +108,12 @@ class ReleaseCommand(Event, frozen=True):
     refusal: str | None = None
 
 
+class AuditLog(Event, frozen=True):
+    """The idempotency keys of the job's audit entries at one coordinator, oldest first."""
+
+    keys: list[str]
+
+
 class RotationStep(Event, frozen=True):
     secret: str
     step: str
@@ -182,6 +188,7 @@ EVENT_DECODER = msgspec.json.Decoder(
     | Exchange
     | Operation
     | Command
+    | AuditLog
     | ReleaseCommand
     | RotationStep
     | NoiseKey

@@ -36,7 +36,7 @@ from rookfl.system.serialization.config_files import read_config, read_secret, r
 from tests.robustness import hosts
 from tests.robustness.commands import CommandSender
 from tests.robustness.deltas import encode_initial_model, get_run_schema
-from tests.robustness.history import Finding, HistoryWriter, LoadEnd, Run, get_time
+from tests.robustness.history import AuditLog, Finding, HistoryWriter, LoadEnd, Run, get_time
 from tests.robustness.phones import DEFAULT_PHONES_PER_INVITATION, run_ineligible_phone, run_phones
 from tests.robustness.readers import run_readers
 from tests.robustness.recording import Recorder, RecordingTransport
@@ -157,6 +157,10 @@ async def _run_operator(
                 task.cancel()
         coordinators = [OperatorClient([url], token, recorder.transport) for url in urls]
         await archive.check_copies(coordinators)
+        for coordinator in coordinators:
+            entries = await coordinator.list_audit_entries(subject=run.job_id, count=None)
+            keys = [item.idempotency_key for item in entries if item.action != "job.create"]
+            writer.write_event(AuditLog(keys=keys[::-1]))
 
 
 async def _watch_job(operator: OperatorClient, run: Run, end_event: asyncio.Event) -> None:

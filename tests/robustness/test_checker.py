@@ -25,6 +25,7 @@ from tests.programs import require_program
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, decode_delta
 from tests.robustness.history import (
+    AuditLog,
     CallCounts,
     Command,
     Exchange,
@@ -172,6 +173,13 @@ def test_lost_release_and_refused_download_are_reported(history):
     for event, expected in [(stale_read, {"R1", "R2"}), (refusal, {"R3"})]:
         broken = dataclasses.replace(history, events=[*history.events, event])
         assert get_broken_promises(broken) == expected
+
+
+def test_lost_repeated_and_reordered_audit_entries_are_reported(history):
+    keys = history.select_events(AuditLog)[0].keys
+    logs = [AuditLog(keys=item) for item in (keys[1:], keys + keys[-1:], keys[::-1])]
+    report = check_history(dataclasses.replace(history, events=[*history.events, *logs]))
+    assert [promise for promise, _ in report.violations] == ["A1"] * 3
 
 
 def test_model_of_exactly_the_listed_updates_passes(history):
