@@ -115,6 +115,9 @@ async def test_released_versions_survive_pruning_retention_and_deletion(create_j
     await operator.withdraw_release(job.job_id, 2)
     assert await fetch_release(job) == (3, 1)
     assert (await operator.prune_job(source.job_id, 5)).kept_versions == ()
+    # Only a linearizable read brings an aggregator up to date at once, and a download is none.
+    url = withdrawn.url.partition("/models/")[0] + "/released"
+    await send_request(job.transport, "GET", url, job.devices[0].token)
     with pytest.raises(RefusalError, match="not_found"):
         await job.devices[0].client.download_model(withdrawn)
 

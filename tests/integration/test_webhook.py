@@ -18,7 +18,7 @@ from rookfl.node.config import WebhookConfig
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.jobs import Job, create_config
 from testkit.waiting import wait_until
-from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_regression_guard import run_rounds
 from tests.integration.test_retention import list_etcd_keys
 
 KEY = bytes(range(32))
@@ -61,7 +61,7 @@ async def job(receiver, transport, tmp_path):
                 file.write("\n" + tomli_w.dumps({"webhook": table}))
         with cluster:
             job = Job(cluster, transport)
-            await job.create(create_config(1, 1))
+            await job.create(create_config(1, 1, min_metric_group_size=1))
             yield job
 
 
@@ -69,11 +69,11 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
     operator, job_id = job.operator, job.job_id
     await operator.release_version(job_id, 0)
     await wait_until(lambda: receiver.attempt_count)
-    await publish_versions(job, 2)
+    await run_rounds(job, [1, 5, 5])
     await operator.release_version(job_id, 2, percentage=10)
     await operator.extend_rollout(job_id, 2, 50)
     await operator.withdraw_release(job_id, 2)
-    await operator.pause_job(job_id)
+    await run_rounds(job, [5])
 
     job.cluster.stop_node((await operator.get_cluster()).leader, signal.SIGKILL)
     receiver.status, receiver.attempt_count = 500, 0
@@ -90,7 +90,8 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
         ("release.withdrawn", 3),
         ("job.paused", None),
     ]
-    assert events[-1]["text"].startswith(f"Job {job_id} is paused at version 2")
+    assert events[-1]["text"].startswith(f"Job {job_id} is paused at version 4: loss went")
+    assert events[-1]["data"]["regression"]["last_good_version"] == 0
 
     receiver.status = 500
     await operator.release_version(job_id, 1, percentage=1)

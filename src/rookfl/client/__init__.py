@@ -7,6 +7,7 @@ from rookfl.auth.tokens import issue_device_token
 from rookfl.client.blocking_operator import BlockingOperatorClient
 from rookfl.client.http.transport import HttpTransport, Request, Response, Transport, TransportError
 from rookfl.client.operator import OperatorClient
+from rookfl.core.records.releases import Gate
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
 from rookfl.protocol.evaluations import VersionReference
 from rookfl.protocol.metrics import format_metrics_csv
@@ -33,6 +34,7 @@ __all__ = [
     "DeviceClient",
     "DriftCorrection",
     "ErrorCode",
+    "Gate",
     "HttpTransport",
     "OperatorClient",
     "Outcome",

@@ -21,6 +21,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifest
 from rookfl.core.records.migrations import import_record
 from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.releases import Gate, get_gate_baseline
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import access, administration, metrics
 from rookfl.protocol import operator as wire
@@ -111,9 +112,19 @@ class OperatorClient:
         *,
         source_job_id: str | None = None,
         percentage: float = 100,
+        gate: Gate | None = None,
+        evaluation_id: int | None = None,
     ) -> JobStatus:
-        """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`."""
-        request = wire.NewRelease(version, source_job_id, percentage)
+        """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`.
+
+        A `gate` without an `evaluation_id` starts a comparison, and waits for the job's devices.
+        """
+        if gate and evaluation_id is None:
+            baseline = get_gate_baseline(job_id, (await self.get_job(job_id)).releases)
+            models = VersionReference(version, source_job_id), VersionReference(*baseline)
+            evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id
+            await self.wait_for_evaluation(job_id, evaluation_id)
+        request = wire.NewRelease(version, source_job_id, percentage, evaluation_id, gate)
         return await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
 
     async def extend_rollout(self, job_id: str, release: int, percentage: float) -> JobStatus:

@@ -35,6 +35,7 @@ class ErrorCode(enum.StrEnum):
     NON_FINITE_UPDATE = "non_finite_update"
     OUTLIER_UPDATE = "outlier_update"
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
+    GATE_FAILED = "gate_failed"
     UNAVAILABLE = "unavailable"
     WRONG_NODE = "wrong_node"
     WRONG_OFFSET = "wrong_offset"
@@ -70,6 +71,7 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.NON_FINITE_UPDATE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.OUTLIER_UPDATE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.INVALID_EXAMPLE_COUNT: HTTPStatus.UNPROCESSABLE_ENTITY,
+    ErrorCode.GATE_FAILED: HTTPStatus.CONFLICT,
     ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.WRONG_NODE: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.WRONG_OFFSET: HTTPStatus.SERVICE_UNAVAILABLE,

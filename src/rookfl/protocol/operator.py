@@ -11,7 +11,7 @@ from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.records.quality import FleetEvaluation, Regression
-from rookfl.core.records.releases import History
+from rookfl.core.records.releases import Gate, History
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.settings.base import PositiveInt, Settings
 from rookfl.core.settings.targeting import JOB_ID_PATTERN as JOB_ID_PATTERN
@@ -75,6 +75,13 @@ class NewRelease(Settings, frozen=True):
     # The job that has `version`, if it is not the releasing one.
     source_job_id: Annotated[str, Meta(pattern=rf"\A{JOB_ID_PATTERN}\Z")] | None = None
     percentage: Percentage = 100.0
+    # A completed comparison of the version with the current release, which must pass `gate`.
+    evaluation_id: PositiveInt | None = None
+    gate: Gate | None = None
+
+    def __post_init__(self) -> None:
+        if self.gate and self.evaluation_id is None:
+            raise ValueError("gate needs the evaluation_id of a completed comparison")
 
 
 class Rollout(Settings, frozen=True):

@@ -1,6 +1,6 @@
 """`rookfl release`: choose the model that apps are served."""
 
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -12,7 +12,12 @@ from rookfl.cli.common.operator_session import (
 )
 from rookfl.cli.common.options import JsonOption
 from rookfl.cli.common.output import print_json, print_table
-from rookfl.core.records.releases import describe_release, get_release_state, list_served_releases
+from rookfl.core.records.releases import (
+    Gate,
+    describe_release,
+    get_release_state,
+    list_served_releases,
+)
 from rookfl.protocol.operator import JobStatus, format_unix_time
 
 if TYPE_CHECKING:
@@ -20,7 +25,16 @@ if TYPE_CHECKING:
 
 app = typer.Typer(help="Choose the model that apps are served.", no_args_is_help=True)
 
-PercentageOption = Annotated[float, typer.Option(help="The share of the devices, up to 100.")]
+
+def _check_percentage(percentage: float) -> float:
+    if not 0 < percentage <= 100:
+        raise typer.BadParameter(f"it is {percentage:g}; expected above 0 and at most 100")
+    return percentage
+
+
+PercentageOption = Annotated[
+    float, typer.Option(callback=_check_percentage, help="The share of the devices, up to 100.")
+]
 ReleaseOption = Annotated[int, typer.Option(min=1, help="The number of the job's last release.")]
 
 
@@ -34,11 +48,40 @@ async def release_version(
         str | None, typer.Option("--from", help="The job that has the version, if it is another.")
     ] = None,
     percentage: PercentageOption = 100,
+    is_gated: Annotated[
+        bool, typer.Option("--gate", help="Refuse a version that is worse on the job's devices.")
+    ] = False,
+    evaluation_id: Annotated[
+        int | None, typer.Option("--evaluation", min=1, help="Gate on this completed comparison.")
+    ] = None,
+    metrics: Annotated[
+        list[str] | None, typer.Option("--metric", help="Gate on this metric only. Repeatable.")
+    ] = None,
+    tolerance: Annotated[
+        float | None, typer.Option(min=0, max=1, help="Gate with this relative tolerance.")
+    ] = None,
+    min_locale_share: Annotated[
+        float | None, typer.Option(min=0, max=1, help="Gate on the locales with this share.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Serve a version as the job's release."""
+    options: dict[str, Any] = {
+        "metrics": tuple(metrics or ()) or None,
+        "tolerance": tolerance,
+        "min_locale_share": min_locale_share,
+    }
+    settings = {name: value for name, value in options.items() if value is not None}
+    gate = Gate(**settings) if is_gated or settings else None
+    if gate and evaluation_id is None:
+        typer.echo(f"The gate is waiting for the devices of job {job_id}", err=True)
     job = await client.release_version(
-        job_id, version, source_job_id=source_job_id, percentage=percentage
+        job_id,
+        version,
+        source_job_id=source_job_id,
+        percentage=percentage,
+        gate=gate,
+        evaluation_id=evaluation_id,
     )
     _print_served_releases(job, as_json)
 

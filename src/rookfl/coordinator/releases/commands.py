@@ -5,13 +5,24 @@ from collections.abc import Callable
 from msgspec import structs
 
 from rookfl.coordinator.api.commands import JobCommands
+from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
-from rookfl.core.records.releases import History, ReleasedModel, ReleaseError
+from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.releases import (
+    Gate,
+    History,
+    ReleasedModel,
+    ReleaseError,
+    get_gate_baseline,
+)
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
+from rookfl.storage.state.evaluations import read_evaluation
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
+
+_MAX_LISTED_FAILURE_COUNT = 8
 
 
 class ReleaseCommands:
@@ -30,14 +41,23 @@ class ReleaseCommands:
         record = await self._versions.read_version(source, request.version)
         model = ReleasedModel(source.job_id, record.version, record.model_digest, record.model_size)
         subject = f"version {model.version} of job {model.job_id}"
+        evaluation = None
+        if request.evaluation_id is not None:
+            job = await self._view.get_job(job_id)
+            evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
 
         def change(history: History) -> History:
             current = self._view.snapshot.get_job(source.job_id)
             has_model = current.salt == source.salt and current.retained.has_model(model.version)
             if record.is_lost or not has_model:
                 raise RefusalError(ErrorCode.NOT_FOUND, f"the model of {subject} is pruned or lost")
+            if evaluation:
+                job = self._view.snapshot.get_job(job_id)
+                _check_gate(job, model, request.gate or Gate(), evaluation)
             unix_time = self._view.get_unix_time()
-            return releases.add_release(history, model, unix_time, request.percentage)
+            return releases.add_release(
+                history, model, unix_time, request.percentage, request.evaluation_id
+            )
 
         await self._commit_history(job_id, key, f"released {subject}", change)
 
@@ -65,3 +85,25 @@ class ReleaseCommands:
                 raise RefusalError(ErrorCode.INVALID_REQUEST, str(error)) from error
 
         await self._commands.commit_change(job_id, key, description, change_job)
+
+
+def _check_gate(job: Job, model: ReleasedModel, gate: Gate, evaluation: FleetEvaluation) -> None:
+    """`job` is the record that the transaction compares, so the baseline cannot be outdated."""
+    version, job_id = get_gate_baseline(job.job_id, job.releases)
+    candidate, baseline = evaluation.candidate, evaluation.baseline
+    # A job ID can be reused, so only a digest identifies the model of another job.
+    if released := releases.list_served_releases(job.releases)[0].model:
+        has_baseline = baseline and baseline.model_digest == released.digest
+    else:
+        has_baseline = baseline and (baseline.version, baseline.job_id) == (version, job_id)
+    if not has_baseline or candidate.model_digest != model.digest:
+        failures = [f"it did not compare {model.job_id}:{model.version} with {job_id}:{version}"]
+    elif evaluation.state != "completed":
+        failures = [f"it is {evaluation.state}", *filter(None, [evaluation.failure_reason])]
+    else:
+        failures = list_gate_failures(gate, evaluation, job.config.metric_signs)
+    if failures:
+        causes = "; ".join(failures[:_MAX_LISTED_FAILURE_COUNT])
+        raise RefusalError(
+            ErrorCode.GATE_FAILED, f"evaluation {evaluation.evaluation_id}: {causes}"
+        )

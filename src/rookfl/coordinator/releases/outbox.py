@@ -36,8 +36,9 @@ def enqueue_events(before: Job, after: Job, unix_time: float) -> tuple[Job, dict
 
 def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[str, object]]]:
     if after.state == "paused" and before.state != "paused":
-        version = after.latest.version
-        yield "job.paused", f"is paused at version {version}", {"version": version}
+        version, regression = after.latest.version, after.regression
+        text = f"is paused at version {version}" + (f": {regression}" if regression else "")
+        yield "job.paused", text, {"version": version, "regression": regression}
     old, new = get_last_release(before.releases), get_last_release(after.releases)
     if new == old:
         return

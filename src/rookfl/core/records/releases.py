@@ -7,8 +7,11 @@ that a device is served, or changes the model of a number.
 
 import hashlib
 from collections.abc import Iterable
+from typing import Annotated
 
-from msgspec import Struct, structs
+from msgspec import Meta, Struct, structs
+
+from rookfl.core.settings.base import Fraction, Settings
 
 # The job record lists this many releases, and their models are pinned.
 MAX_RELEASE_COUNT = 16
@@ -40,6 +43,16 @@ class Release(Struct, frozen=True):
     evaluation_id: int | None = None
 
 
+class Gate(Settings, frozen=True):
+    """docs/releases.md describes the rule."""
+
+    # The default is every metric that has a goal and that devices report.
+    metrics: Annotated[tuple[str, ...], Meta(max_length=16)] = ()
+    # Relative to the baseline's mean.
+    tolerance: Fraction = 0.02
+    min_locale_share: Fraction = 0.05
+
+
 History = tuple[Release, ...]
 
 
@@ -51,6 +64,12 @@ def list_served_releases(history: History) -> History:
     """Return the complete release, and then the staged one if there is any."""
     last = get_last_release(history)
     return (last,) if last.percentage == 100 else (get_last_release(history[:-1]), last)
+
+
+def get_gate_baseline(job_id: str, history: History) -> tuple[int, str]:
+    """Return the version and job of the complete release, or else of the job's initial model."""
+    model = list_served_releases(history)[0].model
+    return (model.version, model.job_id) if model else (0, job_id)
 
 
 def list_pinned_models(history: Iterable[Release]) -> list[ReleasedModel]:

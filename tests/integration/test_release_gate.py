@@ -1,0 +1,58 @@
+"""Gated releases on a real cluster, and the guide in docs/releases.md, run as written."""
+
+import asyncio
+import json
+import re
+import shutil
+from pathlib import Path
+
+import pytest
+
+from rookfl.client import Gate, RefusalError, TrainingResult
+from testkit.guides import run_guide
+from testkit.jobs import Device
+from tests.integration.test_blob_recovery import publish_versions
+
+ROOT_DIRECTORY = Path(__file__).parents[2]
+
+
+async def test_gate_needs_a_passing_comparison_with_the_current_release(create_job):
+    job = await create_job(2, 1, min_metric_group_size=2)
+    await publish_versions(job, 3)
+    operator, job_id = job.operator, job.job_id
+    await operator.pause_job(job_id)
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": [5, 3, 4, 1][int(model["b"][0]) - 10]})
+
+    async def release_version(version, **options):
+        rounds = [Device(job, name).client.run_round(score_model) for name in "ab"]
+        request = operator.release_version(job_id, version, gate=Gate(), **options)
+        return (await asyncio.gather(request, *rounds, return_exceptions=True))[0]
+
+    assert (await release_version(1)).releases[-1].evaluation_id == 1
+    assert re.match("gate_failed.* loss is worse.* from 3 by 1 ", str(await release_version(2)))
+    assert (await release_version(3, percentage=10)).releases[-1].percentage == 10
+    await operator.start_evaluation(job_id, 2, 1)
+    for evaluation_id, message in [(3, "did not compare"), (4, "is pending"), (5, "no evaluation")]:
+        with pytest.raises(RefusalError, match=message):
+            await operator.release_version(job_id, 2, evaluation_id=evaluation_id)
+
+    await operator.extend_rollout(job_id, 2, 100)
+    with pytest.raises(RefusalError, match=f"did not compare {job_id}:1 with {job_id}:3"):
+        await operator.release_version(job_id, 1, evaluation_id=1)
+    assert [item.model.version for item in (await operator.get_job(job_id)).releases] == [1, 3]
+
+
+def test_guide_releases_the_winner_and_never_the_broken_model(tmp_path):
+    directory = shutil.copytree(ROOT_DIRECTORY / "examples", tmp_path / "examples") / "releases"
+    result = run_guide(ROOT_DIRECTORY / "docs/releases.md", directory)
+
+    comparison = re.search(r"fast:3 against slow:3: completed\n.*\n.*, (\S+)\]\n", result.stdout)
+    assert float(comparison[1]) < 0
+    assert re.search(r"State +paused", result.stdout)
+    assert re.search("loss went from .* the last good one", result.stdout)
+    assert re.search("gate_failed.* loss is worse", result.stderr)
+    # Each device reads the release after every round, and logs what it was served.
+    served = [json.loads(line) for line in (directory / "served.jsonl").read_text().splitlines()]
+    assert {tuple(item) for item in served if item[0] == "2.0"} == {("2.0", 1, 3)}
