@@ -31,6 +31,8 @@ Runs with an alarm, of the first 36 that were recorded. The last column is the m
 - Wrong guess: time zones would be the hard case. They raise no alarm even with the locales hidden, so
   these runs show no gain from comparing by locale. It stays for fleets whose languages differ more in
   loss. The hard case is the start of fine-tuning, where the loss really rises for several rounds.
+- The replays missed one error, since their faults start on a plateau. After a fast improvement, the
+  first worse version was named as good. A good version must now also be no worse than the previous one.
 
 ## Held out
 

@@ -41,6 +41,11 @@ def test_third_worse_round_names_the_last_good_version(bad_loss):
     assert (regression.last_good_version, regression.version) == (4, 7)
 
 
+def test_first_worse_version_after_a_fast_improvement_is_not_good():
+    regression = find_regression(create_rounds([4, 2, 1, 0.46, 0.9, 1.8, 3.6, 7.2]))
+    assert regression.last_good_version == 3
+
+
 def test_slow_decline_is_measured_from_the_best_level():
     regression = find_regression(create_rounds([1.01**index for index in range(100)]))
     assert regression.last_good_value < 1.1

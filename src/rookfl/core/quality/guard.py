@@ -38,6 +38,7 @@ class _Measurement(Struct, frozen=True, array_like=True):
 class _Reference(Struct, frozen=True, array_like=True):
     recent_level: float
     best_level: float
+    last_level: float
 
 
 class MetricTrend(Struct, frozen=True):
@@ -81,12 +82,14 @@ def _advance_trend(
     """Return the next trend, and the last good version if the worsening is sustained."""
     locales = sorted(means, key=lambda locale: -means[locale].device_count)[:_MAX_LOCALE_COUNT]
     device_count = sum(means[locale].device_count for locale in locales)
-    references, recent_increase, total_increase, variance = {}, 0.0, 0.0, 0.0
+    references = {}
+    last_increase = recent_increase = total_increase = variance = 0.0
     for locale in locales:
         mean = means[locale]
         share, shifted = mean.device_count / device_count, mean.fraction + _OFFSETS[sign]
         level = -sign * math.log(shifted)
-        reference = trend.references.get(locale, _Reference(level, level))
+        reference = trend.references.get(locale, _Reference(level, level, level))
+        last_increase += share * (level - reference.last_level)
         recent_increase += share * (level - reference.recent_level)
         total_increase += share * (level - reference.best_level)
         variance += (share * mean.standard_error / shifted) ** 2
@@ -95,13 +98,16 @@ def _advance_trend(
     noise = _STANDARD_ERROR_COUNT * math.sqrt(variance)
     is_sudden = recent_increase > _MAX_RECENT_INCREASE + noise
     is_worse = is_sudden or total_increase > _MAX_TOTAL_INCREASE + noise
+    # The recent levels lag behind a fast improvement, and would accept the first worse version.
+    limit = _MAX_GOOD_INCREASE + noise
+    is_steady = max(last_increase, recent_increase) <= limit
     references |= {key: item for key, item in trend.references.items() if key not in references}
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
         trend.references if is_worse else dict(list(references.items())[:_MAX_LOCALE_COUNT]),
-        current if recent_increase <= _MAX_GOOD_INCREASE + noise else trend.last_steady,
-        current if total_increase <= _MAX_GOOD_INCREASE + noise else trend.last_best,
+        current if is_steady else trend.last_steady,
+        current if is_steady and total_increase <= limit else trend.last_best,
         trend.worse_round_count + 1 if is_worse else 0,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
@@ -113,4 +119,4 @@ def _advance_reference(reference: _Reference, level: float) -> _Reference:
     change = level - reference.recent_level
     rate = _WORSENING_RATE if change > 0 else _IMPROVEMENT_RATE
     recent_level = reference.recent_level + rate * change
-    return _Reference(recent_level, min(reference.best_level, recent_level))
+    return _Reference(recent_level, min(reference.best_level, recent_level), level)
