@@ -78,3 +78,5 @@ Test users, just before the last changes to the dropout correction. Mean curves:
 The whitened figures for real text are the benchmark's control, on its own seeds. The synthetic network
 spends rounds 20 to 30 learning one feature, which larger early steps speed up. The safe first step costs
 about 2 rounds there.
+
+A [second pass](two-sided-preconditioner.md) added the second side after all, together with two other changes.

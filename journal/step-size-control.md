@@ -95,3 +95,17 @@ loss. Up to 30 updates, devices took real local steps, except in the generated c
 
 The bias correction was an exact rational power, 7.7 s per step for 200 tensors at step 10,000. A decimal
 power with 120 digits takes constant time and rounds to the same float, which a property test checks.
+
+## Reported metrics must not decide alone
+
+An independent check found the first two of these faults on a real cluster.
+
+| Fault | Fix |
+|---|---|
+| One device of 20 began to report a summed loss. The rate was halved in every round: 69.5% instead of 82.6%. | A rise of over 5% halves it once, and becomes the new limit. Accepting every rise at once let the converged perceptron fall by 1.1 instead of 0.7. |
+| A converged model that reported an accuracy of 0 got the fast start, and lost 1.6 points. | Fast growth needs evidence: the reported accuracy has doubled. An accuracy between 0 and 2% only raises the first rate to 3% of the schedule. |
+| By reading: a loss that fell for another reason gave a converged model the credit. | A fall that the step was too small to cause lowers the reference too. |
+
+With their accuracy reported 50 times too low, ten trained cases fell by at most 2.0 in 6 rounds at a first
+rate of 6%, and by 0.7 at 3%. The price is about one round from random parameters.
+[The second pass](two-sided-preconditioner.md) has the current results.
