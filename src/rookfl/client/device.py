@@ -29,6 +29,7 @@ from rookfl.client.scoring import compute_scores
 from rookfl.client.training import (
     Metrics,
     TrainingFunction,
+    Update,
     check_metric_ranges,
     compute_update,
     select_metrics,
@@ -175,9 +176,23 @@ class AsyncDeviceClient:
         if update is None:
             await self._release_assignment(assignment)
             return RoundResult(Outcome.DECLINED, assignment)
+        return await self._submit_update(assignment, update)
+
+    async def _submit_update(self, assignment: Assignment, update: Update) -> RoundResult:
+        """Send a new update. A subclass may store it first."""
+        return await self._send_update(assignment, update, None)
+
+    async def _send_update(
+        self, assignment: Assignment, update: Update, update_id: str | None, is_repeat: bool = False
+    ) -> RoundResult:
         try:
             receipt = await self.upload_update(
-                assignment, update.content, update.example_count, metrics=update.metrics
+                assignment,
+                update.content,
+                update.example_count,
+                update_id,
+                metrics=update.metrics,
+                is_repeat=is_repeat,
             )
         except RefusalError as error:
             if HTTP_STATUSES.get(cast(ErrorCode, error.code)) != HTTPStatus.CONFLICT:
@@ -288,10 +303,12 @@ class AsyncDeviceClient:
         update_id: str | None = None,
         *,
         metrics: Metrics | None = None,
+        is_repeat: bool = False,
     ) -> Receipt:
         """Upload a safetensors delta. To repeat a call with equal bytes, pass one `update_id`.
 
         `RefusalError` means that the update is not counted, and `RetryableError` that it may be.
+        With `is_repeat`, the call asks for the status first, and sends only the missing bytes.
         """
         if assignment.evaluated_models:
             update_id = wire.SCORES_UPDATE_ID
@@ -308,7 +325,7 @@ class AsyncDeviceClient:
             upload_headers[wire.APP_VERSION_HEADER] = self._app_version
         if values := check_metric_ranges(select_metrics(metrics or {}, assignment), assignment):
             upload_headers[wire.METRICS_HEADER] = msgspec.json.encode(values).decode()
-        has_unknown_attempt = False
+        has_unknown_attempt = is_repeat
 
         async def attempt_upload(url: str) -> Receipt:
             nonlocal has_unknown_attempt

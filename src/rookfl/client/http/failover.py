@@ -152,10 +152,19 @@ class FailoverClient:
             return await read_message(url, response, reply_type)
 
     async def download_blob(
-        self, target: str, digest: str, size: int | None, timeout_seconds: float
+        self,
+        target: str,
+        digest: str,
+        size: int | None,
+        timeout_seconds: float,
+        prefix: bytes = b"",
+        store_chunk: Callable[[int, bytes], None] | None = None,
     ) -> bytes:
-        """Return the content with SHA-256 `digest`. A known `size` lets a download resume."""
-        chunks: list[bytes] = []
+        """Return the content with SHA-256 `digest`. A known `size` lets a download resume.
+
+        It resumes after `prefix`. `store_chunk` receives each chunk's offset and bytes.
+        """
+        chunks = [prefix]
 
         async def attempt_download(url: str) -> bytes:
             byte_count = sum(map(len, chunks))
@@ -167,6 +176,8 @@ class FailoverClient:
                     byte_count = 0
                 hasher = hashlib.sha256(b"".join(chunks))
                 async for chunk in response.chunks:
+                    if store_chunk:
+                        store_chunk(byte_count, chunk)
                     chunks.append(chunk)
                     hasher.update(chunk)
                     byte_count += len(chunk)

@@ -1,0 +1,223 @@
+"""A device that a scheduler calls, and whose process can be killed at any time."""
+
+import asyncio
+import math
+import secrets
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import asynccontextmanager
+from dataclasses import KW_ONLY, dataclass, field, replace
+from http import HTTPStatus
+from pathlib import Path
+
+import msgspec
+
+from rookfl.client.device import AsyncDeviceClient, Outcome, RoundResult
+from rookfl.client.http.failover import format_job_path
+from rookfl.client.http.transport import Request, Response, Transport
+from rookfl.client.stored_state import StoredState, StoredUpdate, open_state, save_state
+from rookfl.client.training import TrainingFunction, Update, select_metrics
+from rookfl.protocol.device import Assignment, Missing, ModelVersion
+from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
+from rookfl.system.durable_files import replace_file
+from rookfl.tensors import compute_digest
+
+
+@dataclass(frozen=True, slots=True)
+class CallResult:
+    """`round_result` is None if the device had no assignment. `error` is a failed check-in's."""
+
+    round_result: RoundResult | None
+    next_call_delay_seconds: float
+    error: RetryableError | None = None
+
+
+@dataclass(frozen=True)
+class PersistentDevice:
+    """One device in one job. `get_token(is_refresh)` gets true after a token was refused."""
+
+    urls: Sequence[str]
+    job_id: str
+    get_token: Callable[[bool], Awaitable[str]]
+    storage_directory: Path | str
+    transport: Transport
+    _: KW_ONLY
+    locale: str = "und"
+    link_class: int = 0
+    attributes: dict[str, str | None] = field(default_factory=dict)
+    app_version: str | None = None
+    max_bytes_per_day: float = math.inf
+    max_rounds_per_day: float = math.inf
+    # How long a call waits for an assignment, and so how late a scheduler may start it.
+    max_wait_seconds: float = 120.0
+
+    async def run_round(self, train: TrainingFunction) -> CallResult:
+        """Continue the stored round, or check in and complete at most one round.
+
+        Cancelling the task keeps the round stored. A refused check-in raises `RefusalError`.
+        """
+        directory = Path(self.storage_directory, format_job_path("{job_id}", self.job_id))
+        async with open_state(directory) as state:
+            return await _Session(self, directory, state).advance_round(train)
+
+
+class _Session(AsyncDeviceClient):
+    """The client of one call. It is its own `Transport`, which adds tokens and counts uploads."""
+
+    def __init__(self, device: PersistentDevice, directory: Path, state: StoredState) -> None:
+        super().__init__(
+            device.urls,
+            device.job_id,
+            token="",
+            transport=self,
+            locale=device.locale,
+            link_class=device.link_class,
+            attributes=device.attributes,
+            app_version=device.app_version,
+            highest_version=state.highest_version,
+        )
+        self.completed_round_id = state.completed_round_id
+        self.routed_round_ids = state.routed_round_ids
+        self.overload_backoff_seconds = state.overload_backoff_seconds
+        self._device, self._directory, self._state = device, directory, state
+        self._update_file = directory / "update.body"
+        self._token = ""
+        self._is_token_refused = self._is_limit_reached = False
+
+    async def advance_round(self, train: TrainingFunction) -> CallResult:
+        state = self._state
+        self._delete_unused_update()
+        if state.assignment:
+            result = await self._resume_assignment(state.assignment, train)
+        else:
+            try:
+                assignment = await self._request_assignment()
+            except RetryableError as error:
+                return CallResult(None, self._compute_call_delay(), error)
+            if assignment is None:
+                return CallResult(None, self._compute_call_delay())
+            result = await self.complete_assignment(assignment, train)
+        if result.error and self._is_token_refused:
+            # The round stays stored, and continues once the app has a valid token.
+            raise RefusalError(ErrorCode.UNAUTHENTICATED, "the refreshed token was refused too")
+        self._finish_round(result.assignment)
+        return CallResult(result, self._compute_call_delay())
+
+    async def download_model(
+        self, model: ModelVersion, retry_timeout_seconds: float | None = None
+    ) -> bytes:
+        assignment = self._state.assignment
+        models = assignment.evaluated_models if assignment else ()
+        index = models.index(model) if models else 0
+        path = self._directory / f"model-{index}-{bytes.fromhex(model.digest).hex()}"
+        for other_path in set(self._directory.glob(f"model-{index}-*")) - {path}:
+            other_path.unlink()
+        with path.open("ab") as file:
+            prefix = path.read_bytes()
+            if compute_digest(prefix) == model.digest:
+                return prefix
+
+            def store_chunk(offset: int, chunk: bytes) -> None:
+                self._check_byte_limit(model.size - offset)
+                self._state.byte_count += len(chunk)
+                file.truncate(offset)
+                file.write(chunk)
+                file.flush()
+
+            self._check_byte_limit(model.size - len(prefix))
+            content = await self._client.download_blob(
+                model.url, model.digest, model.size, retry_timeout_seconds or 0, prefix, store_chunk
+            )
+        save_state(self._directory, self._state)
+        return content
+
+    @asynccontextmanager
+    async def send_request(self, request: Request) -> AsyncIterator[Response]:
+        for is_refresh in (False, True):
+            if is_refresh or not self._token:
+                self._token = (await self._device.get_token(is_refresh)).strip()
+            if request.method == "PUT":
+                self._check_byte_limit(size := int(request.headers["Content-Length"]))
+                self._state.byte_count += size
+                save_state(self._directory, self._state)
+            headers = {**request.headers, "Authorization": f"Bearer {self._token}"}
+            request = replace(request, headers=headers)
+            async with self._device.transport.send_request(request) as response:
+                self._is_token_refused = response.status == HTTPStatus.UNAUTHORIZED
+                if is_refresh or not self._is_token_refused:
+                    yield response
+                    return
+
+    async def _request_assignment(self) -> Assignment | None:
+        state = self._state
+        end_time = time.time() + self._device.max_wait_seconds
+        while not state.assignment and self._can_start_round() and state.check_in_time <= end_time:
+            await asyncio.sleep(max(0, state.check_in_time - time.time()))
+            try:
+                if isinstance(reply := await self.check_in(can_evaluate=True), Assignment):
+                    state.assignment, state.deadline = reply, time.time() + reply.remaining_seconds
+                    state.highest_version = self.highest_version
+                    state.round_count += 1
+            finally:
+                state.check_in_time = time.time() + self._next_check_in_at - time.monotonic()
+                state.overload_backoff_seconds = self.overload_backoff_seconds
+                save_state(self._directory, state)
+        return state.assignment
+
+    async def _resume_assignment(self, stored: Assignment, train: TrainingFunction) -> RoundResult:
+        remaining_seconds = max(0, self._state.deadline - time.time())
+        assignment = msgspec.structs.replace(stored, remaining_seconds=remaining_seconds)
+        if record := self._state.update:
+            update = Update(self._update_file.read_bytes(), record.example_count, record.metrics)
+            return await self._send_update(assignment, update, record.update_id, is_repeat=True)
+        # The round may have ended meanwhile, and training for it would waste the battery.
+        try:
+            status = await self.get_update_status(assignment)
+        except ProtocolError as error:
+            return RoundResult(Outcome.DECLINED, assignment, error=error)
+        if not isinstance(status, Missing):
+            return RoundResult(Outcome.DECLINED, assignment)
+        return await self.complete_assignment(assignment, train)
+
+    async def _submit_update(self, assignment: Assignment, update: Update) -> RoundResult:
+        content = update.content if isinstance(update.content, bytes) else b"".join(update.content)
+        replace_file(self._update_file, content, self._update_file.with_suffix(".tmp"))
+        update_id, metrics = secrets.token_hex(16), select_metrics(update.metrics, assignment)
+        self._state.update = StoredUpdate(update_id, update.example_count, metrics)
+        self._state.round_size = assignment.download.size + len(content)
+        save_state(self._directory, self._state)
+        return await self._send_update(assignment, replace(update, content=content), update_id)
+
+    def _finish_round(self, assignment: Assignment) -> None:
+        self._record_completion(assignment)
+        self._state.completed_round_id = self.completed_round_id
+        self._state.routed_round_ids = self.routed_round_ids
+        self._state.assignment = self._state.update = None
+        save_state(self._directory, self._state)
+        self._delete_unused_update()
+
+    def _delete_unused_update(self) -> None:
+        if not self._state.update:
+            for path in self._directory.glob("update.*"):
+                path.unlink()
+
+    def _check_byte_limit(self, size: int) -> None:
+        count, limit = self._state.byte_count, self._device.max_bytes_per_day
+        if count + size > limit:
+            self._is_limit_reached = True
+            message = f"{size} bytes after today's {count} exceed max_bytes_per_day {limit}"
+            raise RefusalError("daily_limit", message)
+
+    def _can_start_round(self) -> bool:
+        state, device = self._state, self._device
+        # With `byte_count` 0 the device checks in regardless, as `round_size` may have decreased.
+        byte_count = state.byte_count and state.byte_count + state.round_size
+        has_bytes = byte_count <= device.max_bytes_per_day and not self._is_limit_reached
+        return has_bytes and state.round_count < device.max_rounds_per_day
+
+    def _compute_call_delay(self) -> float:
+        # A time slot lasts seconds and schedulers start late, so the call starts early.
+        call_time = self._state.check_in_time - self._device.max_wait_seconds
+        if not self._can_start_round():
+            call_time = self._state.day_end_time
+        return max(0, call_time - time.time())

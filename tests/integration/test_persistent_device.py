@@ -1,0 +1,133 @@
+"""`PersistentDevice` on a real cluster: restarts, tokens, cancellation and limits."""
+
+import asyncio
+import contextlib
+import sys
+from dataclasses import replace
+
+import pytest
+
+from rookfl.client import RefusalError, issue_device_token
+from rookfl.client.persistent import PersistentDevice
+from rookfl.client.stored_state import DAY_SECONDS, StoredState, open_state
+from testkit.conformance import check_values
+from testkit.device_process import start_device_process
+from testkit.fault_proxy import FaultProxy
+from testkit.jobs import encode_values
+from testkit.waiting import wait_until
+from tests.integration.conformance_device import train_model
+from tests.integration.test_kotlin import CONTENT, list_sizes
+
+PROGRAM = """
+import asyncio, os, sys
+from rookfl.client import HttpTransport
+from rookfl.client.persistent import PersistentDevice
+from tests.integration.conformance_device import train_model
+
+async def get_token(is_refresh):
+    return os.environ["ROOKFL_TOKEN"]
+
+directory = os.environ["ROOKFL_STORAGE"]
+device = PersistentDevice(sys.argv[2:], sys.argv[1], get_token, directory, HttpTransport())
+asyncio.run(device.run_round(train_model))
+"""
+
+
+@pytest.fixture
+def create_device(tmp_path):
+    def create_first_device(job, urls=None, tokens=None, **options):
+        async def get_token(is_refresh):
+            return tokens[is_refresh] if tokens else job.devices[0].token
+
+        urls = urls or job.cluster.device_urls
+        return PersistentDevice(urls, job.job_id, get_token, tmp_path, job.transport, **options)
+
+    return create_first_device
+
+
+def fail_training(model, settings):
+    raise RuntimeError("the training function was called")
+
+
+async def test_killed_process_resumes_both_transfers(
+    create_job, create_device, tmp_path, monkeypatch, pytestconfig
+):
+    monkeypatch.chdir(pytestconfig.rootpath)
+    job = await create_job(1, 1, CONTENT, clip_norm=1000)
+    faults = [("download", "stall_body"), ("upload", "stall_request"), ("upload", "stall_reply")]
+    async with FaultProxy(job.cluster, faults) as proxy:
+        arguments = job.job_id, proxy.urls, job.devices[0].token, tmp_path
+        for size in (len(CONTENT) // 2, len(CONTENT), len(CONTENT)):
+            proxy.stalled.clear()
+            async with start_device_process([sys.executable, "-c", PROGRAM], *arguments):
+                await wait_until(proxy.stalled.is_set)
+                await wait_until(lambda size=size: list_sizes(tmp_path, "model-*") == [size])
+        result = (await create_device(job, proxy.urls).run_round(fail_training)).round_result
+
+    check_values(await job.wait_for_values(1), "float32")
+    assert await job.get_update_ids(1) == [result.receipt.update_id]
+    first, second = proxy.list_exchanges("upload")
+    assert second.body == first.body[int(second.request.headers["Rookfl-Upload-Offset"]) :]
+    assert proxy.list_header_values("download", "Range") == [None, f"bytes={len(CONTENT) // 2}-"]
+    assert list_sizes(tmp_path, "update.*") == []
+
+
+@pytest.mark.parametrize(("is_stopped", "expected"), [(False, "accepted"), (True, "refused")])
+async def test_round_survives_cancellation_and_an_expired_token(
+    create_job, create_device, tmp_path, is_stopped, expected
+):
+    job = await create_job(1, 1)
+    tokens = [issue_device_token(job.cluster.device_key, "device-0", -3600)] * 2
+    async with FaultProxy(job.cluster, [("upload", "stall")]) as proxy:
+        task = asyncio.create_task(create_device(job, proxy.urls).run_round(train_model))
+        await wait_until(proxy.stalled.is_set)
+        task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+        device = create_device(job, proxy.urls, tokens)
+        with pytest.raises(RefusalError, match="unauthenticated"):
+            await device.run_round(fail_training)
+        tokens[1] = job.devices[0].token
+        if is_stopped:
+            await job.operator.stop_job(job.job_id)
+        assert (await device.run_round(fail_training)).round_result.outcome == expected
+    assert list_sizes(tmp_path, "update.*") == []
+
+
+@pytest.mark.parametrize(
+    "limit", [{"max_rounds_per_day": 1}, {"max_bytes_per_day": 3 * len(CONTENT)}]
+)
+async def test_daily_limit_holds_for_concurrent_calls(create_job, create_device, tmp_path, limit):
+    job = await create_job(1, 1, CONTENT)
+    device = create_device(job, **limit)
+    for _ in range(2):
+        first, second = await asyncio.gather(*(device.run_round(train_model) for _ in range(2)))
+        assert (first.round_result.outcome, second.round_result) == ("accepted", None)
+        assert 0.9 * DAY_SECONDS < second.next_call_delay_seconds <= DAY_SECONDS
+        async with open_state(tmp_path / job.job_id) as state:
+            state.day_end_time -= DAY_SECONDS
+
+
+async def test_device_continues_after_a_byte_limit_and_an_exception(create_job, create_device):
+    device = create_device(await create_job(1, 1, CONTENT))
+    result = await replace(device, max_bytes_per_day=len(CONTENT) - 1).run_round(fail_training)
+    assert result.round_result.error.code == "daily_limit"
+    assert result.next_call_delay_seconds > 0.9 * DAY_SECONDS
+    with pytest.raises(RuntimeError, match="was called"):
+        await device.run_round(fail_training)
+    outcomes = [(await device.run_round(train_model)).round_result.outcome for _ in range(2)]
+    assert outcomes == ["declined", "accepted"]
+
+
+async def test_device_completes_an_evaluation_round(create_job, create_device):
+    job = await create_job(1, 1, {"a": [3]}, min_metric_group_size=1)
+    await job.operator.start_evaluation(job.job_id, encode_values({"a": [2]}), 0)
+    results = [(await create_device(job).run_round(train_model)).round_result for _ in range(2)]
+    assert {result.outcome for result in results} == {"accepted"}
+    assert max(len(result.assignment.evaluated_models) for result in results) == 2
+
+
+def test_setting_the_clock_back_keeps_the_delays():
+    state = StoredState(save_time=1000, check_in_time=1010, day_end_time=1020, round_count=1)
+    state.advance_time(100)
+    assert (state.check_in_time, state.day_end_time, state.round_count) == (110, 120, 1)
