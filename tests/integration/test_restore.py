@@ -1,12 +1,16 @@
 """Backups that hold more than the cluster does: long histories, pruned models and archives."""
 
+import asyncio
+import shutil
+
 import aiohttp
 import msgspec
 import pytest
 from msgspec import structs
 
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.cluster.backup import back_up_job, expire_blobs, restore_job, write_backup
+from rookfl.cluster.backup import back_up_job, expire_blobs, read_backup, restore_job, write_backup
+from rookfl.cluster.directory import NODE_FILE
 from rookfl.core.config import RetentionConfig
 from rookfl.protocol.administration import Restore
 from rookfl.protocol.errors import RefusalError
@@ -14,9 +18,10 @@ from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import JOB_PREFIX, decode_job, encode_record
 from rookfl.storage.state.replica import _TRUNCATION_KEY
+from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, decode_values
 from tests.integration import test_privacy
-from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_blob_recovery import get_job_directory, publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_retention import list_etcd_keys, run_command
 from tests.unit.test_restore import create_history
@@ -113,3 +118,15 @@ async def test_backup_fails_if_it_omits_an_undecodable_job(create_cluster, trans
     output = await run_command(job, "backup", "create", tmp_path, expected_code=1)
     assert "job 'corrupt' is not saved" in output
     assert (tmp_path / f"{job.job_id}.json").exists()
+
+    incomplete_job = Job(job.cluster, transport, "incomplete")
+    await incomplete_job.create(create_config(1, 1))
+    await publish_versions(job, 1)
+    name = (await job.operator.get_cluster()).leader
+    await asyncio.to_thread(job.cluster.stop)
+    shutil.rmtree(get_job_directory(incomplete_job, name))
+    node_file, directory = job.cluster.directory / name / NODE_FILE, tmp_path / "salvaged"
+    output = await run_rookfl("backup", "salvage", node_file, directory, expected_code=1)
+    assert "job 'corrupt' is not saved" in output
+    assert "job 'incomplete' is not saved" in output
+    assert read_backup(directory, job.job_id).missing_blobs == []

@@ -126,8 +126,8 @@ async def test_old_version_records_leave_etcd_and_survive_lost_disks(
     await wait_until(lambda: not unlisted_path.exists())
 
     await asyncio.to_thread(cluster.stop)
-    [salvaged] = await salvage_jobs(config, tmp_path)
-    assert (salvaged.backup.versions, salvaged.missing_blobs) == (records, [])
+    [salvaged], errors = await salvage_jobs(config, tmp_path)
+    assert (salvaged.backup.versions, salvaged.missing_blobs, errors) == (records, [], [])
 
 
 @pytest.mark.parametrize("check_in_period_seconds", [0, 0.5])

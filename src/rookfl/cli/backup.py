@@ -110,7 +110,7 @@ def salvage_backup(config_file: ConfigArgument, directory: DirectoryArgument) ->
     from rookfl.node.config import CoordinatorConfig
 
     config = read_config(config_file, CoordinatorConfig)
-    _report_backups(asyncio.run(salvage_jobs(config, directory)))
+    _report_backups(*asyncio.run(salvage_jobs(config, directory)))
 
 
 @app.command("restore")
@@ -158,7 +158,7 @@ async def restore_backup(
         )
 
 
-def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str] = ()) -> None:
+def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> None:
     for backup_file in backup_files:
         job = backup_file.job
         typer.echo(

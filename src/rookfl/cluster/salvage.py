@@ -36,8 +36,10 @@ _CONNECT_TIMEOUT_SECONDS = 2.0
 _RETRY_SECONDS = 0.2
 
 
-async def salvage_jobs(config: CoordinatorConfig, directory: Path) -> list[BackupFile]:
-    """Write a backup of every job that the coordinator knows of. Its data is not changed."""
+async def salvage_jobs(
+    config: CoordinatorConfig, directory: Path
+) -> tuple[list[BackupFile], list[str]]:
+    """Return the backups written and the errors of the rest. The source data is not changed."""
     if config.etcd_member is None or not MemberDirectory(config).has_etcd_data():
         raise ClusterError(f"{config.name} has no etcd data in {config.data_directory}")
     _check_members_are_stopped(config.etcd_member)
@@ -51,18 +53,25 @@ async def salvage_jobs(config: CoordinatorConfig, directory: Path) -> list[Backu
             raise ClusterError(f"{config.name} has no intact copy of the version page {blob_id}")
         return content
 
-    backups = []
+    backup_files = []
     async with _serve_copy(config, config.etcd_member) as store:
         values = await store.transact(Transaction(records.STATE_PREFIX))
         snapshot = update_snapshot(Snapshot(), values)
-        if snapshot.unreadable_jobs:
-            raise ClusterError(f"this release cannot read the jobs {snapshot.unreadable_jobs}")
+        reasons = dict(snapshot.unreadable_jobs)
         for job in snapshot.jobs.values():
-            versions = await VersionIndex(store, read_page).read_all_versions(job)
-            job_record = records.encode_record(job)
-            backups.append(JobBackup(job_record, versions, snapshot.get_cluster_key_id()))
-        await save_audit_log(partial(read_audit_page, store, get_head(snapshot)), directory)
-    return [await write_backup(backup, read_blob, directory) for backup in backups]
+            try:
+                versions = await VersionIndex(store, read_page).read_all_versions(job)
+                job_record = records.encode_record(job)
+                backup = JobBackup(job_record, versions, snapshot.get_cluster_key_id())
+                backup_files.append(await write_backup(backup, read_blob, directory))
+            except (ClusterError, ValueError) as error:
+                reasons[job.job_id] = str(error)
+        errors = [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
+        try:
+            await save_audit_log(partial(read_audit_page, store, get_head(snapshot)), directory)
+        except (ClusterError, ValueError) as error:
+            errors.append(f"the audit log is not saved: {error}")
+    return backup_files, errors
 
 
 def _check_members_are_stopped(member: EtcdMemberConfig) -> None:
