@@ -3,15 +3,20 @@
 import asyncio
 import shutil
 import signal
+import tomllib
+
+import tomli_w
 
 from rookfl.client import OperatorClient
+from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import choose_loopback_address
 from rookfl.etcd_supervisor.admin import EtcdAdmin
 from rookfl.etcd_supervisor.member_state import request_bootstrap
 from rookfl.node.sessions import create_session
-from testkit.deployment import Deployment, Training
+from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, Training
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
 from testkit.waiting import wait_until
+from tests.integration.test_rolling_upgrade import run_released_job
 
 
 async def set_coordinator_host(deployment, name, host, copied_names=None):
@@ -105,3 +110,52 @@ async def test_every_coordinator_is_replaced_or_moved_under_load(tmp_path):
         assert process_ids.items() <= hosts.get_process_ids().items()
         nodes = (await deployment.read_json("node", "list"))["nodes"]
         assert [node["name"] for node in nodes] == ["a0", "a1", "c1", "c2", "c3"]
+
+
+async def test_removal_waits_for_a_ready_coordinator_that_lacks_a_version(tmp_path):
+    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+        job = await deployment.create_job()
+        # With a file at the path of this directory, c2 cannot store version 1.
+        version_path = tmp_path / "data/c2/blobs" / job.job_id / "1"
+        await wait_until(version_path.parent.exists)
+        version_path.touch()
+        await job.open_round()
+        await job.report_updates(*[(DELTA, 1)] * DEVICE_COUNT)
+        await job.operator.wait_for_version(job.job_id, 1, WAIT_TIMEOUT_SECONDS)
+        record = await job.operator.get_version(job.job_id, 1)
+
+        url = deployment.files.operator_urls[1] + "/v1/cluster/nodes/c0"
+        request = job.transport, "DELETE", url, job.cluster.operator_token
+        await kill_node(deployment, "c0")
+        await set_coordinator_host(deployment, "c0", None)
+        await wait_until(lambda: have_loaded_addresses(deployment))
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                reply = await send_request(*request, is_retried=False)
+                assert reply.status == 503, reply.body
+                if f"c2 has every version of job {job.job_id!r}" in reply.json["message"]:
+                    break
+                await asyncio.sleep(0.1)
+
+        version_path.unlink()
+        assert (await send_request(*request)).status == 200
+        assert {path.stem for path in version_path.iterdir()} >= set(record.permanent_digests)
+
+
+async def test_removal_is_refused_during_an_upgrade(tmp_path, transport):
+    async with run_released_job(tmp_path, transport) as job:
+        cluster = job.cluster
+        upgraded_name, _, removed_name = cluster.coordinator_names
+        await asyncio.to_thread(cluster.stop_node, removed_name, signal.SIGKILL)
+        await asyncio.to_thread(cluster.stop_node, upgraded_name, signal.SIGKILL)
+        node_file = cluster.directory / upgraded_name / NODE_FILE
+        config = tomllib.loads(node_file.read_text())
+        del config["coordinators"][removed_name], config["etcd_member"]["members"][removed_name]
+        node_file.write_text(tomli_w.dumps(config))
+        del cluster.command_prefixes[upgraded_name]
+        cluster.start_node(upgraded_name)
+        await asyncio.to_thread(cluster.wait_until_ready, [upgraded_name])
+
+        url = f"{cluster.operator_urls[0]}/v1/cluster/nodes/{removed_name}"
+        reply = await send_request(transport, "DELETE", url, cluster.operator_token)
+        reply.assert_refusal(400, "invalid_request", "other coordinators are upgraded")

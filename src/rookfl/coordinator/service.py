@@ -66,6 +66,8 @@ class Coordinator:
             case peers.PutBlob():
                 await self.replicator.write_local_blob(request.blob_id, request.content)
                 return self.view.node.instance.encode()
+            case peers.AwaitCatchUp():
+                return (await self._recovery.find_lagging_job() or "").encode()
         message = f"a coordinator does not serve {type(request).__name__}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 

@@ -41,6 +41,10 @@ class PutBlob(Struct, frozen=True, tag=True):
     content: memoryview
 
 
+class AwaitCatchUp(Struct, frozen=True, tag=True):
+    """To a coordinator. The reply is the ID of a job whose published blobs it lacks, or empty."""
+
+
 class GetCheckpoint(Struct, frozen=True, tag=True):
     """To an aggregator. The reply is empty if it has no copy."""
 
@@ -111,6 +115,7 @@ class GetAttempts(Struct, frozen=True, tag=True):
 PeerRequest = (
     GetBlob
     | PutBlob
+    | AwaitCatchUp
     | GetCheckpoint
     | GetReports
     | GetSlice

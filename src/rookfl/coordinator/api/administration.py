@@ -21,6 +21,7 @@ from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response
 from rookfl.node.listener import parse_integer
+from rookfl.node.peers import AwaitCatchUp
 from rookfl.node.runtime import NodeRuntime
 from rookfl.protocol import administration
 from rookfl.protocol.administration import JobBackup, Restore
@@ -85,10 +86,19 @@ class AdministrationRoutes:
         return create_json_response({})
 
     async def _remove_coordinator(self, config: CoordinatorConfig, name: str) -> None:
-        # A majority of the remaining coordinators must hold the blobs that this one confirmed.
-        ready_names = {node.name for node in self._view.snapshot.get_ready_nodes().values()}
+        snapshot = self._view.snapshot
+        ready_names = {node.name for node in snapshot.get_ready_nodes().values()}
         if unready_names := sorted(config.coordinators.keys() - ready_names):
             raise UnavailableError(f"{name} cannot be removed until {unready_names} are ready")
+        if any(snapshot.heartbeats[other].format_version < 3 for other in config.coordinators):
+            message = f"{name} cannot be removed until the other coordinators are upgraded"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        # They must hold the blobs that this one confirmed. Readiness proves only a first catch-up.
+        for other, peer_url in list(config.coordinators.items()):
+            if job_id := (await self._runtime.transport.call(peer_url, AwaitCatchUp())).decode():
+                raise UnavailableError(
+                    f"{name} cannot be removed until {other} has every version of job {job_id!r}"
+                )
         if config.etcd_member is None:
             return
         admin = EtcdAdmin(self._runtime.session, config.etcd_endpoints, config.node_timeout_seconds)

@@ -67,6 +67,24 @@ class BlobRecovery:
             task_group.create_task(self._run_scrub())
             task_group.create_task(self._save_progress())
 
+    async def find_lagging_job(self) -> str | None:
+        """Wait briefly for every version published so far. Return a job ID that still lacks one."""
+        jobs = list((await self._view.read()).jobs.values())
+        deadline = self._loop.time() + self._view.timeout_seconds / 2
+        while jobs := [job for job in jobs if not self._has_caught_up(job)]:
+            if self._loop.time() >= deadline:
+                return jobs[0].job_id
+            await self._view.events.changed.wait()
+        return None
+
+    def _has_caught_up(self, job: Job) -> bool:
+        synchronized = self._synchronized_jobs.get(job.job_id)
+        return (
+            synchronized is not None
+            and synchronized.salt == job.salt
+            and synchronized.latest.version >= job.latest.version
+        )
+
     async def _run_catch_up(self) -> None:
         """Fetch missing blobs and delete pruned ones. The node is ready after the first pass."""
         view, failures = self._view, self._failures
