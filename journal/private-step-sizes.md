@@ -45,7 +45,15 @@ at 1 from 35.1 to 53.6. The floor is below usual initializations, so an upgrade 
 
 `python -m experiments.private_safety 'converged*' 'pretrained*' --epsilon 5 --arm default`:
 
-Before the limit, four converged models of a new seed lost at most 0.85 points at ε 1 and 5.
+| Largest loss of accuracy | Adapters | Other pretrained | Converged |
+|---|---|---|---|
+| Seed 2, which prompted the limit | 0.03 | 0.85 | 0.85, 0.66 |
+| The same at ε 1 | 0.16 | 1.02 | 0.74, 0.46 |
+| Seed 3, run once after the last change | 0 | 2.06, 0, 0 | 3.39, 2.32, 1.71, 1.36 |
+
+**Seed 3 misses the goal of 1 point.** Its converged models end within 0.3 of their lowest version, so they
+do not recover. The suspected cause is the biased mix that capped weights without arrival times leave. That
+was not tested; an oracle's weights would show it. A rollback at round 100 lost nothing in two cases.
 
 An upgrade at round 100 lost nothing in two cases. A residual network that its small initial scale had held
 at 22.4 then reached 51.1.

@@ -75,7 +75,7 @@ Accuracy with pooled gradients and the mechanism's noise:
 | From the releases with the noise filter inverted | 48.8 | 37.5 | Equal at 200 real rounds (57.5), but it lags: transferred models lost up to 41 |
 | The smaller of that and a direct estimate | 45.8 | 32.0 | Better on 4 of 5 generated cases at 100 rounds, with dips of up to 10 |
 
-None was at least as good everywhere, so private jobs keep the whitened optimizer, with its guess.
+None was at least as good everywhere, so private jobs got [another rule](private-step-sizes.md).
 
 ## Results
 
