@@ -51,7 +51,7 @@ def test_guide_releases_the_winner_and_never_the_broken_model(tmp_path):
     comparison = re.search(r"fast:3 against slow:3: completed\n.*\n.*, (\S+)\]\n", result.stdout)
     assert float(comparison[1]) < 0
     assert re.search(r"State +paused", result.stdout)
-    assert re.search("loss went from .* the last good one", result.stdout)
+    assert "at version 3, the last good one" in result.stdout
     assert re.search("gate_failed.* loss is worse", result.stderr)
     # Each device reads the release after every round, and logs what it was served.
     served = [json.loads(line) for line in (directory / "served.jsonl").read_text().splitlines()]
