@@ -19,7 +19,8 @@ from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import create_progress, print_json
 
 if TYPE_CHECKING:
-    from rookfl.client.operator import Archive, OperatorClient
+    from rookfl.client.operator import OperatorClient
+    from rookfl.client.operator.versions import Archive
     from rookfl.core.versions.verification import VerificationResult
 
 

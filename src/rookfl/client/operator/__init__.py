@@ -1,0 +1,190 @@
+"""The client of the coordinators' operator API (docs/protocol.md)."""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from urllib.parse import urlencode
+
+import aiohttp
+import msgspec
+
+from rookfl.client.http.failover import (
+    format_job_path,
+)
+from rookfl.client.operator.administration import AdministrationMethods
+from rookfl.client.operator.versions import VersionMethods
+from rookfl.client.references import resolve_reference
+from rookfl.core.config import JobConfig
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.releases import Gate, get_gate_baseline
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.protocol import operator as wire
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.evaluations import (
+    CANCEL_EVALUATION_PATH,
+    EVALUATION_PATH,
+    EVALUATIONS_PATH,
+    EvaluationRequest,
+    VersionReference,
+)
+from rookfl.protocol.operator import JobStatus
+
+_POLL_INTERVAL_SECONDS = 0.1
+
+
+class OperatorClient(VersionMethods, AdministrationMethods):
+    """Methods raise `RefusalError`, or `RetryableError` after `retry_timeout_seconds`."""
+
+    async def create_job(
+        self, job_id: str, config: JobConfig, model_content: bytes | None = None
+    ) -> JobStatus:
+        """Start training the safetensors model, or `config.source`. A repetition has no effect."""
+        path = format_job_path(wire.JOB_PATH, job_id)
+        form = aiohttp.FormData()
+        form.add_field("config", msgspec.json.encode(config), filename="config.json")
+        if model_content is not None:
+            form.add_field("model", model_content, filename="model.safetensors")
+        payload = form()
+        headers = {"Content-Type": payload.content_type}
+        return await self._fetch_status("PUT", path, headers, await payload.as_bytes())
+
+    async def update_config(self, job_id: str, changes: Mapping[str, object]) -> JobStatus:
+        """Apply the JSON merge patch `changes` from the next round on. None restores a default."""
+        return await self._send_command("PATCH", wire.CONFIG_PATH, job_id, changes)
+
+    async def pause_job(self, job_id: str) -> JobStatus:
+        """Open no more rounds until `resume_job`. The active round finishes."""
+        return await self._send_command("POST", wire.PAUSE_PATH, job_id, {})
+
+    async def resume_job(self, job_id: str) -> JobStatus:
+        return await self._send_command("POST", wire.RESUME_PATH, job_id, {})
+
+    async def stop_job(self, job_id: str) -> JobStatus:
+        """Abandon the active round and end training permanently. The versions stay."""
+        return await self._send_command("POST", wire.STOP_PATH, job_id, {})
+
+    async def roll_back_job(self, job_id: str, version: int) -> JobStatus:
+        """Publish the model of `version` as a new version."""
+        return await self._send_command("POST", wire.ROLLBACK_PATH, job_id, wire.Rollback(version))
+
+    async def release_version(
+        self,
+        job_id: str,
+        version: int,
+        *,
+        source_job_id: str | None = None,
+        percentage: float = 100,
+        gate: Gate | None = None,
+        evaluation_id: int | None = None,
+    ) -> JobStatus:
+        """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`.
+
+        A `gate` without an `evaluation_id` starts a comparison, and waits for the job's devices.
+        """
+        if gate and evaluation_id is None:
+            baseline = get_gate_baseline(job_id, (await self.get_job(job_id)).releases)
+            models = VersionReference(version, source_job_id), VersionReference(*baseline)
+            evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id
+            await self.wait_for_evaluation(job_id, evaluation_id)
+        request = wire.NewRelease(version, source_job_id, percentage, evaluation_id, gate)
+        return await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
+
+    async def extend_rollout(self, job_id: str, release: int, percentage: float) -> JobStatus:
+        request = wire.Rollout(release, percentage)
+        return await self._send_command("POST", wire.ROLLOUT_PATH, job_id, request)
+
+    async def withdraw_release(self, job_id: str, release: int) -> JobStatus:
+        """Serve the previous model to all devices, under a new release number."""
+        request = wire.Withdrawal(release)
+        return await self._send_command("POST", wire.WITHDRAW_PATH, job_id, request)
+
+    async def prune_job(self, job_id: str, before_version: int) -> JobStatus:
+        """Delete the unpinned models below `before_version`. Their manifests stay."""
+        return await self._send_command("POST", wire.PRUNE_PATH, job_id, wire.Prune(before_version))
+
+    async def pin_version(self, job_id: str, version: int) -> JobStatus:
+        """Exempt the model of `version` from pruning and from the retention policy."""
+        return await self._send_command("POST", wire.PIN_PATH, job_id, wire.Pin(version))
+
+    async def unpin_version(self, job_id: str, version: int) -> JobStatus:
+        """The retention policy, if there is one, may delete the model at once."""
+        return await self._send_command("POST", wire.UNPIN_PATH, job_id, wire.Pin(version))
+
+    async def delete_job(self, job_id: str) -> None:
+        """Delete a stopped or finished job with all its versions, pinned ones included."""
+        await self._send_message("DELETE", format_job_path(wire.JOB_PATH, job_id))
+
+    async def start_evaluation(
+        self,
+        job_id: str,
+        candidate: VersionReference | int | bytes,
+        baseline: VersionReference | int | bytes | None = None,
+    ) -> FleetEvaluation:
+        """Have the devices of `job_id` score a version or a model file, or compare two."""
+        request = EvaluationRequest(
+            await resolve_reference(self, job_id, candidate),
+            None if baseline is None else await resolve_reference(self, job_id, baseline),
+        )
+        return await self._post_evaluation(format_job_path(EVALUATIONS_PATH, job_id), request)
+
+    async def cancel_evaluation(self, job_id: str, evaluation_id: int) -> FleetEvaluation:
+        path = format_job_path(CANCEL_EVALUATION_PATH, job_id, evaluation_id=evaluation_id)
+        return await self._post_evaluation(path, {})
+
+    async def get_evaluation(self, job_id: str, evaluation_id: int) -> FleetEvaluation:
+        path = format_job_path(EVALUATION_PATH, job_id, evaluation_id=evaluation_id)
+        return await self._get_message(path, FleetEvaluation)
+
+    async def list_evaluations(
+        self, job_id: str, before_id: int | None = None, count: int = wire.DEFAULT_LIST_COUNT
+    ) -> list[FleetEvaluation]:
+        """Return the last `count` evaluations below `before_id`, newest first."""
+        query = f"?count={count}" + ("" if before_id is None else f"&before={before_id}")
+        path = format_job_path(EVALUATIONS_PATH, job_id)
+        return await self._get_message(path + query, list[FleetEvaluation])
+
+    async def wait_for_evaluation(
+        self, job_id: str, evaluation_id: int, timeout_seconds: float | None = None
+    ) -> FleetEvaluation:
+        """Return the evaluation once it is no longer pending, or raise `TimeoutError`."""
+        async with asyncio.timeout(timeout_seconds):
+            while True:
+                evaluation = await self.get_evaluation(job_id, evaluation_id)
+                if evaluation.state != "pending":
+                    return evaluation
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    async def list_rounds(
+        self,
+        job_id: str,
+        before_round_id: int | None = None,
+        count: int = wire.DEFAULT_LIST_COUNT,
+        phase: Phase | None = None,
+    ) -> list[Round]:
+        """Return the last `count` ended attempts below `before_round_id`, newest first."""
+        parameters = {"before": before_round_id, "count": count, "phase": phase}
+        query = urlencode({name: value for name, value in parameters.items() if value is not None})
+        path = format_job_path(wire.ROUNDS_PATH, job_id)
+        return await self._get_message(f"{path}?{query}", list[Round])
+
+    async def wait_for_version(
+        self,
+        job_id: str,
+        version: int,
+        timeout_seconds: float | None = None,
+        report_status: Callable[[JobStatus], None] = lambda status: None,
+    ) -> VersionRecord:
+        """Return the record of `version` once it is published, or raise `TimeoutError`."""
+        async with asyncio.timeout(timeout_seconds):
+            while (job := await self.get_job(job_id)).latest.version < version:
+                report_status(job)
+                if job.is_finished:
+                    raise RefusalError(
+                        ErrorCode.JOB_FINISHED,
+                        f"job {job_id!r} is {job.state} at version {job.latest.version}, "
+                        f"before version {version}",
+                    )
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        if job.latest.version == version:
+            return job.latest
+        return await self.get_version(job_id, version)
