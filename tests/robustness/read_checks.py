@@ -166,15 +166,22 @@ def check_progress(index: HistoryIndex) -> Violations:
 
 def _count_cancelled_seconds(index: HistoryIndex, start: float, end: float) -> float:
     """Return how much of the period went to attempts that an operator's rollback abandoned."""
-    cancelled = [
-        attempt
-        for attempt in index.attempts.values()
-        if attempt.report and "an operator rolled back" in (attempt.report.abandon_reason or "")
-    ]
-    return sum(
-        max(0.0, min(attempt.end, attempt.latest_deadline, end) - max(attempt.start, start))
-        for attempt in cancelled
-    )
+    seconds = 0.0
+    for attempt in index.attempts.values():
+        reason = attempt.report and attempt.report.abandon_reason
+        # Clients may see the abandonment late, and the time after the reply is not excused.
+        reply_times = [
+            command.end
+            for command in index.commands
+            if command.name == "rollback"
+            and reason == f"an operator rolled back to version {command.version}"
+            and command.start <= attempt.end
+            and attempt.round_id <= command.last_round_id
+        ]
+        if reply_times:
+            cancelled_at = min(*reply_times, attempt.end, attempt.latest_deadline, end)
+            seconds += max(0.0, cancelled_at - max(attempt.start, start))
+    return seconds
 
 
 def check_memory(index: HistoryIndex) -> Violations:
