@@ -168,6 +168,19 @@ def test_invalid_inventory_changes_no_file(tmp_path, changes, expected_message):
     assert read_files(cluster.directory) == before
 
 
+def test_coordinators_are_removed_one_at_a_time_until_two_remain(tmp_path):
+    generate_files(tmp_path)
+    changes = {"coordinators": {"c2": None, "c3": None}}
+    with pytest.raises(ClusterError, match="change one at a time"):
+        generate_files(tmp_path, changes)
+    assert generate_files(tmp_path, {"coordinators": {"c3": None}}).coordinator_names == [
+        "c1",
+        "c2",
+    ]
+    with pytest.raises(ClusterError, match="one of two coordinators"):
+        generate_files(tmp_path, changes)
+
+
 @settings(max_examples=20)
 @given(st.lists(st.sampled_from(["add_key", "activate_key", "retire_key"]), max_size=6))
 def test_nodes_one_step_apart_accept_each_other(tmp_path_factory, steps):
