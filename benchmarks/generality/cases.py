@@ -39,6 +39,13 @@ _LOCALE_SETS = (
 )
 _ALIASES = ("en-US", "en-US-u-mu-celsius", "en-Latn-US")
 _REGIONAL_VARIANTS = ("en-IE", "en-NZ", "en-SG", "en-DE", "en-NL", "en-SE", "en-AE", "en-001")
+_SPELLINGS = ("en-US", "en_US", "en_US.UTF-8", "en_US_#Latn", "en_US@rg=gbzzzz", "en-US-u-fw-mon")
+_TAIL_LOCALES = (
+    *("de_DE", "fr_FR", "zh_CN_#Hans", "ja_JP", "ko_KR", "it_IT", "nl_NL", "sv_SE"),
+    *("pl_PL", "iw_IL", "da_DK", "fi_FI", "nb_NO", "cs_CZ", "el_GR", "hu_HU"),
+    *("ro_RO", "th_TH", "uk_UA", "vi_VN", "bg_BG", "hr_HR", "et_EE", "is_IS"),
+)
+_SPANISH_REGIONS = ("BO", "CR", "CU", "DO", "EC", "GT", "HN", "NI", "PA", "PY", "SV", "UY")
 
 
 class Case(Struct, frozen=True):
@@ -199,6 +206,100 @@ def create_converged_case(random, case, index):
     return replace(case, start="converged")
 
 
+def split_group(case, share, dropout_rate, **changes):
+    """Give `share` of the phones the last third of the dialects, `dropout_rate` and `changes`.
+
+    The other phones have the other dialects. The mean dropout rate stays the same.
+    """
+    (group,), count = case.scenario.groups, case.scenario.language.dialect_count
+    weights = tuple(float(index >= 2 * count // 3) for index in range(count))
+    majority_rate = round((group.dropout.rate - share * dropout_rate) / (1 - share), 3)
+    majority = replace(
+        group,
+        share=1 - share,
+        dialect_weights=tuple(1 - weight for weight in weights),
+        dropout=replace(group.dropout, rate=majority_rate),
+    )
+    minority = replace(
+        group,
+        share=share,
+        dialect_weights=weights,
+        dropout=replace(group.dropout, rate=dropout_rate),
+        **changes,
+    )
+    return replace(case, scenario=replace(case.scenario, groups=(majority, minority)))
+
+
+def create_device_tier_case(random, case):
+    """All links are alike. Low-end phones train slowly, and their system often ends the app."""
+    return split_group(
+        replace_groups(case, quality_spread=0, locale_match_probability=0.1),
+        draw_uniform(random, 0.3, 0.4),
+        draw_uniform(random, 0.7, 0.8),
+        examples_per_second=Distribution(draw_uniform(random, 1.2, 2), 0.5, min=0.5, max=5),
+    )
+
+
+def create_fast_dropout_case(random, case):
+    """The fastest phones are unplugged most often, so late arrivals are overrepresented."""
+    (group,) = case.scenario.groups
+    return replace_groups(
+        case,
+        locale_match_probability=draw_uniform(random, 0.2, 0.5),
+        stale_link_class_probability=draw_uniform(random, 0.4, 0.7),
+        dropout=replace(group.dropout, quality_slope=draw_uniform(random, -1.2, -0.6)),
+    )
+
+
+def create_locale_tail_case(random, case):
+    """One locale, in each platform's spelling, has every dialect. 24 small ones have the first."""
+    variants = tuple(LocaleVariant("en-US", n, draw_uniform(random, 0.1, 1)) for n in _SPELLINGS)
+    (group,) = replace_groups(case, locales=("en-US",), locale_variants=variants).scenario.groups
+    tail = replace(
+        group,
+        share=draw_uniform(random, 0.1, 0.2),
+        dialect_weights=(1,) + (0,) * (case.scenario.language.dialect_count - 1),
+        locale_variants=tuple(
+            LocaleVariant("en-US", name, 1 / rank) for rank, name in enumerate(_TAIL_LOCALES, 1)
+        ),
+    )
+    return replace(case, scenario=replace(case.scenario, groups=(group, tail)))
+
+
+def create_new_install_case(random, case):
+    """A new market's phones hold a few examples each, and the other phones hold many."""
+    example_count = Distribution(draw_log_uniform(random, 50, 120), 1.2, min=2, max=500)
+    return split_group(
+        replace_groups(case, example_count=example_count),
+        draw_uniform(random, 0.4, 0.5),
+        draw_uniform(random, 0.5, 0.6),
+        locales=("tr-TR",),
+        example_count=Distribution(draw_uniform(random, 2, 4), 0.8, min=1, max=40),
+    )
+
+
+def create_regional_case(random, case):
+    """Small regional variants of the only language have their own dialects and high dropout."""
+    return split_group(
+        replace_groups(case, locales=("es-MX", "es-ES"), quality_spread=0.5),
+        draw_uniform(random, 0.15, 0.25),
+        draw_uniform(random, 0.65, 0.8),
+        locales=tuple(f"es_{region}" for region in _SPANISH_REGIONS),
+        locale_match_probability=0,
+    )
+
+
+def create_fleet_case(random, case, index):
+    """Link quality does not explain dropout, text and locales. Each case has another cause."""
+    return (
+        create_device_tier_case,
+        create_fast_dropout_case,
+        create_locale_tail_case,
+        create_new_install_case,
+        create_regional_case,
+    )[index](random, case)
+
+
 FAMILIES = {
     "declared": create_declared_case,
     "hidden": create_hidden_case,
@@ -208,6 +309,7 @@ FAMILIES = {
     "scale": create_scale_case,
     "pretrained": create_pretrained_case,
     "converged": create_converged_case,
+    "fleets": create_fleet_case,
 }
 
 

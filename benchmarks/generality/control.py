@@ -11,7 +11,7 @@ from testkit.cache import cache_on_disk
 
 _MAX_LINE_SEARCH_STEP_COUNT = 5
 _COHORT_SIZE = 6000
-# A search at the full size takes twice the CPU time (journal/generality-benchmark.md).
+# Only for the first pass, which alone leaves a control up to 1.2 points worse.
 _SEARCH_COHORT_SIZE = 1500
 
 
@@ -62,7 +62,7 @@ def run_control(case, settings, round_count, split):
 
 
 def tune_control(case, round_count=ROUND_COUNT):
-    """Search each setting in turn with a small cohort, then the server rate at the full size."""
+    """Search each setting in turn with a small cohort, then again at the full size."""
     server_rate = 0.75 if case.architecture == "bigram" else 0.15
     if case.start == "converged":
         server_rate /= 50
@@ -93,6 +93,12 @@ def tune_control(case, round_count=ROUND_COUNT):
     try_change(cohort_size=_COHORT_SIZE)
     # One step uses the fewest examples, so a small cohort would misjudge it.
     try_change(max_step_count=1)
+    search_line("server_rate", 1.5)
+    search_line("local_rate", 2)
+    for max_step_count in (4, 12):
+        try_change(max_step_count=max_step_count)
+    for betas in ((0.7, 0.9), (0.9, 0.99)):
+        try_change(betas=betas)
     search_line("server_rate", 1.5)
     return best
 

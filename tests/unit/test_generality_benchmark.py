@@ -14,6 +14,7 @@ from benchmarks.generality.runs import Run
 from benchmarks.generality.task import CaseTask, count_steps, iterate_batches, train_models
 from benchmarks.generality.variants import FaultyTask, OracleTask
 from rookfl.simulator.model import SgdSettings
+from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
 from rookfl.tensors import flatten_tensors
 
@@ -37,7 +38,18 @@ def test_every_seed_gives_40_valid_cases_with_dialect_dependent_dropout(seed):
     for scenario in (case.scenario for case in cases):
         assert msgspec.convert(msgspec.to_builtins(scenario), Scenario) == scenario
         assert np.mean([group.dropout.rate for group in scenario.groups]) >= 0.4
-        assert all(g.dropout.quality_slope * g.quality_spread > 1 for g in scenario.groups)
+    for case in set(cases) - set(generate_cases(seed, ["fleets-*"])):
+        assert all(g.dropout.quality_slope * g.quality_spread > 1 for g in case.scenario.groups)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_fleet_dropout_is_at_least_40_percent_and_depends_on_dialect(seed):
+    for case in generate_cases(seed, ["fleets-*"]):
+        phones = list(map(Population(case.scenario).derive_phone, range(5000)))
+        dialects = [phone.dialect for phone in phones]
+        probabilities = [phone.dropout_probability for phone in phones]
+        assert np.mean(probabilities) >= 0.4
+        assert np.ptp(np.bincount(dialects, probabilities) / np.bincount(dialects)) > 0.2
 
 
 @pytest.mark.parametrize("architecture", architectures.ARCHITECTURES)
