@@ -11,8 +11,8 @@ from rookfl.client.http.failover import (
     format_job_path,
 )
 from rookfl.client.operator.administration import AdministrationMethods
+from rookfl.client.operator.references import resolve_reference
 from rookfl.client.operator.versions import VersionMethods
-from rookfl.client.references import resolve_reference
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import FleetEvaluation

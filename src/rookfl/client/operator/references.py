@@ -1,11 +1,11 @@
 """Turns the models that an operator names into versions on the cluster."""
 
+import hashlib
 from typing import TYPE_CHECKING
 
 from rookfl.core.config import JobConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.evaluations import VersionReference
-from rookfl.tensors import compute_digest
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -30,7 +30,7 @@ async def resolve_reference(
         return VersionReference(model)
     config = (await client.get_job(job_id)).config
     settings = {key: getattr(config, key) for key in _INHERITED_KEYS}
-    file_job_id = f"file-{compute_digest(model)[:16]}"
+    file_job_id = f"file-{hashlib.sha256(model).hexdigest()[:16]}"
     try:
         await client.create_job(file_job_id, JobConfig(**settings), model)
     except RefusalError as error:
