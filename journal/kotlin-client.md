@@ -33,6 +33,9 @@ both arrays must fit in the old generation, which is two thirds of the heap. The
 per warm round was 164 and 157 ms in float32, and 130 and 114 ms with int8 and int4. Each is one run's
 median at a load average near 70 on 32 cores, so the differences are noise.
 
+`PersistentDevice` reuses the Python SDK's `compute_update`, and so misses the goal of four copies. Its
+peak under `tracemalloc`, with the download, is 5.0 times the model in float32 and 4.5 with int8 and int4.
+
 ## Toolchain
 
 The tests use conda-forge's `kotlinc` and Debian's JAR files, and cache the build by the digest of the
@@ -44,7 +47,10 @@ untested. It names OkHttp 3.13.1, the version that the sources are compiled agai
 The JavaScript tests inject faults by replacing `fetch`, which no other client can reuse. The kit puts a
 proxy before each aggregator and rewrites the URLs in replies, so it needs only a command line. Its
 first run failed all three clients with the same error of 0.0053: the test's delta had a norm just above
-the default `clip_norm`. It found no fault in a client.
+the default `clip_norm`. A check that tied tensors stay equal then failed the JavaScript client in all
+three integer encodings. The Kotlin client had the same fault: only the Python encoder had the rule, and
+the protocol's text did not. Both now use the same random numbers for every tensor of an update. Each
+value stays unbiased and devices stay independent, and no delta has to be kept for a comparison.
 
 The vectors were computed from the protocol's text, without the project's encoder. Integer vectors use
 only values that are exactly on a code, because stochastic rounding has no other fixed result. The

@@ -26,6 +26,7 @@ MODEL = {
     "block/größe": np.array([3, 1, -5], np.float32),
     "counter": np.array(2**60 + 1, np.int64),
 }
+MODEL["tied_weight"] = MODEL["weight"]
 # The largest rounding error of a delta whose magnitude is at most 1.
 TOLERANCES = {"float32": 0, "float16": 2**-11, "int8": 1 / 127, "int4": 1 / 7, "int2": 1}
 # A scenario that is named after an encoding uses it in both directions.
@@ -48,6 +49,7 @@ def check_values(values, encoding):
     """The program moves each value halfway to 1 from the model that it downloaded."""
     downloaded = decode_quantized(encode_quantized(MODEL, encoding))
     assert values["counter"] == MODEL["counter"].item(), "the integer tensor changed"
+    assert values["tied_weight"] == values["weight"], "equal deltas were rounded differently"
     for name in ("weight", "scalar", "block/größe"):
         delta = (1 - downloaded[name]) / 2
         errors = np.array(values[name]) - MODEL[name] - delta

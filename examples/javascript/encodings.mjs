@@ -35,7 +35,8 @@ function dequantizeTensor(rows, shape, encoding) {
   return { dtype: "F32", shape, values };
 }
 
-function quantizeTensor(values, encoding) {
+/** Extends `thresholds`, which has one uniformly random number per value index. */
+function quantizeTensor(values, encoding, thresholds) {
   const { bitCount, codeByteCount, maxCode, rowSize } = getRowLayout(encoding);
   const rowCount = Math.ceil(values.length / BLOCK_SIZE);
   const rows = new Uint8Array(rowCount * rowSize);
@@ -49,7 +50,8 @@ function quantizeTensor(values, encoding) {
     for (let index = 0; index < block.length; index++) {
       const scaled = (block[index] / scale) * maxCode;
       const floor = Math.floor(scaled);
-      const code = Math.random() < scaled - floor ? floor + 1 : floor;
+      const threshold = (thresholds[start + index] ??= Math.random());
+      const code = threshold < scaled - floor ? floor + 1 : floor;
       const firstBit = bitCount * Math.floor(index / codeByteCount);
       rows[row + SCALE_SIZE + (index % codeByteCount)] |= (code & (2 ** bitCount - 1)) << firstBit;
     }
@@ -74,9 +76,11 @@ export function encodeUpdate(delta, encoding, exactTensorNames) {
   if (encoding === "float32") return encodeSafetensors(delta);
   const tensors = new Map(delta);
   const shapes = [];
+  // Tied tensors have equal deltas, and stay equal only if those are rounded equally.
+  const thresholds = [];
   for (const [name, { shape, values }] of delta) {
     if (values.length < MIN_QUANTIZED_VALUE_COUNT || exactTensorNames.includes(name)) continue;
-    tensors.set(name, quantizeTensor(values, encoding));
+    tensors.set(name, quantizeTensor(values, encoding, thresholds));
     shapes.push([name, shape]);
   }
   const description = JSON.stringify({ encoding, shapes: Object.fromEntries(shapes) });

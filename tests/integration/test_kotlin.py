@@ -167,14 +167,14 @@ async def test_device_without_an_update_aborts(
 async def test_stratum_metrics_integers_and_frozen_tensors(create_job, run_device):
     integers = {"u8": np.array([127, 250], np.uint8), "i16": np.array([-1, 300], np.int16)}
     content = encode_tensors(MODEL | integers | {"norm.running_mean": MODEL["weight"][:20]})
-    settings = {"frozen_tensors": ("weight",), "upload_encoding": "int2"}
+    settings = {"frozen_tensors": ("weight", "tied_weight"), "upload_encoding": "int2"}
     job = await create_job(1, 1, content, max_version=1, stratum_attributes=("tier",), **settings)
     async with FaultProxy(job.cluster) as proxy:
         await run_device(job, proxy, integer_step=1)
 
     upload = proxy.list_exchanges("upload")[0]
     assert json.loads(upload.request.headers["Rookfl-Metrics"]) == {"loss": 2.5, "accuracy": None}
-    assert b'"weight"' not in upload.body
+    assert b"weight" not in upload.body
     values = await job.wait_for_values(1)
     assert (values["u8"], values["i16"], values["counter"]) == ([128, 251], [0, 301], 2**60 + 2)
     expected_mean = (1 + MODEL["weight"][:20]) / 2

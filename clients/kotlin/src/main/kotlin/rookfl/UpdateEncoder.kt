@@ -17,7 +17,7 @@ internal class UpdateEncoder(
     private val quantizedShapes =
         (shapes - exactNames).filterValues { encoding != null && countValues(it) >= 1024 }
     // Devices with equal seeds would add up their rounding errors.
-    private val random = Random(SecureRandom().nextLong())
+    private val seed = SecureRandom().nextLong()
     private val header: ByteArray
     val bodySize: Long
 
@@ -55,6 +55,8 @@ internal class UpdateEncoder(
         val row = allocateBuffer(4 * BLOCK_SIZE)
         for (name in shapes.keys) {
             val encoding = getEncoding(name)
+            // Tied tensors have equal deltas, and stay equal only if those are rounded equally.
+            val random = Random(seed)
             computeDelta(name, trained[name]) { block, count ->
                 if (encoding == null) row.asFloatBuffer().put(block)
                 else encoding.encodeRow(block, count, row, random)
