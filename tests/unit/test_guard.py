@@ -17,13 +17,13 @@ CONFIG = JobConfig()
 
 
 def find_regression(rounds, config=CONFIG, metric="loss"):
-    """Each round is a list of (locale, value)."""
+    """Each round is a list of (locale, value) or (locale, value, weight)."""
     trends = {}
     for version, reports in enumerate(rounds):
         histograms = {}
-        for locale, value in reports:
+        for locale, value, weight in ((*report, 1)[:3] for report in reports):
             add_metric_sums(
-                histograms, create_histograms(config, f"{locale}/0", 1, {metric: value})
+                histograms, create_histograms(config, f"{locale}/0", weight, {metric: value})
             )
         trends, regression = advance_trends(config, trends, version, histograms)
         if regression:
@@ -78,6 +78,20 @@ def test_a_tenth_of_false_reports_is_no_regression(false_values):
     [honest] = create_rounds([0.004])
     mixed = honest + [("en", value) for value in false_values]
     assert not find_regression([honest] * 2 + [mixed] * 4 + [honest] * 4)
+
+
+@pytest.mark.parametrize(("device_count", "locale_count"), [(24, 1), (60, 1), (120, 10)])
+def test_sampling_noise_is_no_regression(device_count, locale_count):
+    generator = np.random.default_rng(0)
+    locales = [f"l{index % locale_count}" for index in range(device_count)]
+
+    def draw_reports():
+        losses = generator.lognormal(2, 2, device_count)
+        weights = np.minimum(32, 1 + generator.lognormal(1.3, 1.3, device_count)).astype(int)
+        return zip(locales, losses.tolist(), weights.tolist(), strict=True)
+
+    for _ in range(20):
+        assert find_regression(draw_reports() for _ in range(100)) is None
 
 
 def test_private_job_is_not_paused_by_default():

@@ -246,14 +246,18 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
         return self.upload_encoding
 
     @property
+    def max_weight(self) -> int:
+        """The largest weight of one update."""
+        return self.max_example_count * (MAX_CORRECTION_WEIGHT if self.correct_dropout else 1)
+
+    @property
     def fixed_point_bits(self) -> int:
         """The largest b for which a round's sum of values with |q| <= 2**b fits in int64.
 
         The total weight W of a round is below 2**W.bit_length(), so every partial sum is
         below 2**(W.bit_length() + b) <= 2**63.
         """
-        max_correction = MAX_CORRECTION_WEIGHT if self.correct_dropout else 1
-        max_total_weight = self.invitation_limit * self.max_example_count * max_correction
+        max_total_weight = self.invitation_limit * self.max_weight
         return min(MAX_FIXED_POINT_BITS, 63 - max_total_weight.bit_length())
 
 

@@ -21,6 +21,8 @@ _MAX_RECENT_INCREASE = math.log(1.25)
 _MAX_TOTAL_INCREASE = math.log(2)
 _MAX_GOOD_INCREASE = math.log(1.02)
 _STANDARD_ERROR_COUNT = 2
+# The test is repeated in every round, so an alarm needs a wider margin.
+_ALARM_STANDARD_ERROR_COUNT = 3
 # The weight of a round in the recent level, if it is better than that level and if it is worse.
 _IMPROVEMENT_RATE = 0.5
 _WORSENING_RATE = 0.2
@@ -37,8 +39,11 @@ class _Measurement(Struct, frozen=True, array_like=True):
 
 class _Reference(Struct, frozen=True, array_like=True):
     recent_level: float
+    # The lowest upper confidence bound. The lowest level would be partly a sampling error.
     best_level: float
     last_level: float
+    # The sampling variance of `recent_level`.
+    recent_variance: float = 0.0
 
 
 class MetricTrend(Struct, frozen=True):
@@ -83,20 +88,26 @@ def _advance_trend(
     locales = sorted(means, key=lambda locale: -means[locale].device_count)[:_MAX_LOCALE_COUNT]
     device_count = sum(means[locale].device_count for locale in locales)
     references = {}
-    last_increase = recent_increase = total_increase = variance = 0.0
+    last_increase = recent_increase = total_increase = variance = recent_variance = 0.0
     for locale in locales:
         mean = means[locale]
         share, shifted = mean.device_count / device_count, mean.fraction + _OFFSETS[sign]
         level = -sign * math.log(shifted)
-        reference = trend.references.get(locale, _Reference(level, level, level))
+        level_variance = (mean.standard_error / shifted) ** 2
+        first = _Reference(level, level + _compute_noise(level_variance), level, level_variance)
+        reference = trend.references.get(locale, first)
         last_increase += share * (level - reference.last_level)
         recent_increase += share * (level - reference.recent_level)
         total_increase += share * (level - reference.best_level)
-        variance += (share * mean.standard_error / shifted) ** 2
-        references[locale] = _advance_reference(reference, level)
+        variance += share**2 * level_variance
+        recent_variance += share**2 * reference.recent_variance
+        references[locale] = (
+            first if reference is first else _advance_reference(reference, level, level_variance)
+        )
 
-    noise = _STANDARD_ERROR_COUNT * math.sqrt(variance)
-    is_sudden = recent_increase > _MAX_RECENT_INCREASE + noise
+    noise = _compute_noise(variance)
+    margin = _ALARM_STANDARD_ERROR_COUNT * math.sqrt(variance + recent_variance)
+    is_sudden = recent_increase > _MAX_RECENT_INCREASE + margin
     is_worse = is_sudden or total_increase > _MAX_TOTAL_INCREASE + noise
     # The recent levels lag behind a fast improvement, and would accept the first worse version.
     limit = _MAX_GOOD_INCREASE + noise
@@ -107,7 +118,7 @@ def _advance_trend(
         # A worse round must not become the reference of the next one.
         trend.references if is_worse else dict(list(references.items())[:_MAX_LOCALE_COUNT]),
         current if is_steady else trend.last_steady,
-        current if is_steady and total_increase <= limit else trend.last_best,
+        current if is_steady and total_increase <= _MAX_GOOD_INCREASE else trend.last_best,
         trend.worse_round_count + 1 if is_worse else 0,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
@@ -115,8 +126,14 @@ def _advance_trend(
     return trend, trend.last_steady if is_sudden else trend.last_best
 
 
-def _advance_reference(reference: _Reference, level: float) -> _Reference:
+def _compute_noise(variance: float) -> float:
+    return _STANDARD_ERROR_COUNT * math.sqrt(variance)
+
+
+def _advance_reference(reference: _Reference, level: float, variance: float) -> _Reference:
     change = level - reference.recent_level
     rate = _WORSENING_RATE if change > 0 else _IMPROVEMENT_RATE
     recent_level = reference.recent_level + rate * change
-    return _Reference(recent_level, min(reference.best_level, recent_level), level)
+    recent_variance = (1 - rate) ** 2 * reference.recent_variance + rate**2 * variance
+    best_level = min(reference.best_level, recent_level + _compute_noise(recent_variance))
+    return _Reference(recent_level, best_level, level, recent_variance)

@@ -16,6 +16,8 @@ from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums
 _RETAINED_SHARE = 0.75
 # Over the square of the mean, for values that are uniform within an octave.
 _BUCKET_VARIANCE = 1 / 27
+# A smaller share of a bucket is a rounding error.
+_MIN_CUTOFF_SHARE = 1e-9
 
 
 class TrimmedMean(NamedTuple):
@@ -29,7 +31,10 @@ class TrimmedMean(NamedTuple):
 def create_histograms(
     config: JobConfig, stratum: str, weight: int, values: Mapping[str, float]
 ) -> MetricSums:
-    """Return one device's sums by metric, then by locale and octave."""
+    """Return one device's sums by metric, then by locale and octave.
+
+    One further entry per locale has no weight, and its total is the sum of the squared weights.
+    """
     histograms = {}
     for name, sign in config.metric_signs.items():
         if name in values and config.regression_guard != "off":
@@ -38,8 +43,13 @@ def create_histograms(
             # A model that has diverged gives NaN, which counts as the worst value.
             fraction = float(sign < 0) if math.isnan(fraction) else min(max(fraction, 0), 1)
             value = round(fraction * 2**config.fixed_point_bits)
-            key = f"{get_locale(stratum)}/{value.bit_length()}"
-            histograms[name] = {key: MetricSum(1, weight, weight * value)}
+            locale = get_locale(stratum)
+            # This scale gives it the bound of the other totals, which fit in 64 bits.
+            square = (weight**2 << config.fixed_point_bits) // config.max_weight
+            histograms[name] = {
+                f"{locale}/{value.bit_length()}": MetricSum(1, weight, weight * value),
+                f"{locale}/squares": MetricSum(0, 0, square),
+            }
     return histograms
 
 
@@ -64,15 +74,25 @@ def compute_locale_means(
 
 
 def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricSum]) -> TrimmedMean:
-    ordered = sorted(buckets, key=lambda bucket: -sign * bucket.total / bucket.weight)
-    retained_weight = _RETAINED_SHARE * sum(bucket.weight for bucket in ordered)
-    remaining_share, mean, mean_square = 1.0, 0.0, 0.0
+    buckets = list(buckets)
+    ordered = sorted((b for b in buckets if b.weight), key=lambda b: -sign * b.total / b.weight)
+    total_weight = sum(bucket.weight for bucket in ordered)
+    retained_weight = _RETAINED_SHARE * total_weight
+    remaining_share, mean, mean_square, cutoff = 1.0, 0.0, 0.0, 0.0
     for bucket in ordered:
         share = min(remaining_share, bucket.weight / retained_weight)
         fraction = bucket.total / (bucket.weight << config.fixed_point_bits)
         remaining_share -= share
         mean += share * fraction
         mean_square += share * fraction**2 * (1 + _BUCKET_VARIANCE)
+        if share > _MIN_CUTOFF_SHARE:
+            cutoff = fraction
     device_count = sum(bucket.device_count for bucket in ordered)
-    variance = (mean_square - mean**2) / (_RETAINED_SHARE * device_count)
+    scaled_squares = sum(bucket.total for bucket in buckets if not bucket.weight)
+    square_sum = scaled_squares * config.max_weight / 2**config.fixed_point_bits
+    # Unequal weights are worth fewer devices.
+    effective_count = 1 / max(square_sum / total_weight**2, 1 / device_count)
+    # The second term is the sampling error of the cutoff, as in the Winsorized variance.
+    spread = mean_square - mean**2 + (1 - _RETAINED_SHARE) * (cutoff - mean) ** 2
+    variance = spread / (_RETAINED_SHARE * effective_count)
     return TrimmedMean(mean, math.sqrt(variance), device_count)
