@@ -64,3 +64,40 @@ the CNN reaches 55 in 50 rounds instead of 62. A step takes 0.16 to 0.24 s inste
 In real rounds, these were no better and are unchanged: 55% of the arrival factor (0.8 better to 0.6 worse over
 36 cases), 8 local steps with an example cap of 16, and 2 steps of 32 examples (0.9 better on `hidden-0`,
 0.7 worse on `scale-3`).
+
+## Result
+
+Test users, at f7d4f3d. **The goals for generated cases, synthetic rounds and real text are still missed.**
+
+| | Before | After |
+|---|---|---|
+| Generated cases of seed 1 within 3 points; the largest gap | 31; 7.7 | 34; 5.4 |
+| Within 0.5 of FedAdam; the largest deficit | 39; 0.54 | 40; 0.44 |
+| Synthetic benchmark, 2 seeds: rounds; seconds | 26, 29; 1,146 | 25, 27; 1,075 |
+| Its accuracy; its worst dialect's gap | 57.34; 4.7 | 57.48; 5.3 |
+| Real text, rounds: LSTM | 15, 16, 16 | 16, 16, 16 |
+| Real text, rounds: transformer | 36, 35, 36 | 33, 44, 36 |
+
+| Remaining case | Gap at round 60 | At round 150 |
+|---|---|---|
+| `hidden-0-lstm` | 5.4 | 3.7 |
+| `pretrained-1-residual` (4.0 before) | 5.1 | 2.0 |
+| `aliases-0-transformer` | 4.6 | 1.8 |
+| `slow-text-3-lstm` | 3.9 | 1.7 |
+| `pretrained-3-transformer` | 3.9 | 1.0 |
+| `scale-3-residual` | 3.9 | 1.7 |
+
+The synthetic benchmark takes 344 s more than release 0.3.0. Its phones do report loss and accuracy. The first
+probe round costs 111 s, and two more rounds about 88 s; the guarded start takes about that many. The
+remaining 145 s or so are short rounds that do not engage. They need two falling losses, and stop at the
+plateau near round 10. The rule stays: without any short round, `slow-text-3` was 3 points better at round 10.
+
+Safety, with real local steps and no reported loss unless noted:
+
+| Check | Result |
+|---|---|
+| Ten trained generated cases, with reported metrics | At most 0.7 below the start |
+| LoRA on EleutherAI/pythia-14m, 3 and 16 updates, 60 rounds | Dips of 0 and 0.2 |
+| Half-trained CNN and 7-layer network, 3 or 8 updates, 24 runs | Two dip by over 1, at most 1.2 (before: 2.2) |
+| Perceptron from random parameters, 10,000 rounds of pooled gradients | Every 1,000th version scores 58.4 to 58.6 |
+| Four new words, pooled gradients: accuracy 30 rounds after round 100; after round 700 | 52; 51 (before: 48; 21) |
