@@ -61,8 +61,9 @@ async def test_nospace_alarm_is_reported_and_ends_once_keys_are_deleted(stopped_
         await job.create(create_config(1, 1))
         async with aiohttp.ClientSession(endpoint, raise_for_status=True) as session:
             with contextlib.suppress(aiohttp.ClientResponseError):
-                for index in range(100):
-                    request = {"key": f"AA{index:02}", "value": "AAAA" * 2**18}
+                # Large values would leave a large part of the quota in free pages.
+                for index in range(2000):
+                    request = {"key": f"AAAA{index:04}", "value": "AAAA" * 2**14}
                     await session.post("/v3/kv/put", json=request)
 
             for name in (coordinator, aggregator):

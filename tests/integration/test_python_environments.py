@@ -59,7 +59,7 @@ def test_rounds_publish_and_verify(name, tmp_path):
     assert run_command("rookfl --version").stdout.startswith("rookfl 0.")
     assert "--config" in run_command("rookfl job create --help").stdout
     assert "Missing argument" in run_command("rookfl token", 2).stderr
-    assert "Missing option" in run_command("rookfl job create", 2).stderr
+    assert "Missing option" in run_command("rookfl job rollback job", 2).stderr
     shutil.copy(Path(__file__).with_name("single_round.py"), tmp_path)
     for scheme in ("http", "https"):
         result = json.loads(run_command(f"python single_round.py {scheme}").stdout)

@@ -108,7 +108,12 @@ async def test_proxy_holds_many_requests_at_once(tmp_path, run_proxy):
     (tmp_path / "ca.pem").write_text(authority.issue_own_certificate())
     (tmp_path / "proxy.pem").write_text("".join(authority.issue_certificate("proxy", [host])))
     async with (
-        HttpTransport(tmp_path / "ca.pem") as transport,
+        # The first request gets no reply until the last one has arrived.
+        HttpTransport(
+            tmp_path / "ca.pem",
+            connect_timeout_seconds=WAIT_TIMEOUT_SECONDS,
+            read_timeout_seconds=WAIT_TIMEOUT_SECONDS,
+        ) as transport,
         await asyncio.start_server(hold_request, host, 8000, backlog=HELD_REQUEST_COUNT),
         run_proxy(tmp_path, f"https://{host}:8443", f"{host}:8000", tmp_path / "proxy.pem") as url,
     ):

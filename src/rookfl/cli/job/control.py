@@ -169,6 +169,11 @@ def list_warnings(config: JobConfig, model_size: int) -> list[str]:
         for key in config.__struct_fields__
         if key in config.training
     ]
+    if config.privacy and getattr(config.optimizer, "fine_tune", True) is None:
+        warnings.append(
+            "a private job takes the small steps that suit a trained model; set "
+            "optimizer.fine_tune to false if the parameters are random, or to true to confirm"
+        )
     count = min(config.verifiable_version_count, config.max_version or math.inf)
     if (byte_count := _VERSION_SIZE_FACTOR * model_size * count) > _STORAGE_WARNING_BYTES:
         warnings.append(
