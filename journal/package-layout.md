@@ -37,3 +37,19 @@ became a function of one struct, and its table in the manual is now a unit test.
 `python -m venv --without-pip` and `pip install ./clients/python` give 92 MB by `du -sm`; 0.3.0's only
 distribution took 585 MB. The file list is written by hand, so a test installs the wheel, imports every
 module in it, and trains a round.
+
+## Speed
+
+`python -m benchmarks.capacity --tls --encoding int4` ran alternately on 3d137c9 and 2afdd33, three times
+each with three rounds, on an otherwise idle 32-core AMD EPYC virtual machine. Every run verified.
+
+| | 3d137c9 | 2afdd33 |
+|---|---|---|
+| Each run's median server CPU-seconds per round | 76.3, 73.0, 72.9 | 82.8, 72.6, 80.5 |
+| Mean and range of the 9 rounds | 77.0 (65.7 to 99.2) | 77.9 (67.3 to 83.8) |
+| Each run's median seconds per round | 15.0, 14.1, 14.0 | 15.5, 13.8, 15.0 |
+| Mean of the 9 rounds | 15.1 | 14.6 |
+
+The medians are 10% and 7% higher, the means are equal, and single rounds vary by more than either
+difference. The comparison includes every fix of 0.4.0, not only the move: the outlier test alone adds 3%
+per int4 update. The whole machine used 19% more CPU time, mostly outside the servers; that was not traced.
