@@ -1,0 +1,68 @@
+# Journal
+
+One entry per design decision. An entry names modules and figures as they were when it was written.
+
+- [access-control](access-control.md): Named operators and the audit log
+- [accuracy-benchmark](accuracy-benchmark.md): The accuracy benchmark: a fair comparison, and each part's gain
+- [adaptive-rate](adaptive-rate.md): A rate that is safe from 3 to 6,000 updates
+- [admission](admission.md): Admission: two ready queues, handshakes on threads, thinned slots
+- [attempt-history](attempt-history.md): The history of attempts: times in etcd's records, an archive beside etcd
+- [backup-and-restore](backup-and-restore.md): Backup, restore, and the loss of a majority
+- [baseline](baseline.md): The baseline
+- [benchmarks](benchmarks.md): Benchmarks: what they compare against, and what they found
+- [bounded-state](bounded-state.md): Bounded state
+- [checkpoints](checkpoints.md): Checkpoints: replicate the running sum to memory, then commit its digest
+- [client-timeouts](client-timeouts.md): Client timeouts
+- [close-rule](close-rule.md): Closing a round, and growing the cohort
+- [consensus](consensus.md): Consensus: heartbeats and compare-by-value on etcd, with no leases or watches
+- [coordinator-changes](coordinator-changes.md): Adding, moving and removing coordinators
+- [dashboard-page](dashboard-page.md): The dashboard's page: libraries, staleness and small screens
+- [data-path](data-path.md): Data path: our own HTTP server on non-blocking sockets
+- [deployment-files](deployment-files.md): Making the deployment files work together
+- [deployment](deployment.md): Deployment files, and running the runbook
+- [differential-privacy](differential-privacy.md): Differential privacy: correlated noise, capped weights, one contribution per device
+- [disk-space](disk-space.md): Full disks and etcd's space
+- [drift](drift.md): Drift correction: a step budget and a proximal term
+- [dropout-correction](dropout-correction.md): Dropout correction without informative declarations
+- [encodings](encodings.md): Transfer encodings
+- [etcd-membership](etcd-membership.md): Bringing back an etcd member with an empty or old disk
+- [evaluation-rounds](evaluation-rounds.md): Evaluation as a round of the training job
+- [exact-accumulation](exact-accumulation.md): Exact accumulation: int64 fixed point with a linear checksum
+- [faults-found](faults-found.md): Faults that the checks found
+- [generality-benchmark](generality-benchmark.md): The generality benchmark
+- [history-checker](history-checker.md): Checking the promises from a recorded history
+- [job-control](job-control.md): Operator commands, integer tensors and device metrics
+- [job-isolation](job-isolation.md): Isolating jobs
+- [kotlin-client](kotlin-client.md): The Kotlin client
+- [library-review](library-review.md): The code against its libraries and specifications
+- [monitoring](monitoring.md): Monitoring: records beside etcd, a page rendered on the coordinator
+- [operations-check](operations-check.md): Independent check of state, storage and upgrades
+- [outliers](outliers.md): Rejecting the updates of faulty devices
+- [package-layout](package-layout.md): The package layout, and a light client
+- [preconditioner-choice](preconditioner-choice.md): Shampoo, SOAP, Muon and averaging
+- [privacy-floor](privacy-floor.md): A minimum quorum that the operator token cannot lower
+- [private-step-sizes](private-step-sizes.md): Step sizes of private jobs
+- [process-memory](process-memory.md): Process memory: return what a round no longer needs
+- [promise-check](promise-check.md): The independent check of the promises
+- [proxies-and-hosts](proxies-and-hosts.md): Proxies, hosts and ordinary input
+- [publication](publication.md): The fixed time of a round: from its close to the next round's first assignment
+- [real-text](real-text.md): Real text: the corpus, the kernels and the controls
+- [regression-guard](regression-guard.md): The regression guard
+- [releases](releases.md): Releases, gates and the webhook
+- [request-cost](request-cost.md): Request cost: one timer, no cycles, collections by time
+- [retention](retention.md): Retention, version pages, archives and deletion
+- [selection](selection.md): Selection: time slots, then the lowest keyed hashes
+- [server-optimizer](server-optimizer.md): Server optimizer: whitened steps, relative to each tensor
+- [shared-harness](shared-harness.md): One harness for tests, benchmarks and experiments
+- [signing-keys](signing-keys.md): Signing keys: their cost and their rotation
+- [simulator](simulator.md): Simulator
+- [start-up](start-up.md): Start-up after a restart of all nodes
+- [step-size-control](step-size-control.md): Step sizes from the devices' updates
+- [stored-formats](stored-formats.md): Records that can grow
+- [target-mix](target-mix.md): The target mix: a bounded boost for small locales
+- [targeting](targeting.md): Targeting, arms and source versions
+- [tensor-roles](tensor-roles.md): Tensor roles
+- [tls](tls.md): TLS for devices: pyOpenSSL on the socket
+- [two-sided-preconditioner](two-sided-preconditioner.md): Why deep models stayed behind, and a two-sided preconditioner
+- [upload-retries](upload-retries.md): Retried and concurrent uploads, and invalid metric values
+- [upload-stalls](upload-stalls.md): The last uploads of a round stalled on idle links
