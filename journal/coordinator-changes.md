@@ -36,8 +36,15 @@ witnesses that detect an old disk ([etcd membership](etcd-membership.md)).
 disk and one without, and then rolls a disk back, while 12 devices train. No original address remains.
 No round is abandoned, no aggregator restarts, and every version matches the devices' receipts.
 
+## Removal while a disk lags
+
+Readiness proves a coordinator's first catch-up, not that it has the newest version. With one ready
+coordinator unable to store a version, a removal succeeded and left that version on one disk. Each
+remaining coordinator now confirms that it has every version published before the request. Putting
+each job's progress in the heartbeats would make them grow with the number of jobs. A coordinator of
+0.3.0 cannot confirm, so a removal is refused until the others are upgraded.
+
 ## Limits
 
-Readiness proves a coordinator's first catch-up, not that it has the newest version. Two removals in
-quick succession, while two other disks lag, could leave that version on one of three disks until
-they catch up. Changes have not been combined with random faults.
+Only the runbook rules out an addition or a move during an upgrade. The confirmation omits a job whose
+record cannot be decoded. [Changes under random crashes](operations-check.md) lost nothing.

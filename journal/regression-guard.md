@@ -41,6 +41,35 @@ devices or with false reports. With the locales hidden, `pretrained-0-lora` did:
 from 2.47 to 3.46 in four versions. That run is at the limit, so an occasional pause early in
 fine-tuning is to be expected. No alarm in 40 runs bounds the rate only at 7% per run (95% confidence).
 
+## Sampling noise
+
+The fault test's phones report losses from one fixed lognormal distribution (sigma 2). The guard raised
+an alarm in five of six runs. The replays had missed this, since their losses vary little between devices.
+The standard error omitted three terms: the trimmed mean's cutoff, unequal weights, and the error of the
+references. The best level was also a minimum of noisy values, a bias that more locales do not average out.
+
+Alarms in 100 runs of 200 rounds with that distribution. The last column counts the detections within
+10 rounds of a loss 1.5 times as high, with 30 devices and sigma 0.3.
+
+| Change | 24 devices | 60, skewed weights | 120 in 10 locales | Detected |
+|---|---|---|---|---|
+| None | 100 | 100 | 100 | 46 |
+| Error of the cutoff alone | 39 | 82 | 100 | 34 |
+| Error of the references alone, margins added | 47 | 88 | 100 | 17 |
+| Both | 0 | 8 | 68 | 4 |
+| And each locale's best level is an upper bound | 0 | 8 | 2 | 4 |
+| And variances added instead of margins | 10 | 41 | 19 | 28 |
+| And 3 standard errors throughout | 0 | 0 | 0 | 0 |
+| Chosen: 3 only for a sudden change, and the effective sample size | 0 | 0 | 0 | 0 |
+
+With the fault test's own metrics and weights, 442 of 600 runs of 50 rounds had an alarm before, and
+none after. Without the effective sample size 7 did, and with it but 2 standard errors, 11. These cases
+also chose the design. The cost is sensitivity in small rounds: with 30 devices a doubling is still found
+in 100 of 100 runs, but a factor of 1.5 needs more devices (99 of 100 with 300).
+
+The 82 recorded runs were replayed once with the chosen design. No healthy variant has an alarm now. The
+median delay for +5% per round rose from 13 to 17 rounds, and the other delays are unchanged.
+
 ## Private jobs
 
 Devices see a pause, which depends on metrics without noise. Such a job only alerts by default, for the
