@@ -77,6 +77,8 @@ Test users, at f7d4f3d. **The goals for generated cases, synthetic rounds and re
 | Its accuracy; its worst dialect's gap | 57.34; 4.7 | 57.48; 5.3 |
 | Real text, rounds: LSTM | 15, 16, 16 | 16, 16, 16 |
 | Real text, rounds: transformer | 36, 35, 36 | 33, 44, 36 |
+| Its largest gap at round 300: LSTM | 0.76 | 0.56 |
+| Transformer | 1.39 | 1.15 at round 250; one seed ran to 300, with 1.04 |
 
 | Remaining case | Gap at round 60 | At round 150 |
 |---|---|---|
@@ -101,3 +103,7 @@ Safety, with real local steps and no reported loss unless noted:
 | Half-trained CNN and 7-layer network, 3 or 8 updates, 24 runs | Two dip by over 1, at most 1.2 (before: 2.2) |
 | Perceptron from random parameters, 10,000 rounds of pooled gradients | Every 1,000th version scores 58.4 to 58.6 |
 | Four new words, pooled gradients: accuracy 30 rounds after round 100; after round 700 | 52; 51 (before: 48; 21) |
+| Converged transformer on chat text, 10,000 rounds of 3 updates | **Falls steadily from 24.3 to 23.3** |
+
+The last row is at the limit of 1 point and still falling. Its cause was not found, and the earlier optimizer
+was not run on that model.
