@@ -103,6 +103,7 @@ Safety, with real local steps and no reported loss unless noted:
 | Half-trained CNN and 7-layer network, 3 or 8 updates, 24 runs | Two dip by over 1, at most 1.2 (before: 2.2) |
 | Perceptron from random parameters, 10,000 rounds of pooled gradients | Every 1,000th version scores 58.4 to 58.6 |
 | Four new words, pooled gradients: accuracy 30 rounds after round 100; after round 700 | 52; 51 (before: 48; 21) |
+| Converged generated LSTM and transformer, 10,000 rounds of 3 pooled updates | Gaps of 0.3 and 0.6 (before: 0.3 and 0.4) |
 | Converged transformer on chat text, 10,000 rounds of 3 updates | **Falls steadily from 24.3 to 23.3** |
 
 The last row is at the limit of 1 point and still falling. Its cause was not found, and the earlier optimizer
