@@ -30,6 +30,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [exact-accumulation](exact-accumulation.md): Exact accumulation: int64 fixed point with a linear checksum
 - [faults-found](faults-found.md): Faults that the checks found
 - [generality-benchmark](generality-benchmark.md): The generality benchmark
+- [held-out-check](held-out-check.md): The held-out check of default training
 - [history-checker](history-checker.md): Checking the promises from a recorded history
 - [job-control](job-control.md): Operator commands, integer tensors and device metrics
 - [job-isolation](job-isolation.md): Isolating jobs
