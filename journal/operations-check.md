@@ -62,13 +62,11 @@ histories had one violation.
 In seed 8105, no round of one job published for 44.8 s; the limit of P18 is 35 s. Rollbacks abandoned
 rounds 63 and 64 after 13.3 and 7.8 s, before their 15 s deadline. Round 65 published 0.3 s after its
 deadline. The checker excuses pauses but not attempts that a rollback abandons, so it seems wrong here.
-It is unchanged, and the violation stands until a replacement has been reviewed.
 
 ## Left
 
 - Deleting a job deletes its idempotency keys. A `stop` that was repeated after a deletion and a new
   creation stopped the new job.
-- By reading: `backup salvage` saves no job if one job's record cannot be decoded.
 
 ## The progress violation of seed 8105
 
@@ -77,3 +75,52 @@ Two rollbacks abandoned consecutive attempts, after 13.3 s and 7.8 s, and the jo
 wrong: it excused pauses but not this. It now subtracts the duration of exactly those attempts, up to
 their deadlines. It does not restart the clock as it does for a pause, which would hide a slow failover
 on either side of the rollback. The gap of that run is then 23.7 s.
+
+## Second check
+
+Another reviewer repeated the check once releases, evaluations, targeting and the audit log existed.
+Each seed ran for 300 s. No update was lost, and no attempt within the failure model.
+
+| Seeds | Code | Faults | Versions | Violations |
+|---|---|---|---|---|
+| 9100 to 9105 | `f7d4f3d` | 153 | 472 | P18 in 9100, 9101 and 9102: no publication for 62 to 111 s |
+| The same | `01450fc` | 146 | 466 | 0 |
+| 8105 | `01450fc` | 26 | 97 | 0 |
+| 9200 to 9209 | `01450fc` | 264 | 873 | 0 |
+
+Three faults were fixed, each with a regression test:
+
+1. **The regression guard paused healthy jobs**, which caused these violations. It took
+   [sampling noise](regression-guard.md) for a regression. The test's workload is unchanged.
+2. **Removing a coordinator could leave a version on one disk** ([details](coordinator-changes.md)).
+3. **`backup salvage` saved nothing if one job was undecodable**, and stopped at the first incomplete
+   job. It now saves the others, names those and exits with 1.
+
+### Coordinator changes and operator commands under crashes
+
+A one-off script ran 12 deployments of 3 to 5 coordinators for 150 s each. 50 devices trained an entry
+job and two arms. 233 crashes of one or all nodes overlapped 40 additions, 47 removals, 31 moves with the
+disk and 27 without. It had no partitions, and no second disk was lost during a change.
+
+| Checked | Result |
+|---|---|
+| 904 versions | Each was re-derived, listed its round's receipts, and was finally on every coordinator. 16 rounds with receipts did not publish; their causes were not examined. |
+| 420 gates | All 210 better versions were released, and all 210 worse ones refused. No read of a release was stale. |
+| 2,381 revocations | The next command was always refused, as was each command of a viewer. |
+| 8,171 audit entries | No gap, and as many as acknowledged commands |
+| Arms | In two runs, some devices of the arms trained the entry job's first round. They checked in right after the arms' creation, and routing uses an aggregator's last snapshot. |
+
+Two runs were repeated, because the script read a node file while `deployment generate` rewrote it.
+That write is not atomic.
+
+### Changed tests
+
+- The exemption of rollbacks from P18 was too wide. It trusted the server's abandon reason, and lasted
+  until a client saw the abandonment, so it could hide a stall after the rollback. It now needs a
+  recorded rollback to that version, and ends at its reply. Seed 8105 is still excused for 21.0 s.
+- `test_rejoin_resumes_after_crash` still requires the crash, now only of the rejoining member.
+- The cases for host names and coordinator changes follow the intended behaviour. The inventory's
+  refusals of two removals at once, and of one of two coordinators, had no test and now have one.
+- The corpus test's cohort of 80 keeps every assertion and the goal of 20 updates.
+- A comparison of each test function's assertions with those of 0.3.0 found none lost without an
+  intended change. Two tests of the server-rendered chart were deleted with that chart.
