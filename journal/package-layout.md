@@ -53,3 +53,7 @@ each with three rounds, on an otherwise idle 32-core AMD EPYC virtual machine. E
 The medians are 10% and 7% higher, the means are equal, and single rounds vary by more than either
 difference. The comparison includes every fix of 0.4.0, not only the move: the outlier test alone adds 3%
 per int4 update. The whole machine used 19% more CPU time, mostly outside the servers; that was not traced.
+
+Three runs could not separate the two, so 3f89839 was compared over five. The median was 64.0 server
+CPU-seconds (62.4 to 67.1) against 63.4 (60.4 to 69.3), and 12.6 s per round against 12.7. The means of the
+15 rounds were 66.6 against 64.9. The whole machine again used more, by 24%.
