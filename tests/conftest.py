@@ -55,7 +55,8 @@ def pytest_collection_finish():
 
 
 def reject_skip_in_ci(report):
-    if report.skipped and os.environ.get("CI") == "true":
+    # pytest reports an expected failure as a skip with the attribute `wasxfail`.
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("CI") == "true":
         report.outcome = "failed"
         report.longrepr = f"no test may be skipped when CI=true: {report.longrepr}"
     return report

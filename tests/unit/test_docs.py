@@ -47,7 +47,7 @@ def collect_keys(info, opaque_keys=()):
 
 
 def test_relative_links_and_anchors_resolve():
-    patterns = ("CHANGELOG.md", "examples/*/*.md", "journal/*.md")
+    patterns = ("CHANGELOG.md", "examples/*/*.md", "journal/**/*.md")
     pages = MANUAL_PAGES + [page for pattern in patterns for page in ROOT_DIRECTORY.glob(pattern)]
     broken_links = []
     for page in pages:
