@@ -10,7 +10,7 @@ from rookfl.system.file_lock import lock_file
 
 ROOT_DIRECTORY = Path(__file__).parents[1]
 # By stored format, the last release that writes it.
-RELEASE_COMMITS = {2: "3d137c9", 3: "89660e7"}
+RELEASE_COMMITS = {2: "3d137c9", 3: "89660e7", 4: "1cf5af5"}
 
 
 def create_release_prefix(commit=RELEASE_COMMITS[2]):

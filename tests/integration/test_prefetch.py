@@ -103,4 +103,5 @@ async def test_current_sdk_trains_on_a_released_cluster(tmp_path, transport, com
         update_ids = await wait_for_update_ids(job)
     assert len(update_ids) >= VERSION_COUNT * SETTINGS["quorum"]
     assert update_ids <= {receipt.update_id for receipt in receipts}
-    assert counting_transport.speed_test_count == 0
+    # Only a cluster of format 4 invites ahead.
+    assert (counting_transport.speed_test_count > 0) == (commit == RELEASE_COMMITS[4])

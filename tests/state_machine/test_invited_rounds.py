@@ -200,7 +200,7 @@ def test_small_fleet_waits_less_between_rounds_than_in_format_3(can_prefetch):
         fleet.prefetch_seconds.default_factory = lambda: 0.01
         fleet.add_devices(CONFIG.cohort_size, can_prefetch=can_prefetch)
         job = await fleet.wait_for_version(5)
-        assert job.format_version == 4 - len(gaps)
+        assert job.format_version == (3 if gaps else config.format_version)
         gaps.append(np.mean(list_gaps(job)))
 
     config = structs.replace(PIPELINED_CONFIG, selection_window_seconds=1)

@@ -1,5 +1,8 @@
 """Unknown fields, and the conversion of configurations between formats."""
 
+import subprocess
+import sys
+
 import msgspec
 import pytest
 from hypothesis import given
@@ -21,6 +24,7 @@ from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 from rookfl.protocol.job_config import change_job_config, convert_job_config
 from rookfl.storage.state.records import decode_job, encode_record
+from testkit.releases import RELEASE_COMMITS, create_release_prefix
 
 PRIVACY = PrivacyConfig(epsilon=5, delta=1e-8)
 CONFIGS = [
@@ -78,7 +82,7 @@ def test_unknown_fields_move_with_their_round():
 
 
 @pytest.mark.parametrize("config", CONFIGS)
-@pytest.mark.parametrize(("format_version", "key_count"), [(2, 28), (3, 41)])
+@pytest.mark.parametrize(("format_version", "key_count"), [(2, 28), (3, 41), (4, 45)])
 def test_job_created_during_an_upgrade_ends_with_its_requested_settings(
     config, format_version, key_count
 ):
@@ -115,6 +119,24 @@ def test_earlier_format_stores_only_its_own_settings(format_version, privacy):
     assert list(stored) == list(expected)
     assert list(stored["optimizer"].items()) == list(expected["optimizer"].items())
     assert len(stored["privacy"] or {}) == (5 if privacy else 0)
+
+
+@pytest.mark.parametrize("table", [{}, {"privacy": PRIVACY}, {"secure_aggregation": {}}])
+def test_format_4_stores_the_same_configuration_as_its_release(table):
+    """A new setting that `FORMAT_5_SETTINGS` omits would change the digests of old manifests."""
+    program = (
+        "import sys, msgspec.json as json; from rookfl.core.config import JobConfig; "
+        "sys.stdout.buffer.write(json.encode(json.decode(sys.argv[1], type=JobConfig)))"
+    )
+    prefix = create_release_prefix(RELEASE_COMMITS[4])
+    command = [*prefix, sys.executable, "-c", program, msgspec.json.encode(table)]
+    job = create_job(downgrade_config(convert_job_config(msgspec.to_builtins(table)), 4))
+    assert msgspec.json.encode(export_record(job)["config"]) == subprocess.check_output(command)
+
+
+@pytest.mark.parametrize("config", CONFIGS)
+def test_upgraded_job_still_equals_its_request(config):
+    assert have_equal_settings(upgrade_config(downgrade_config(config, 4)), config)
 
 
 @pytest.mark.parametrize("config", CONFIGS)

@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct, structs
 
 # The version of manifests and job records, and of the rules by which a round is computed.
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 
 
 class FormatRules(Struct, frozen=True, kw_only=True):
@@ -117,9 +117,12 @@ _FORMAT_4_RULES = structs.replace(
     places_by_capacity=True,
     has_evaluation_rounds=True,
 )
+_FORMAT_5_RULES = structs.replace(
+    _FORMAT_4_RULES,
+)
 
 # A record of format 1 is converted to format 2 when it is read.
-_RULES = {2: _FORMAT_2_RULES, 3: _FORMAT_3_RULES, 4: _FORMAT_4_RULES}
+_RULES = {2: _FORMAT_2_RULES, 3: _FORMAT_3_RULES, 4: _FORMAT_4_RULES, 5: _FORMAT_5_RULES}
 
 
 def get_format_rules(format_version: int) -> FormatRules:

@@ -3,8 +3,13 @@
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.system.serialization.unknown_fields import Fields
 
-# Every setting that format 4 adds, with the value that reproduces a round of formats 2 and 3.
+# Every setting that format 5 adds, with the value that reproduces a round of formats 2 to 4.
 # The name of a nested setting is a path, such as "privacy.key" or "optimizer.adaptive.key".
+FORMAT_5_SETTINGS: Fields = {}
+
+# Nothing below may change: these tables describe released formats.
+
+# Every setting that format 4 added, with the value that reproduces a round of formats 2 and 3.
 FORMAT_4_SETTINGS: Fields = {
     "initial_format_version": None,
     "download_differences": False,
@@ -13,8 +18,6 @@ FORMAT_4_SETTINGS: Fields = {
     "secure_aggregation": None,
 }
 FORMAT_4_OPTIMIZER_KINDS: tuple[str, ...] = ()
-
-# Nothing below may change: these tables describe released formats.
 
 _WHITENED_DEFAULTS: Fields = {
     "kind": "whitened",
@@ -103,12 +106,19 @@ _FORMAT_2_DEFAULTS: Fields = {
     "optimizer": _WHITENED_DEFAULTS,
     "averaged_tensors": ("*running_mean", "*running_var", "*moving_mean", "*moving_variance"),
 }
+# The default period is steered, and a record then omits the key.
+_FORMAT_4_DEFAULTS: Fields = {
+    **{key: value for key, value in _FORMAT_3_DEFAULTS.items() if key != "check_in_period_seconds"},
+    **FORMAT_4_SETTINGS,
+    "download_differences": True,
+    "min_row_fraction": "auto",
+}
 
 
 def get_later_settings(format_version: int) -> Fields:
     """Return the settings that the format cannot store, with the values that it implies."""
-    settings = {2: _FORMAT_3_SETTINGS | FORMAT_4_SETTINGS, 3: FORMAT_4_SETTINGS}
-    return settings.get(format_version, {})
+    settings = {2: _FORMAT_3_SETTINGS | FORMAT_4_SETTINGS, 3: FORMAT_4_SETTINGS, 4: {}}
+    return settings[format_version] | FORMAT_5_SETTINGS if format_version in settings else {}
 
 
 def get_later_optimizer_kinds(format_version: int) -> tuple[str, ...]:
@@ -117,8 +127,8 @@ def get_later_optimizer_kinds(format_version: int) -> tuple[str, ...]:
 
 
 def create_stored_defaults(format_version: int, privacy: PrivacyConfig | None = None) -> Fields:
-    """Return the default of each setting of format 2 or 3."""
-    defaults = {2: _FORMAT_2_DEFAULTS, 3: _FORMAT_3_DEFAULTS}[format_version]
+    """Return the default of each setting of format 2, 3 or 4."""
+    defaults = {2: _FORMAT_2_DEFAULTS, 3: _FORMAT_3_DEFAULTS, 4: _FORMAT_4_DEFAULTS}[format_version]
     if privacy is None:
         return dict(defaults)
     optimizer = _WHITENED_DEFAULTS | {
@@ -130,4 +140,4 @@ def create_stored_defaults(format_version: int, privacy: PrivacyConfig | None = 
         "tail_rate_fraction": 0.12,
     }
     defaults = defaults | {"adaptive_clipping": False, "clip_norm": 1e-6, "optimizer": optimizer}
-    return defaults | ({"regression_guard": "alert"} if format_version == 3 else {})
+    return defaults | ({"regression_guard": "alert"} if format_version >= 3 else {})

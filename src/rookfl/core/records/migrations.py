@@ -47,7 +47,11 @@ def upgrade_config(config: JobConfig, format_version: int = FORMAT_VERSION) -> J
 
 def have_equal_settings(first: JobConfig, second: JobConfig) -> bool:
     """Return whether one request could have created both, in whatever formats."""
-    return _upgrade_settings(first, FORMAT_VERSION) == _upgrade_settings(second, FORMAT_VERSION)
+    first, second = (
+        structs.replace(_upgrade_settings(config, FORMAT_VERSION), initial_format_version=None)
+        for config in (first, second)
+    )
+    return first == second
 
 
 def _upgrade_settings(config: JobConfig, format_version: int) -> JobConfig:
@@ -91,7 +95,7 @@ def check_config_format(config: JobConfig) -> None:
 
 
 def export_requested_config(config: JobConfig) -> Fields:
-    """Omit the defaults of format 4's settings, since an earlier coordinator refuses those keys."""
+    """Omit the defaults of the settings after format 3, since earlier coordinators refuse them."""
     fields = export_fields(config)
     defaults = _create_defaults(config, FORMAT_VERSION)
     for key in get_later_settings(3).keys() & fields.keys():
