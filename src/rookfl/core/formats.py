@@ -59,6 +59,14 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     packs_sums: bool
     # Nodes test their links, and the plan stores each member's shard.
     places_by_capacity: bool
+    # A secure sum's scale and word size follow from the largest possible sum.
+    bounds_secure_sums: bool
+    # Averaged tensors have a sum of their own, which is neither rounded coarsely nor normalized.
+    has_exact_sums: bool
+    # No role depends on values that training has changed.
+    has_stable_roles: bool
+    # The entries of a secure round have app versions.
+    lists_secure_app_versions: bool
 
 
 _FORMAT_2_RULES = FormatRules(
@@ -85,6 +93,10 @@ _FORMAT_2_RULES = FormatRules(
     overlaps_publication=False,
     packs_sums=False,
     places_by_capacity=False,
+    bounds_secure_sums=False,
+    has_exact_sums=False,
+    has_stable_roles=False,
+    lists_secure_app_versions=False,
 )
 _FORMAT_3_RULES = structs.replace(
     _FORMAT_2_RULES,
@@ -119,6 +131,10 @@ _FORMAT_4_RULES = structs.replace(
 )
 _FORMAT_5_RULES = structs.replace(
     _FORMAT_4_RULES,
+    bounds_secure_sums=True,
+    has_exact_sums=True,
+    has_stable_roles=True,
+    lists_secure_app_versions=True,
 )
 
 # A record of format 1 is converted to format 2 when it is read.
