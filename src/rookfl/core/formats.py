@@ -59,6 +59,12 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     packs_sums: bool
     # Nodes test their links, and the plan stores each member's shard.
     places_by_capacity: bool
+    # The adaptive optimizer bounds each value's step by the devices' change of that value.
+    bounds_adaptive_steps: bool
+    # Completion rates are fitted to pairs of features too.
+    fits_completion_interactions: bool
+    # The factor of a direction class is within this factor of 1.
+    max_direction_ratio: int
     # A secure sum's scale and word size follow from the largest possible sum.
     bounds_secure_sums: bool
     # Averaged tensors have a sum of their own, which is neither rounded coarsely nor normalized.
@@ -93,6 +99,9 @@ _FORMAT_2_RULES = FormatRules(
     overlaps_publication=False,
     packs_sums=False,
     places_by_capacity=False,
+    bounds_adaptive_steps=False,
+    fits_completion_interactions=False,
+    max_direction_ratio=2,
     bounds_secure_sums=False,
     has_exact_sums=False,
     has_stable_roles=False,
@@ -131,6 +140,9 @@ _FORMAT_4_RULES = structs.replace(
 )
 _FORMAT_5_RULES = structs.replace(
     _FORMAT_4_RULES,
+    bounds_adaptive_steps=True,
+    fits_completion_interactions=True,
+    max_direction_ratio=4,
     bounds_secure_sums=True,
     has_exact_sums=True,
     has_stable_roles=True,
