@@ -87,7 +87,9 @@ class Observer:
         old_heads, new_heads = old.shard_heads.get(self.job_id), new.shard_heads.get(self.job_id)
         if old_heads and new_heads:
             if old.jobs[self.job_id].active_round.phase is Phase.SEALED:
-                assert old_heads == new_heads, "a shard changed after the seal"
+                for old_head, new_head in zip(old_heads, new_heads, strict=True):
+                    expected_head = msgspec.structs.replace(old_head, holders=new_head.holders)
+                    assert new_head == expected_head, "a shard changed after the seal"
             for old_head, new_head in zip(old_heads, new_heads, strict=True):
                 assert new_head.epoch >= old_head.epoch
                 assert new_head.sequence - old_head.sequence in (0, 1)

@@ -13,6 +13,7 @@ from rookfl.aggregator.request_counters import RequestCounters
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.shards.manager import ShardManager
 from rookfl.aggregator.shards.reduction import SliceReducer
+from rookfl.aggregator.shards.sealed_replicas import SealedCheckpointReplicator
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.handler import UpdateService
@@ -46,6 +47,8 @@ class Aggregator:
         self.models = ModelService(view, caches, download_url or view.node.url)
         self._prefetcher = ModelPrefetcher(view, caches, self.models.differences, task_group)
         self.shards = ShardManager(view, transport, caches, self._checkpoints, task_group)
+        replicator = SealedCheckpointReplicator(view, self._checkpoints, task_group)
+        view.events.listeners.append(replicator.start_replications)
         self.counters = RequestCounters(view)
         self._arrivals = ArrivalLog(view)
         self.check_ins = CheckInService(view, caches, self.models, self._arrivals)

@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 _MAX_FAILURE_FACTOR = 2
 _SUSPENSION_FACTOR = 5
 _HANDOVER_TIMEOUT_FACTOR = 2
+_ONLY_COPY_TIMEOUT_FACTOR = 20
 
 # A job ID, a round ID and a shard index.
 ShardKey = tuple[str, int, int]
@@ -87,9 +88,12 @@ class ShardManager:
                 view.check_connection()
                 await view.events.changed.wait()
             self._is_leaving, view.status.accepts_work = True, False
-            async with asyncio.timeout(_HANDOVER_TIMEOUT_FACTOR * view.timeout_seconds):
+            deadline = self._loop.time() + _HANDOVER_TIMEOUT_FACTOR * view.timeout_seconds
+            async with asyncio.timeout(_ONLY_COPY_TIMEOUT_FACTOR * view.timeout_seconds):
                 await view.read()
-                while self._is_needed(view.snapshot):
+                while self._is_needed(view.snapshot) and (
+                    self._loop.time() < deadline or self._has_only_copy(view.snapshot)
+                ):
                     view.check_connection()
                     await view.events.changed.wait()
 
@@ -100,6 +104,16 @@ class ShardManager:
             head.owner == instance or (head.digest is not None and instance in head.holders)
             for heads in snapshot.shard_heads.values()
             for head in heads
+        )
+
+    def _has_only_copy(self, snapshot: Snapshot) -> bool:
+        """Return whether this node has a committed checkpoint that no ready node has."""
+        ready_instances = snapshot.get_ready_nodes("aggregator").keys()
+        return any(
+            self._view.node.instance in head.holders and ready_instances.isdisjoint(head.holders)
+            for heads in snapshot.shard_heads.values()
+            for head in heads
+            if head.digest is not None
         )
 
     def _wake_requests(self) -> None:

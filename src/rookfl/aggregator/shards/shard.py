@@ -286,6 +286,10 @@ class Shard:
         is_degraded = replica_count < self.context.config.checkpoint_replica_count
         return is_degraded and replica_count < len(self._checkpoints.get_replica_targets(self.head))
 
+    def _has_outdated_holders(self) -> bool:
+        """A leader of format 4 abandons the round once an empty shard's holders have restarted."""
+        return self.head.digest is None and self._view.node.instance not in self.head.holders
+
     def _has_leaving_replica(self) -> bool:
         """Return whether a holder takes no more work, and a ready node could replace it."""
         ready_instances = self._view.snapshot.get_ready_nodes("aggregator").keys()
@@ -296,6 +300,8 @@ class Shard:
         return sum(node.instance in ready_instances for node in targets) >= len(replicas)
 
     def _get_commit_delay(self) -> float | None:
+        if self._has_outdated_holders():
+            return 0.0
         heads = self._view.snapshot.shard_heads.get(self.head.job_id, ())
         committed_count = sum(head.update_count for head in heads)
         state = CommitState(
@@ -327,6 +333,9 @@ class Shard:
         if batch or self._lacks_replica() or self._has_leaving_replica():
             head = await self._create_checkpoint(head, timer)
             timer.end_step("replicate")
+        elif self._has_outdated_holders():
+            targets = self._checkpoints.get_replica_targets(head)
+            head = structs.replace(head, holders=[n.instance for n in (self._view.node, *targets)])
 
         # Another release may encode an equal head differently, so etcd compares the stored bytes.
         content = self._view.snapshot.values.get(format_head_key(head))

@@ -151,4 +151,5 @@ class RoundCloser:
 
 
 def has_live_holder(snapshot: Snapshot, head: ShardHead) -> bool:
-    return any(holder in snapshot.live_nodes for holder in head.holders)
+    """A shard without a checkpoint has given no receipt, so any aggregator can continue it."""
+    return head.digest is None or any(holder in snapshot.live_nodes for holder in head.holders)

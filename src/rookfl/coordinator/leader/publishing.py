@@ -100,8 +100,8 @@ class RoundPublisher:
             return await self._writer.fail_round(snapshot, job, active, format_attempt_loss(error))
         except UnreachableCheckpointError:
             # The holders are alive, so other leaders get to try first.
-            fetch_seconds = _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds
-            if self._view.clock.get_time() < active.phase_started_at + fetch_seconds:
+            failing_seconds = self._deriver.reducer.record_failure(job.job_id, active.round_id)
+            if failing_seconds < _FETCH_TIMEOUT_FACTOR * self._view.timeout_seconds:
                 raise
             reason = "the holders of a checkpoint are unreachable"
             return await self._writer.fail_round(snapshot, job, active, reason)

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from rookfl.core.aggregation.accumulator import Accumulator, is_checksum_valid
-from rookfl.core.rounds.jobs import ShardHead
+from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.transitions import interleave_domains
 from rookfl.node import peers
@@ -26,6 +26,8 @@ _MAX_CONCURRENT_FETCH_BYTES = 48 * 2**20
 # In values, which have 8 bytes each.
 _SLICE_LENGTH = 2**17
 _DIGEST_LENGTH = 64
+# In multiples of node_timeout_seconds: the most that counts of the time between two failed fetches.
+_MAX_FAILURE_GAP_FACTOR = 10
 
 
 class UnreachableCheckpointError(UnavailableError):
@@ -36,6 +38,25 @@ class ShardReducer:
     def __init__(self, view: ClusterView, transport: peers.PeerTransport) -> None:
         self._view = view
         self._transport = transport
+        # By job ID: the round ID, the local time of its last failed fetch, and the failing seconds.
+        self._failures: dict[str, tuple[int, float, float]] = {}
+        view.events.job_listeners.append(self._discard_failures)
+
+    def record_failure(self, job_id: str, round_id: int) -> float:
+        """Return the seconds for which this node has failed to fetch the round, in all its terms.
+
+        A long wait between two fetches, as for storage or for an etcd majority, does not count.
+        """
+        now, seconds = asyncio.get_running_loop().time(), 0.0
+        if (failure := self._failures.get(job_id)) and failure[0] == round_id:
+            _, failed_at, seconds = failure
+            seconds += min(now - failed_at, _MAX_FAILURE_GAP_FACTOR * self._view.timeout_seconds)
+        self._failures[job_id] = round_id, now, seconds
+        return seconds
+
+    def _discard_failures(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if job is None or job.active_round is None:
+            self._failures.pop(job_id, None)
 
     async def sum_shards(
         self,
@@ -58,6 +79,7 @@ class ShardReducer:
         except UnavailableError as error:
             raise UnreachableCheckpointError(error.message, detail=error.detail) from error
         accumulator = results[0]
+        self._failures.pop(heads[0].job_id, None)
         if not reports.done():
             reports.set_result(accumulator)
         return accumulator

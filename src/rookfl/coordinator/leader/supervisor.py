@@ -38,6 +38,8 @@ class JobSupervisor:
         self._is_idle = False
         # The local time since which every step has failed although etcd was reachable.
         self._failing_since: float | None = None
+        # The same for unexpected errors only. A wait, as for storage, is no evidence of a defect.
+        self._defect_since: float | None = None
 
     def wake(self) -> None:
         self._woken.set()
@@ -60,7 +62,7 @@ class JobSupervisor:
     async def _run_step(self, snapshot: Snapshot, job: Job) -> None:
         self._view.check_connection()
         await self._driver.run_step(snapshot, job)
-        self._failing_since, self.has_failing_requests = None, False
+        self._failing_since, self._defect_since, self.has_failing_requests = None, None, False
         if self._has_changed(job):
             return
         reason = blocking.find_persistent_reason(
@@ -99,20 +101,23 @@ class JobSupervisor:
         view, is_unavailable = self._view, isinstance(error, UnavailableError)
         is_expected = is_unavailable or isinstance(error, JobBlockedError)
         self._driver.discard_observations()
+        is_new_defect = not is_expected and self._defect_since is None
+        self._defect_since = None if is_expected else self._defect_since or started_at
         if is_unavailable and not view.is_connected:
             self._failing_since, self.has_failing_requests = None, False
             await wait_for_event(view.events.changed, view.timeout_seconds)
             return
         reason = _describe_error(job, error)
-        if self._failing_since is None:
+        if self._failing_since is None or is_new_defect:
             self._failing_since = started_at
             level = logging.WARNING if is_expected else logging.ERROR
             logger.log(level, "job %s: %s", job.job_id, reason, exc_info=not is_expected)
         failing_seconds = self._loop.time() - self._failing_since
         timeout_count = failing_seconds / view.timeout_seconds
         self.has_failing_requests = is_unavailable and timeout_count > _MAX_FAILURE_FACTOR
+        defect_seconds = self._loop.time() - self._defect_since if self._defect_since else 0.0
         with isolate_errors(f"blocking job {job.job_id}"), contextlib.suppress(UnavailableError):
-            if not is_expected and job.active_round and timeout_count > _ABANDON_TIMEOUT_FACTOR:
+            if job.active_round and defect_seconds > _ABANDON_TIMEOUT_FACTOR * view.timeout_seconds:
                 # The round's own data or settings may cause the error.
                 await self._driver.writer.fail_round(snapshot, job, job.active_round, reason)
             elif self.has_failing_requests or not is_unavailable:

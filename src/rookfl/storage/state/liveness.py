@@ -1,6 +1,6 @@
 """The cluster clock and the failure detector. Both use only heartbeats and a monotonic clock."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from rookfl.core.rounds.nodes import Heartbeat
@@ -10,19 +10,39 @@ class ClusterClock:
     """Seconds for which the cluster has run, independent of every wall clock.
 
     A heartbeat's time is a lower bound of the present, so the clock follows the highest one.
+    Restarted nodes continue from the last stored heartbeat. A node that was paused or partitioned
+    meanwhile has counted their outage, and its time would end their rounds. It adopts theirs.
     """
 
-    def __init__(self, get_local_time: Callable[[], float]) -> None:
+    def __init__(self, get_local_time: Callable[[], float], timeout_seconds: float) -> None:
         self._get_local_time = get_local_time
+        self._timeout_seconds = timeout_seconds
         self._offset = -get_local_time()
+        # Of the last read: its local start time, and the instances that were ready.
+        self._read_at = get_local_time()
+        self._ready_instances: set[str] = set()
+
+    @property
+    def has_recent_read(self) -> bool:
+        return self._get_local_time() - self._read_at <= self._timeout_seconds
 
     def get_time(self) -> float:
         return self._get_local_time() + self._offset
 
-    def observe_heartbeats(self, heartbeats: Iterable[Heartbeat]) -> None:
+    def get_heartbeat_time(self) -> float:
+        """Return a time that the other nodes can adopt, also if they have restarted."""
+        return self.get_time() if self.has_recent_read else self._read_at + self._offset
+
+    def observe_heartbeats(self, heartbeats: Collection[Heartbeat], read_at: float) -> None:
+        """`read_at` is the local time at which the read of `heartbeats` started."""
         local_time = self._get_local_time()
-        for heartbeat in heartbeats:
-            self._offset = max(self._offset, heartbeat.cluster_time - local_time)
+        offset = max((item.cluster_time - local_time for item in heartbeats), default=self._offset)
+        ready_instances = {item.instance for item in heartbeats if item.is_ready}
+        has_missed_start = not (self.has_recent_read or ready_instances <= self._ready_instances)
+        # A smaller difference is the age of a live node's heartbeat.
+        is_ahead = self._offset - offset > self._timeout_seconds / 2
+        self._offset = offset if has_missed_start and is_ahead else max(self._offset, offset)
+        self._read_at, self._ready_instances = read_at, ready_instances
 
 
 @dataclass

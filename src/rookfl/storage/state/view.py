@@ -52,7 +52,7 @@ class ClusterView:
         self.snapshot = Snapshot()
         self.events = SnapshotEvents()
         self.status = LocalStatus()
-        self.clock = ClusterClock(asyncio.get_running_loop().time)
+        self.clock = ClusterClock(asyncio.get_running_loop().time, timeout_seconds)
         # Only for the times that operators read. No decision uses it.
         self.get_unix_time = get_unix_time
         self.store = store
@@ -211,9 +211,11 @@ class ClusterView:
         # requests reach etcd but whose replies are lost must not look alive.
         if not (self.is_connected and self.is_member):
             return {}
+        if not self.clock.has_recent_read:
+            self.request_read()
         node = self.node
         heartbeat = self.status.create_heartbeat(
-            node.instance, self.clock.get_time(), self.is_ready
+            node.instance, self.clock.get_heartbeat_time(), self.is_ready
         )
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
@@ -228,7 +230,7 @@ class ClusterView:
         snapshot = update_snapshot(previous, changes)
         for job_id in snapshot.unreadable_jobs.keys() - previous.unreadable_jobs.keys():
             logger.error("job %s is blocked: %s", job_id, snapshot.unreadable_jobs[job_id])
-        self.clock.observe_heartbeats(snapshot.heartbeats.values())
+        self.clock.observe_heartbeats(snapshot.heartbeats.values(), self._started_at)
         self._detector.observe_heartbeats(snapshot.heartbeats, asyncio.get_running_loop().time())
         live_instances = self._detector.get_live_instances()
         live_nodes = {

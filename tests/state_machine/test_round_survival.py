@@ -1,0 +1,208 @@
+"""A round with receipts survives restarts, waits and returning nodes, on the virtual clock."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec import structs
+
+from rookfl.aggregator.service import Aggregator
+from rookfl.aggregator.uploads.handler import Upload
+from rookfl.coordinator.leader.preparation import VersionPreparer
+from rookfl.core.records.rounds import Phase
+from rookfl.core.rounds.nodes import get_node_name
+from rookfl.node.peers import PutCheckpoint
+from rookfl.protocol.device import Assignment, CheckIn
+from rookfl.protocol.errors import RetryableError
+from tests.state_machine.devices import SlowBody
+from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, decode_snapshot
+from tests.state_machine.schedule import CONFIG, create_job
+from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.test_round_gap import BODY
+
+JOB_ID = "surviving"
+
+
+def read_snapshot(environment):
+    return decode_snapshot(environment.values)
+
+
+def get_leader(environment):
+    return environment.hosts[get_node_name(read_snapshot(environment).leader.instance)]
+
+
+async def wait_until(condition):
+    while not condition():  # noqa: ASYNC110
+        await asyncio.sleep(0.1)
+
+
+async def open_round(environment, **changes):
+    async def wait_for_assignment(index):
+        check_ins = environment.get_hosts("aggregator")[0].service.check_ins
+        while True:
+            await asyncio.sleep(0.3)
+            with contextlib.suppress(RetryableError):
+                reply = await check_ins.check_in(JOB_ID, str(index), CheckIn())
+                if isinstance(reply, Assignment):
+                    return index, reply
+
+    changes = {"quorum": CONFIG.cohort_size, "deadline_seconds": 200} | changes
+    await create_job(environment, JOB_ID, structs.replace(CONFIG, **changes))
+    return await asyncio.gather(*map(wait_for_assignment, range(CONFIG.cohort_size)))
+
+
+async def upload_updates(environment, devices, unreachable_name=None):
+    async def upload_update(index, assignment):
+        base, url = assignment.model, assignment.update_url
+        while True:
+            name = url.partition("/")[0]
+            host = environment.hosts["aggregator-0" if name == unreachable_name else name]
+            updates = host.service.updates
+            try:
+                ticket = await updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
+                upload = Upload(f"{index:032}", base.version, base.digest, 1, 0, SlowBody(BODY, 0))
+                return await updates.upload_update(ticket, upload)
+            except RetryableError as error:
+                url = error.url or url
+                await asyncio.sleep(0.3)
+
+    return await asyncio.gather(*(upload_update(*device) for device in devices))
+
+
+async def restart_hosts(environment, hosts, is_graceful=False):
+    for host in hosts:
+        if is_graceful and host.role == "aggregator":
+            await host.service.shards.hand_over_shards()
+        host.process.kill()
+        environment.start_host(host)
+        await wait_until(lambda host=host: host.service and host.view.is_ready)
+        await asyncio.sleep(1)
+
+
+def set_available_disk_bytes(environment, size):
+    for host in environment.get_hosts("coordinator"):
+        host.view.status.available_disk_bytes = size
+
+
+async def seal_round_without_storage(environment, **changes):
+    """No coordinator keeps a derived version, so only the checkpoints hold the updates."""
+    devices = await open_round(environment, **changes)
+    set_available_disk_bytes(environment, 0)
+    await asyncio.sleep(1)
+    await upload_updates(environment, devices)
+    await wait_until(lambda: read_snapshot(environment).jobs[JOB_ID].blocked_reason)
+    for host in environment.get_hosts("coordinator"):
+        await restart_hosts(environment, [host])
+        set_available_disk_bytes(environment, 0)
+        await asyncio.sleep(1)
+    assert read_snapshot(environment).jobs[JOB_ID].active_round.phase is Phase.SEALED
+
+
+async def assert_round_publishes(environment):
+    await wait_until(lambda: read_snapshot(environment).jobs[JOB_ID].ended_rounds)
+    round_ = read_snapshot(environment).jobs[JOB_ID].ended_rounds[0]
+    assert (round_.abandon_reason, round_.update_count) == (None, CONFIG.cohort_size)
+
+
+@pytest.mark.parametrize("is_graceful", [True, False])
+def test_round_with_empty_shards_survives_rolling_restarts(is_graceful):
+    async def check_cluster(environment):
+        devices = await open_round(environment)
+        await upload_updates(environment, devices[:1])
+        await restart_hosts(environment, 2 * list(environment.hosts.values()), is_graceful)
+        # A leader of the previous release relies on this.
+        assert all(h.owner in h.holders for h in read_snapshot(environment).shard_heads[JOB_ID])
+        await upload_updates(environment, devices[1:])
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize(("is_graceful", "replica_count"), [(True, 1), (False, 1), (False, 2)])
+def test_sealed_round_survives_rolling_restarts(is_graceful, replica_count):
+    async def check_cluster(environment):
+        await seal_round_without_storage(environment, checkpoint_replica_count=replica_count)
+        await restart_hosts(environment, 2 * environment.get_hosts("aggregator"), is_graceful)
+        set_available_disk_bytes(environment, None)
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
+def test_leaving_aggregator_waits_for_the_slow_transfer_of_an_only_copy(monkeypatch):
+    handle_peer_request = Aggregator.handle_peer_request
+
+    async def handle_slowly(service, request):
+        if isinstance(request, PutCheckpoint):
+            await asyncio.sleep(2.8 * NODE_TIMEOUT_SECONDS)
+        return await handle_peer_request(service, request)
+
+    async def check_cluster(environment):
+        await seal_round_without_storage(environment, checkpoint_replica_count=2)
+        leaving_host, restarted_host, dead_host = environment.get_hosts("aggregator")
+        monkeypatch.setattr(Aggregator, "handle_peer_request", handle_slowly)
+        dead_host.process.kill()
+        environment.blocked_links.add((leaving_host.name, restarted_host.name))
+        await restart_hosts(environment, [restarted_host])
+        environment.blocked_links.clear()
+        await restart_hosts(environment, [leaving_host], is_graceful=True)
+        set_available_disk_bytes(environment, None)
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
+def test_wait_for_storage_does_not_count_toward_the_fetch_timeout():
+    async def check_cluster(environment):
+        await seal_round_without_storage(environment)
+        await asyncio.sleep(35 * NODE_TIMEOUT_SECONDS)
+        for host in environment.get_hosts("aggregator"):
+            environment.blocked_links.add((get_leader(environment).name, host.name))
+        set_available_disk_bytes(environment, None)
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
+def test_wait_for_storage_does_not_count_toward_the_error_timeout(monkeypatch):
+    async def fail_once(*_):
+        monkeypatch.undo()
+        raise MemoryError
+
+    async def check_cluster(environment):
+        await seal_round_without_storage(environment)
+        await asyncio.sleep(35 * NODE_TIMEOUT_SECONDS)
+        monkeypatch.setattr(VersionPreparer, "prepare_version", fail_once)
+        set_available_disk_bytes(environment, None)
+        await assert_round_publishes(environment)
+        assert isinstance(environment.errors.pop(), MemoryError)
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("is_paused", [True, False])
+def test_node_that_missed_an_outage_does_not_end_the_round(is_paused):
+    async def check_cluster(environment):
+        *hosts, absent_host = environment.hosts.values()
+        if is_paused:
+            absent_host.process.pause()
+        else:
+            environment.blocked_links.add((absent_host.name, ETCD))
+        for host in hosts:
+            host.process.kill()
+        await asyncio.sleep(250)
+        for host in hosts:
+            environment.start_host(host)
+        await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
+        devices = await open_round(environment)
+        await upload_updates(environment, devices[:1])
+        absent_host.process.resume()
+        environment.blocked_links.clear()
+        await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
+
+        expected_time = hosts[0].view.clock.get_time()
+        assert absent_host.view.clock.get_time() == pytest.approx(expected_time, abs=0.2)
+        await upload_updates(environment, devices[1:])
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
