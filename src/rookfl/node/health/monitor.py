@@ -1,6 +1,7 @@
 """Keeps `Heartbeat.health` current."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 
@@ -69,7 +70,9 @@ class HealthMonitor:
     async def _sample_counters(self) -> None:
         while True:
             await asyncio.sleep(traffic.SAMPLE_SECONDS)
-            self._history.add_sample(self._read_sample())
+            # At the descriptor limit, the counters' file cannot be opened.
+            with contextlib.suppress(OSError):
+                self._history.add_sample(self._read_sample())
 
     def _record_outage(self, snapshot: Snapshot) -> None:
         """An outage is a gap in this node's stored heartbeats, or a restart without a drain."""

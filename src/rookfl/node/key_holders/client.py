@@ -53,7 +53,8 @@ T = TypeVar("T")
 
 _TIMEOUT_FACTOR = 3
 _KEEPALIVE_SECONDS = 60.0
-# An attempt with three keys survives no further failure, so the fourth key is worth a short wait.
+# An attempt with three keys survives no further failure, so the leader waits a node timeout for
+# the fourth key. It waits only this long for a holder whose last request has failed.
 _FOURTH_KEY_SECONDS = 0.25
 # A report that only three holders can open leaves no spare endorser, so the fourth may refuse it.
 _FOURTH_REGISTRATION_SECONDS = 0.1
@@ -80,6 +81,7 @@ class AttemptLostError(UnavailableError):
 class KeyHolderClient:
     def __init__(self, session: aiohttp.ClientSession, config: NodeConfig) -> None:
         self._addresses = config.key_holders
+        self._node_timeout_seconds = config.node_timeout_seconds
         self._timeout_seconds = _TIMEOUT_FACTOR * config.node_timeout_seconds
         self.connections = [
             HolderConnection(session, config.key_holders, index, self._timeout_seconds)
@@ -100,7 +102,13 @@ class KeyHolderClient:
             verify_attempt_key(attempt, reply.key)
             return reply
 
-        replies = await _call_quorum(create_key, range(HOLDER_COUNT), _FOURTH_KEY_SECONDS)
+        def get_extra_seconds(index: int) -> float:
+            is_responsive = self.connections[index].is_responsive
+            return self._node_timeout_seconds if is_responsive else _FOURTH_KEY_SECONDS
+
+        replies = await _call_quorum(create_key, range(HOLDER_COUNT), get_extra_seconds)
+        for index, connection in enumerate(self.connections):
+            connection.is_responsive = index in replies
         keys = tuple(reply.key for reply in replies.values())
         return AttemptKeys(keys, combine_policies(reply.policy for reply in replies.values()))
 
@@ -280,9 +288,11 @@ class KeyHolderClient:
 
 
 async def _call_quorum(
-    call: Callable[[int], Awaitable[T]], holder_indices: Collection[int], extra_seconds: float = 0.0
+    call: Callable[[int], Awaitable[T]],
+    holder_indices: Collection[int],
+    get_extra_seconds: Callable[[int], float] | None = None,
 ) -> dict[int, T]:
-    """Return the results by ascending index, at most `extra_seconds` after a quorum has them."""
+    """Return the results by ascending index, at most `get_extra_seconds(index)` after a quorum."""
     results: dict[int, T] = {}
     errors: list[ProtocolError] = []
 
@@ -306,8 +316,8 @@ async def _call_quorum(
                 raise error
         if len(results) < HOLDER_QUORUM:
             raise _create_quorum_error(len(holder_indices), errors)
-        if pending and extra_seconds:
-            await asyncio.wait(pending, timeout=extra_seconds)
+        if get_extra_seconds and pending and (indices := set(holder_indices) - results.keys()):
+            await asyncio.wait(pending, timeout=max(map(get_extra_seconds, indices)))
     finally:
         for task in pending:
             task.cancel()
