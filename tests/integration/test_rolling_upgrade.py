@@ -198,10 +198,10 @@ async def create_role_jobs(prefix, format_version, directory):
     commands = []
     for name, settings in ROLE_JOBS.items():
         is_private = "privacy" in settings
-        if is_private and format_version == 3:
+        if is_private and format_version >= 3:
             settings = settings | {"trained_tensors": UNCLEAR_NAMES[:2]}
             settings["frozen_tensors"] = UNCLEAR_NAMES[2:4]
-        if name == "whitened" and format_version == 3:
+        if name == "whitened" and format_version >= 3:
             # In format 3, "whitened" runs "adaptive", and format 4 ends its decay of vectors.
             settings = {"optimizer": {"kind": "adaptive", "learning_rate": 0.1, "weight_decay": 0}}
         names = UNCLEAR_NAMES if is_private else UNCLEAR_NAMES + STATISTIC_NAMES
