@@ -1,6 +1,5 @@
 """Compares the default settings with centralized training and tuned FedAdam on generated cases."""
 
-import json
 import tomllib
 from pathlib import Path
 from typing import Annotated
@@ -72,7 +71,10 @@ def run_benchmark(
         Path | None, typer.Option("--output", help="Write JSON for `generality.merge`.")
     ] = None,
 ) -> None:
-    """Print each case's criteria, then each arm's mean gap. The last line is JSON."""
+    """Print each case's criteria, then each arm's mean gap. The last line is JSON.
+
+    Exits with 1 if a case misses a criterion.
+    """
     cases = generate_cases(seed, patterns or ["*"])
     if not cases:
         raise typer.BadParameter(f"no case of seed {seed} matches {patterns}")
@@ -94,9 +96,9 @@ def run_benchmark(
         for case, result in iterate_results(executor, cases, arms, settings, round_count):
             results[case.name] = result
             print(report.format_result(case.name, result, arms), flush=True)
-    print(json.dumps(report.summarize_cases(results)))
     if output_file:
         output_file.write_bytes(msgspec.json.encode(results))
+    report.print_summary(results)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,5 @@
 """Prints one report from the `--output` files of a benchmark that ran in shards."""
 
-import json
 from pathlib import Path
 
 import msgspec
@@ -10,7 +9,10 @@ from benchmarks.generality import report
 
 
 def merge_results(files: list[Path]) -> None:
-    """Print each case's criteria, then each arm's mean gap. The last line is JSON."""
+    """Print each case's criteria, then each arm's mean gap. The last line is JSON.
+
+    Exits with 1 if a case misses a criterion.
+    """
     results = {}
     for file in files:
         results |= msgspec.json.decode(file.read_bytes(), type=dict[str, report.CaseResult])
@@ -19,7 +21,7 @@ def merge_results(files: list[Path]) -> None:
     print(report.format_header(arms))
     for name, result in results.items():
         print(report.format_result(name, result, arms))
-    print(json.dumps(report.summarize_cases(results)))
+    report.print_summary(results)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,8 @@
 """The criteria: what a case's runs say, in percentage points."""
 
+import json
+import sys
+
 import numpy as np
 from msgspec import Struct
 
@@ -33,8 +36,8 @@ class CaseResult(Struct):
         return arm in self.runs and self.get_pooled_gap(arm) > LIMITS["pooled_gap"]
 
     @property
-    def is_excluded(self):
-        """Whether the oracle shows that no weights from observations would pass the case."""
+    def is_missed_by_oracle(self):
+        """The oracle has the same optimizer, so its miss shows only that weights are no cure."""
         return self.misses_pooled_baseline() and self.misses_pooled_baseline(ORACLE_ARM)
 
 
@@ -58,18 +61,25 @@ def has_failed(figures):
 
 
 def summarize_cases(results):
-    """`results` is by case name. The maxima and the failures leave out the excluded cases."""
-    counted = {name: result for name, result in results.items() if not result.is_excluded}
-    figures_by_case = {name: measure_case(result) for name, result in counted.items()}
+    """`results` is by case name."""
+    figures_by_case = {name: measure_case(result) for name, result in results.items()}
     summary = {"case_count": len(results)}
     for name in LIMITS:
         values = [figures[name] for figures in figures_by_case.values()]
         summary[f"max_{name}"] = max((round(v, 2) for v in values if v is not None), default=None)
     return summary | {
         "failed_cases": [name for name, figures in figures_by_case.items() if has_failed(figures)],
-        "pooled_gap_failed_cases": [n for n, r in counted.items() if r.misses_pooled_baseline()],
-        "oracle_failed_cases": [name for name in results if name not in counted],
+        "pooled_gap_failed_cases": [n for n, r in results.items() if r.misses_pooled_baseline()],
+        "oracle_failed_cases": [n for n, r in results.items() if r.is_missed_by_oracle],
     }
+
+
+def print_summary(results):
+    """Exits with 1 if a case misses a criterion."""
+    summary = summarize_cases(results)
+    print(json.dumps(summary))
+    if summary["failed_cases"]:
+        sys.exit(1)
 
 
 def format_header(arms):
@@ -79,7 +89,7 @@ def format_header(arms):
 
 def format_result(name, result, arms):
     figures, runs = measure_case(result), result.runs
-    verdict = "oracle" if result.is_excluded else "FAIL" if has_failed(figures) else "pass"
+    verdict = "FAIL" if has_failed(figures) else "pass"
     gaps = [result.baseline - runs[arm].accuracy if arm in runs else None for arm in arms]
     cells = result.baseline, result.pooled_baseline, *figures.values(), verdict
     return _format_row(name, (*cells, runs["default"].seconds_per_round, *gaps))

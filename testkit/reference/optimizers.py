@@ -136,22 +136,36 @@ class _AdaptiveReference:
         norm = min(norm, mean_norm * count**0.5)
         coherence = mean_norm / max(norm, mean_norm)
         count = max(count, (count - 1) / (1 - coherence**2 + 1e-6))
+        has_bounds, amplification = self._format_version >= 5, 10 * min(count, 1e12) ** 0.5
+        self.state["is_untrained"] = self._is_untrained(tensors)
+        is_bounded = has_bounds and not self.state["is_untrained"]
+        device_decays = {
+            name: has_bounds * delta * _find_device_decay(delta, tensors[name])
+            for name, delta in deltas.items()
+        }
+        deltas = {name: delta - device_decays[name] for name, delta in deltas.items()}
         agreement, gains = self._measure_agreement(deltas)
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
-        total_slope, decays = 1e-100, {}
+        total_slope, decays, scales = 1e-100, {}, {}
         for name, delta in deltas.items():
             share = len(delta) / max(len(delta), row_count)
             scale = 0.38 * share**0.5
             if delta.shape[1] > 1:
                 scale = 0.85 * max(_compute_rms(tensors[name]), 0.12) ** 0.5 * share**0.375
             width_factor = min(1, 32 / delta.shape[1]) ** 0.5
-            scale = gains[name] * max(scale * width_factor, _compute_rms(delta))
+            scale = max(scale * width_factor, _compute_rms(delta))
+            max_rms = amplification * _compute_rms(delta) if is_bounded else math.inf
+            scale = min(scale, 3 * _compute_rms(tensors[name]) + max_rms)
             powers = np.sum(delta**2, axis=1)
             if self._format_version >= 4 and powers.any():
                 row_factor = np.clip(128 * np.sum((powers / powers.sum()) ** 2), 0.09, 1) ** 0.5
                 scale, width_factor = scale * row_factor, width_factor * row_factor
             whitened, activities = self._whiten(name, delta, 0.003 * norm / mean.size**0.5)
             steps[name][:] = scale * self._add_momentum(name, whitened, count)
+            previous_rms = self._previous.get("rate", [0])[0] * _compute_rms(steps[name])
+            gains[name] = min(gains[name], max(1, max_rms / (previous_rms + 1e-100)))
+            steps[name] *= gains[name]
+            scale = scales[name] = gains[name] * scale
             decays[name] = min(1, gains[name] ** 2) * width_factor * activities * tensors[name]
             decays[name] *= delta.shape[1] > 1 or self._format_version < 4
             slope = max(0, np.sum(delta * whitened))
@@ -161,19 +175,39 @@ class _AdaptiveReference:
 
         safe_rate = min(0.025 * norm**2 / total_slope, 0.015)
         max_rate = 1000 * norm / (np.linalg.norm(step) + 1e-100)
-        rate = self._advance_rate(agreement, count, safe_rate, max_rate)
+        max_norm = amplification * np.linalg.norm(mean) if is_bounded else math.inf
+        bounded_rate = max_norm / (np.linalg.norm(step) + 1e-100)
+        rate = self._advance_rate(agreement, count, safe_rate, max_rate, bounded_rate)
         decay = min(1, config.weight_decay * rate**2)
         weight = max(6 / (5 + self._step_number), 0.08)
         late_fraction = 0.85 if self._format_version >= 4 else 0.65
         fraction = np.interp(self._step_number, [30, 50], [0.65, late_fraction])
         for name, matrix in steps.items():
-            change = rate * matrix - decay * decays[name]
+            limits = math.inf
+            if is_bounded:
+                squares, amplified = tensors[name] ** 2, amplification * np.abs(deltas[name])
+                sizes = np.minimum.outer(squares.mean(axis=1), squares.mean(axis=0)) ** 0.5
+                limits = np.minimum(amplified, rate * gains[name] * (3 * sizes + amplified))
+                decays[name] *= np.minimum(1, limits / (rate * scales[name] + 1e-100)) ** 2
+            elif has_bounds:
+                decays[name] *= np.minimum(
+                    1, np.abs(deltas[name]) / _compute_decay_floors(deltas[name])
+                )
+            change = np.clip(rate * matrix - decay * decays[name], -limits, limits)
             distance = self._previous.get((name, "lag"), 0) + change
             self._store((name, "lag"), (1 - weight) * distance)
-            matrix[:] = (1 - fraction) * change + fraction * weight * distance
+            matrix[:] = (1 - fraction) * change + fraction * weight * distance + device_decays[name]
         return step
 
-    def _advance_rate(self, agreement, count, safe_rate, max_rate):
+    def _is_untrained(self, tensors):
+        accuracy = self._metrics.get("accuracy", 0)
+        if self._step_number > 1 or not 0 < accuracy < 0.02:
+            return self._previous.get("is_untrained", False)
+        bits = math.floor(math.log2(accuracy)) + 0.5 + 1.4427 * self._metrics.get("loss", 0)
+        is_trained = self._format_version >= 5 and any(map(_is_trained, tensors.values()))
+        return abs(bits) < 3 and not is_trained
+
+    def _advance_rate(self, agreement, count, safe_rate, max_rate, bounded_rate):
         config, accuracy = self._config, self._metrics.get("accuracy", math.nan)
         previous, age, _, first_accuracy = self._previous.get("rate", (0, 0, 0, accuracy))
         has_gained, has_risen = self._compare_loss(previous, count)
@@ -192,12 +226,13 @@ class _AdaptiveReference:
         fraction = max(1 - progress, config.tail_rate_fraction / max(1, progress) ** 0.5)
         scheduled = config.learning_rate * fraction / (1 + 250 / count) ** 0.5
         if self._step_number == 1 and 0 < accuracy < 0.02:
-            bits = math.floor(math.log2(accuracy)) + 0.5 + 1.4427 * self._metrics.get("loss", 0)
-            rate = (0.4 if self._format_version >= 4 and abs(bits) < 3 else 0.03) * scheduled
-        rate = min(max(rate, min(safe_rate, 0.15 * scheduled)), scheduled, max_rate)
+            is_fast = self._format_version >= 4 and self.state["is_untrained"]
+            rate = (0.4 if is_fast else 0.03) * scheduled
+        limit = min(scheduled, bounded_rate)
+        rate = min(max(rate, min(safe_rate, 0.15 * scheduled)), limit, max_rate)
         speed = rate / (scheduled + 1e-100) * (1 + 2.5 * np.clip(-agreement, 0, 1))
         age += max(0.3, speed)
-        self._store("rate", [rate, age, rate == scheduled, first_accuracy])
+        self._store("rate", [rate, age, rate == limit, first_accuracy])
         return rate
 
     def _compare_loss(self, rate, count):
@@ -281,6 +316,31 @@ class _AdaptiveReference:
 
     def _store(self, key, values):
         self.state[key] = np.asarray(values, np.float32).astype(np.float64)
+
+
+def _compute_decay_floors(delta):
+    return 0.01 * np.mean(delta**2, axis=1, keepdims=True) ** 0.5 + 1e-100
+
+
+def _find_device_decay(delta, tensor):
+    """Return where `delta` only shrinks `tensor`: by rows and columns, or by a common factor."""
+    with np.errstate(divide="ignore", invalid="ignore"):
+        if min(delta.shape) < 8:
+            factors = -delta / tensor
+            ordered = np.sort(factors[(factors > 0) & (factors < 0.05)])
+            stops = np.searchsorted(ordered, 1.1 * ordered)
+            common = max((ordered[i:stop] for i, stop in enumerate(stops)), key=len, default=())
+            if len(common) < 8 + 0.2 * len(ordered):
+                return False
+            return np.abs(np.log(factors / common[len(common) // 2])) < math.log(1.1)
+        max_factor = min(0.05, 2 * np.linalg.norm(delta) / np.linalg.norm(tensor))
+        is_decayed = np.zeros(delta.shape, bool)
+        for axis, length in enumerate(delta.shape):
+            sum_lines = functools.partial(np.sum, axis=axis, keepdims=True)
+            factors = -sum_lines(delta * tensor) / sum_lines(tensor**2)
+            noise = sum_lines((delta + factors * tensor) ** 2) / sum_lines(delta**2)
+            is_decayed |= (factors > 0) & (factors < max_factor) & (noise < min(0.2, length / 160))
+        return is_decayed
 
 
 def _list_blocks(column_count):

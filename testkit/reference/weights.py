@@ -4,6 +4,7 @@ An update's weight is its capped example count times the `correction_weight` of
 `plan.strata[stratum].classes[device_class]`. `GroupStatistics` holds a decayed observed and
 expected total per level, such as `upload=3`. A level's factor is their ratio, after adding 5 to
 both for `missing` and 50 otherwise. The level with an empty name has the overall odds.
+From format 5 on, `missing` also has pairs of levels, such as `&=locale=de/upload=3`.
 """
 
 import math
@@ -61,7 +62,9 @@ def _compute_relative_weight(groups: GroupStatistics, stratum: str, device_class
         f"stratum={stratum}" + ("" if device_class else "/old"),
     ]
     missing_count, completed_count = groups.missing.get("", (0, 1))
-    odds = _multiply_factors(groups.missing, [f"text={text}", *levels], _PRIOR_MISSING_COUNT)
+    singles = [f"text={text}", *levels]
+    pairs = [f"&={declared}/{measured}" for declared in singles[4:-1] for measured in singles[:4]]
+    odds = _multiply_factors(groups.missing, singles + pairs, _PRIOR_MISSING_COUNT)
     text_ratio = _multiply_factors(groups.text, levels, _PRIOR_DEVICE_COUNT)
     step_ratio = _multiply_factors(groups.steps, levels, _PRIOR_DEVICE_COUNT)
     return (

@@ -17,13 +17,13 @@ SHAPES = st.sampled_from(
 )
 
 
-@settings(derandomize=True, deadline=None, max_examples=40)
+@settings(derandomize=True, deadline=None, max_examples=60)
 @given(
     st.lists(SHAPES, max_size=4),
     st.integers(0, 2**32),
     st.sampled_from([1e-7, 1e-2, 30]),
     st.sampled_from([None, 0.001, 0.5]),
-    st.sampled_from([3, 4]),
+    st.sampled_from([3, 4, 5]),
 )
 def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accuracy, format_version):
     generator, config = np.random.default_rng(seed), AdaptiveConfig(decay_rounds=3)

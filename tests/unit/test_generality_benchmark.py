@@ -2,14 +2,18 @@ import msgspec
 import numpy as np
 import pytest
 import torch
+import typer
 from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 from torch.nn import functional
+from typer.testing import CliRunner
 
+from benchmarks.generality import __main__ as benchmark
 from benchmarks.generality import architectures, report
 from benchmarks.generality.cases import generate_cases, omit_link_classes
 from benchmarks.generality.centralized import create_initial_model
 from benchmarks.generality.dataset import HeldOutSet, get_dataset
+from benchmarks.generality.merge import merge_results
 from benchmarks.generality.runs import Run
 from benchmarks.generality.task import CaseTask, count_steps, iterate_batches, train_models
 from benchmarks.generality.variants import FaultyTask, OracleTask
@@ -137,15 +141,30 @@ def test_gap_is_of_the_worst_of_the_last_10_versions_and_the_deficit_of_their_me
     }
 
 
-def test_case_that_the_oracle_fails_too_is_listed_and_not_counted():
+def test_case_that_the_oracle_fails_too_is_listed_and_counted():
     def create_result(*accuracies):
         runs = [Run([accuracy] * 5, 1, 40) for accuracy in accuracies]
         arms = "default", report.ORACLE_ARM
         return report.CaseResult(50, 50, False, dict(zip(arms, runs, strict=True)))
 
     summary = report.summarize_cases({"a": create_result(46, 49), "b": create_result(40, 46)})
-    assert summary["max_pooled_gap"] == 4
-    assert (summary["pooled_gap_failed_cases"], summary["oracle_failed_cases"]) == (["a"], ["b"])
+    assert summary["max_pooled_gap"] == 10
+    assert summary["pooled_gap_failed_cases"] == summary["failed_cases"] == ["a", "b"]
+    assert summary["oracle_failed_cases"] == ["b"]
+
+
+@pytest.mark.parametrize(("accuracy", "exit_code"), [(48, 0), (46, 1)])
+def test_exit_code_is_1_if_a_case_misses(tmp_path, monkeypatch, accuracy, exit_code):
+    result = report.CaseResult(50.0, 50.0, False, {"default": Run([float(accuracy)] * 5, 1.0, 40)})
+    monkeypatch.setattr(benchmark, "iterate_results", lambda *_: [(CASE, result)])
+    path = str(tmp_path / "results.json")
+    for command, arguments in (
+        (benchmark.run_benchmark, ["--output", path]),
+        (merge_results, [path]),
+    ):
+        app = typer.Typer()
+        app.command()(command)
+        assert CliRunner().invoke(app, arguments, catch_exceptions=False).exit_code == exit_code
 
 
 def test_every_second_case_omits_the_link_class_whichever_are_selected():

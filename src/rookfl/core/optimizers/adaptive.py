@@ -3,7 +3,7 @@
 Each tensor's mean delta is viewed as a tall matrix, whose rows are normalized and whose columns and
 rows are decorrelated in blocks. A row far below a typical update's RMS is not normalized, so a
 device's effect on it stays proportional to its weight. A version mixes the latest iterate with a
-moving average of the iterates.
+moving average of the iterates. `step_bounds` protects what the model has already learned.
 """
 
 import math
@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from rookfl.core.formats import FormatRules
 from rookfl.core.optimizer_interface import StepInput, Vector
-from rookfl.core.optimizers import preconditioner, rate_control, whitening
+from rookfl.core.optimizers import preconditioner, rate_control, step_bounds, whitening
 from rookfl.core.optimizers.preconditioner import (
     TINY,
     compute_correlations,
@@ -57,6 +57,9 @@ _FIRST_LATE_STEP, _LAST_LATE_STEP = 30, 50
 _AVERAGE_ORDER = 6
 _MIN_AVERAGE_WEIGHT = 0.08
 
+# Keeps the step bounds finite if the update count is infinite.
+_MAX_UPDATE_COUNT = 1e12
+
 
 @dataclass(frozen=True)
 class AdaptiveOptimizer:
@@ -78,6 +81,7 @@ class _Direction:
     decay_factors: Matrix
     # The inner product of the mean delta with its whitened form.
     slope: float
+    gain: float
 
 
 class _StepComputation:
@@ -90,12 +94,25 @@ class _StepComputation:
         self._row_count = sum(len(delta) for delta in self._deltas.values() if delta.shape[1] > 1)
         self._update_count, self._update_norm = _describe_updates(inputs)
         self.next_state: Tensors = {}
+        self._is_untrained = self._detect_untrained_start()
+        self._is_bounded = rules.bounds_adaptive_steps and not self._is_untrained
+        self._max_amplification = step_bounds.compute_max_amplification(
+            min(self._update_count, _MAX_UPDATE_COUNT)
+        )
+        # The parts of the mean delta that are applied as they are.
+        self._device_decays: dict[str, Matrix] = {}
+        if rules.bounds_adaptive_steps:
+            self.next_state["is_untrained"] = np.array([self._is_untrained], np.float32)
+            self._separate_device_decays()
 
     def compute_step(self) -> Vector:
         inputs = self._inputs
         rate_state = RateState(*map(float, inputs.state.get("rate", ())))
         agreement, gains = self._measure_agreement(rate_state)
-        directions = {name: self._compute_direction(name, gain) for name, gain in gains.items()}
+        directions = {
+            name: self._compute_direction(name, gain, rate_state.rate)
+            for name, gain in gains.items()
+        }
         norms = [item.scale * _compute_norm(item.values) for item in directions.values()]
         measurements = Measurements(
             agreement,
@@ -103,6 +120,8 @@ class _StepComputation:
             self._update_norm,
             slope=math.fsum(item.scale * item.slope for item in directions.values()),
             step_norm=_compute_norm(np.array(norms)),
+            max_step_norm=self._compute_max_norm(inputs.mean_delta),
+            is_untrained=self._is_untrained,
         )
         rate_state = rate_control.advance_rate(
             self._config, self._rules, rate_state, inputs, measurements
@@ -112,7 +131,34 @@ class _StepComputation:
         step = np.empty_like(inputs.mean_delta)
         for name, matrix in self._split_matrices(step).items():
             matrix[...] = self._compute_tensor_step(name, directions[name], rate_state.rate)
+            if name in self._device_decays:
+                matrix += self._device_decays[name]
         return step
+
+    def _detect_untrained_start(self) -> bool:
+        if self._inputs.step_number > 1:
+            return bool(self._inputs.get_moment("is_untrained").any())
+        if not rate_control.is_chance_level(self._inputs.metrics):
+            return False
+        # A pretrained model with a new output layer is at chance level too.
+        return not self._rules.bounds_adaptive_steps or not any(
+            whitening.has_correlated_columns(self._copy_parameters(name)) for name in self._deltas
+        )
+
+    def _separate_device_decays(self) -> None:
+        """Weight decay is all that changes an unused row, and normalized it would erase the row."""
+        for name, delta in self._deltas.items():
+            is_decayed = step_bounds.find_decayed_values(delta, self._copy_parameters(name))
+            if is_decayed.any():
+                self._device_decays[name] = np.where(is_decayed, delta, 0.0)
+                self._deltas[name] = delta - self._device_decays[name]
+
+    def _compute_max_norm(self, delta: NDArray[Any]) -> float:
+        return self._max_amplification * _compute_norm(delta) if self._is_bounded else math.inf
+
+    def _copy_parameters(self, name: str) -> Matrix:
+        tensor = self._inputs.model[name]
+        return np.array(whitening.view_as_tall_matrix(tensor, tensor.shape), float, order="C")
 
     def _measure_agreement(self, rate_state: RateState) -> tuple[float, dict[str, float]]:
         """Return the agreement of the previous step, and each tensor's next gain."""
@@ -129,7 +175,7 @@ class _StepComputation:
             for name, gain in gains.items()
         }
 
-    def _compute_direction(self, name: str, gain: float) -> _Direction:
+    def _compute_direction(self, name: str, gain: float, previous_rate: float) -> _Direction:
         delta, beta = self._deltas[name], self._config.beta1
         powers = compute_row_powers(delta)
         values, activities = self._whiten_delta(name, powers)
@@ -144,14 +190,22 @@ class _StepComputation:
         momentum_slope = compute_inner_product(delta, self.next_state[f"first/{name}"])
         momentum_slope = max(momentum_slope, _MIN_SLOPE_FRACTION * slope)
         row_factor = _compute_row_factor(powers) if self._rules.scales_by_row_count else 1.0
-        scale = gain * _compute_scale(self._inputs.model[name], delta, self._row_count) * row_factor
+        tensor = self._inputs.model[name]
+        scale = _compute_scale(tensor, delta, self._row_count)
+        if self._is_bounded:
+            sizes = _compute_rms(delta), _compute_rms(tensor)
+            scale = min(scale, step_bounds.compute_max_scale(*sizes, self._max_amplification))
+        # A gain that grew while the bounds held the step would overshoot once they no longer do.
+        step_norm = previous_rate * scale * row_factor * _compute_norm(values)
+        gain = min(gain, max(1.0, self._compute_max_norm(delta) / (step_norm + TINY)))
+        scale = gain * scale * row_factor
         self.next_state[f"gain/{name}"] = np.array([gain, scale, momentum_slope], np.float32)
         # Small steps could not restore what the full weight decay removes.
         decay = min(1.0, gain * gain) * _compute_width_factor(delta) * row_factor
         # A normalization's gain must stay near 1 (journal/fewer-rounds.md).
         if delta.shape[1] == 1 and not self._rules.decays_vectors:
             decay = 0.0
-        return _Direction(values, scale, activities * decay, slope)
+        return _Direction(values, scale, activities * decay, slope, gain)
 
     def _whiten_delta(self, name: str, powers: Matrix) -> tuple[Matrix, Matrix]:
         """Return the whitened delta, and per row how far it is above the epsilons, from 0 to 1."""
@@ -199,12 +253,21 @@ class _StepComputation:
 
     def _compute_tensor_step(self, name: str, direction: _Direction, rate: float) -> Matrix:
         """Overwrites `direction.values`."""
-        step, tensor = direction.values, self._inputs.model[name]
+        step, delta, size = direction.values, self._deltas[name], rate * direction.scale
         # Noise adds to the squared norm in proportion to the squared rate.
         decay = self._config.weight_decay * rate * rate
         decays = min(decay, 1.0) * direction.decay_factors
-        parameters = np.array(whitening.view_as_tall_matrix(tensor, tensor.shape), order="C")
-        whitening.combine_rows(step, rate * direction.scale, parameters, -decays)
+        parameters = self._copy_parameters(name)
+        if self._is_bounded:
+            limits = step_bounds.compute_step_limits(
+                delta, parameters, self._max_amplification, rate * direction.gain
+            )
+            parameters *= step_bounds.compute_decay_factors(limits, size)
+        elif self._rules.bounds_adaptive_steps:
+            parameters *= step_bounds.compute_activities(delta)
+        whitening.combine_rows(step, size, parameters, -decays)
+        if self._is_bounded:
+            np.clip(step, -limits, limits, out=step)
         weight = _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + self._inputs.step_number)
         progress = (self._inputs.step_number - _FIRST_LATE_STEP) / (
             _LAST_LATE_STEP - _FIRST_LATE_STEP

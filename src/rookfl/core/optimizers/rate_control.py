@@ -7,6 +7,7 @@ overshot so far that it gained nothing.
 """
 
 import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -71,7 +72,7 @@ class RateState(NamedTuple):
     rate: float = 0.0
     # The position in the schedule, in rounds.
     age: float = 0.0
-    # 1 if the schedule limited `rate`, and 0 if not.
+    # 1 if the schedule or the step bounds limited `rate`, and 0 if not.
     is_limited: float = 0.0
     # What devices reported in the first rounds.
     reference_loss: float = -math.inf
@@ -88,6 +89,10 @@ class Measurements(NamedTuple):
     # The slope of this round's whitened delta, and the norm of the step, at rate 1.
     slope: float
     step_norm: float
+    # The norm of the values' largest steps.
+    max_step_norm: float = math.inf
+    # Whether the job has started from a model that had learned nothing.
+    is_untrained: bool = False
 
 
 def advance_rate(
@@ -114,15 +119,16 @@ def advance_rate(
     scheduled_rate = _compute_scheduled_rate(config, state.age, count)
     safe_rate = min(_compute_safe_rate(measured), _MAX_SAFE_FRACTION * scheduled_rate)
     if inputs.step_number == 1 and 0 < accuracy < _LOW_ACCURACY:
-        is_untrained = rules.starts_fast and _is_chance_level(accuracy, loss)
+        is_untrained = rules.starts_fast and measured.is_untrained
         rate = scheduled_rate * (_CHANCE_LEVEL_FRACTION if is_untrained else _LOW_ACCURACY_FRACTION)
-    rate = min(max(rate, safe_rate), scheduled_rate)
+    max_rate = min(scheduled_rate, measured.max_step_norm / (measured.step_norm + TINY))
+    rate = min(max(rate, safe_rate), max_rate)
     # If every device's update is negligible, so is the step.
     rate = min(rate, _MAX_STEP_NORM_RATIO * measured.update_norm / (measured.step_norm + TINY))
     # The schedule advances slowly while the rate is below it, and fast while steps overshoot.
     speed = 1 + _AGE_PER_OVERSHOOT * _clamp(-measured.agreement, 0, 1)
     age = state.age + max(_MIN_AGE_INCREMENT, speed * rate / (scheduled_rate + TINY))
-    return state._replace(rate=rate, age=age, is_limited=float(rate == scheduled_rate))
+    return state._replace(rate=rate, age=age, is_limited=float(rate == max_rate))
 
 
 def adapt_gain(gain: float, agreement: float, model_agreement: float, state: RateState) -> float:
@@ -141,8 +147,11 @@ def compute_column_gain_rate(step_number: int, update_count: float) -> float:
     return _COLUMN_GAIN_RATE * warmup * warmup / (1 + _NOISY_UPDATE_COUNT / update_count)
 
 
-def _is_chance_level(accuracy: float, loss: float) -> bool:
+def is_chance_level(metrics: Mapping[str, float]) -> bool:
     """A guess among n classes has an accuracy of 1 / n and a cross-entropy of ln(n)."""
+    loss, accuracy = metrics.get("loss", 0.0), metrics.get("accuracy", 0.0)
+    if not 0 < accuracy < _LOW_ACCURACY:
+        return False
     # `frexp` rounds the logarithm up, and unlike `log2` it is exact on every machine.
     return abs(math.frexp(accuracy)[1] - 0.5 + _BITS_PER_NAT * loss) < _MAX_CHANCE_LEVEL_BITS
 

@@ -52,6 +52,10 @@ _MAX_LEVEL_STEP = 0.125
 # A smaller stratum has no quantile of its own, so that a few devices cannot set the budget.
 _MIN_STRATUM_SIZE = 30
 _MIN_STRATUM_SHARE = 0.01
+# At full work a round waits for all but these slowest devices, however far behind the others the
+# rest are. So a slow group is counted, and a few stragglers or false reports set no time.
+_STRAGGLER_COUNT = 8
+_STRAGGLER_SHARE = 0.005
 # Below this share of a round's devices, those without a plan do not delay the close.
 MIN_UNPLANNED_SHARE = 0.0025
 # The largest of n arrivals is exceeded by one in n + 1, so it gets a margin of this over n.
@@ -71,6 +75,18 @@ _OVERRUN_MARGIN = 1.05
 _MAX_ROW_FRACTION_RATIO = 8
 
 
+class _MinimalUpdate(NamedTuple):
+    """The times that a device's report predicts for `MIN_EXAMPLE_COUNT` examples."""
+
+    # Of the download and the training.
+    fixed_seconds: float
+    # Of the whole delta.
+    upload_seconds: float
+
+    def estimate_seconds(self, row_fraction: float) -> float:
+        return self.fixed_seconds + row_fraction * self.upload_seconds
+
+
 def choose_budget(
     config: JobConfig,
     members: Sequence[Member],
@@ -86,8 +102,10 @@ def choose_budget(
     if config.goal_count is not None or config.close_tail_fraction == 0:
         return RoundBudget()
     recent = _select_recent_rounds(config, history)
-    unplanned_seconds = _estimate_unplanned_seconds(recent)
-    reported_seconds = _fit_reports(config, members, work_level, download_size, upload_size)
+    unplanned_seconds = _estimate_unplanned_seconds(recent, work_level)
+    reported_seconds, updates = _fit_reports(
+        config, members, work_level, download_size, upload_size
+    )
     # A budget would let one device's data change the updates of others, which no noise covers.
     if reported_seconds is None or config.privacy:
         return RoundBudget(unplanned_close_seconds=unplanned_seconds)
@@ -98,8 +116,9 @@ def choose_budget(
         base_seconds = max(base_seconds, unplanned_seconds)
     base_seconds = min(base_seconds, config.deadline_seconds)
     overrun = min(_estimate_overrun(recent, work_level), config.deadline_seconds / base_seconds)
+    seconds = round(base_seconds * overrun**_OVERRUN_EXPONENT, 3)
     return RoundBudget(
-        seconds=round(base_seconds * overrun**_OVERRUN_EXPONENT, 3),
+        seconds=seconds,
         reported_seconds=round(reported_seconds, 3),
         base_seconds=round(base_seconds, 3),
         planned_close_seconds=round(base_seconds * overrun, 3),
@@ -107,7 +126,7 @@ def choose_budget(
         download_size=download_size,
         upload_size=upload_size,
         work_level=work_level,
-        row_fractions=choose_row_fractions(config, work_level),
+        row_fractions=_fit_row_fractions(config, work_level, updates, seconds),
     )
 
 
@@ -127,14 +146,47 @@ def get_coverage_reduction(work_level: float) -> float:
     return _MAX_COVERAGE_REDUCTION * (1 - work_level)
 
 
+def _fit_row_fractions(
+    config: JobConfig, work_level: float, updates: Sequence[_MinimalUpdate], budget_seconds: float
+) -> RowFractions:
+    """Lower the least fraction until the uploads of all devices but the stragglers fit."""
+    minimum, maximum = choose_row_fractions(config, work_level)
+    fractions = sorted(
+        (PLANNED_FRACTION * budget_seconds - update.fixed_seconds) / update.upload_seconds
+        for update in updates
+        if update.upload_seconds
+    )
+    fitting = min(fractions[_count_stragglers(len(updates)) :], default=1.0)
+    return min(minimum, max(config.row_fraction_limit, round(fitting, 4))), maximum
+
+
+def _count_stragglers(device_count: int) -> int:
+    return max(_STRAGGLER_COUNT, int(_STRAGGLER_SHARE * device_count))
+
+
+def _cover_slow_groups(times: Iterable[float], device_count: int) -> float:
+    """Return the largest of `times` but for the stragglers."""
+    return max(sorted(times)[: -_count_stragglers(device_count)], default=0.0)
+
+
+def _interpolate_seconds(shortest: float, longest: float, work_level: float) -> float:
+    return (
+        shortest * math.pow(longest / shortest, work_level) if longest > shortest > 0 else shortest
+    )
+
+
 def _fit_reports(
     config: JobConfig,
     members: Sequence[Member],
     work_level: float,
     download_size: int,
     upload_size: int,
-) -> float | None:
-    """Return the budget that the reports alone ask for, or None if no device follows a plan."""
+) -> tuple[float | None, list[_MinimalUpdate]]:
+    """Return the budget that the reports alone ask for, and the updates that fit the deadline.
+
+    The budget is None if no device follows a plan.
+    """
+    updates: list[_MinimalUpdate] = []
     training = config.assigned_training
     min_seconds: dict[str, list[float]] = defaultdict(list)
     full_seconds: dict[str, list[float]] = defaultdict(list)
@@ -149,7 +201,10 @@ def _fit_reports(
             count = plan_full_work(report.example_count, training).example_count
             # The quantile's own margin covers a minimal update, which a device sends in any case.
             seconds = min(count, MIN_EXAMPLE_COUNT) / report.examples_per_second
-            min_seconds[member.stratum].append(download_seconds + least_seconds + seconds)
+            update = _MinimalUpdate(download_seconds + seconds, upload_seconds)
+            min_seconds[member.stratum].append(update.estimate_seconds(row_fractions[0]))
+            if min_seconds[member.stratum][-1] <= config.deadline_seconds:
+                updates.append(update)
             training_seconds = count / report.examples_per_second
             seconds = download_seconds + training_seconds
             full_seconds[member.stratum].append((seconds + upload_seconds) / PLANNED_FRACTION)
@@ -157,14 +212,19 @@ def _fit_reports(
             seconds += min(max(share_seconds, least_seconds), most_seconds)
             sampled_seconds.append(seconds / PLANNED_FRACTION)
     if not min_seconds:
-        return None
+        return None, []
     shortest = max(
         _MIN_BUDGET_SECONDS,
         _cover_strata(min_seconds.values(), *_REPORT_COVERAGES),
         _cover_times(sampled_seconds, _FULL_WORK_MAJORITY),
     )
-    longest = min(_cover_strata(full_seconds.values(), *_REPORT_COVERAGES), config.deadline_seconds)
-    return shortest * math.pow(max(1.0, longest / shortest), work_level)
+    minimal_seconds = (update.estimate_seconds(row_fractions[0]) for update in updates)
+    longest = max(
+        _cover_strata(full_seconds.values(), *_REPORT_COVERAGES),
+        _cover_slow_groups(minimal_seconds, len(updates)) / PLANNED_FRACTION,
+    )
+    longest = min(longest, config.deadline_seconds)
+    return _interpolate_seconds(shortest, longest, work_level), updates
 
 
 def _cover_strata(
@@ -212,13 +272,14 @@ def _estimate_overrun(recent: Sequence[RoundArrivals], work_level: float) -> flo
     return _OVERRUN_MARGIN * ratio if ratio > 1 else 1.0
 
 
-def _estimate_unplanned_seconds(recent: Sequence[RoundArrivals]) -> float | None:
-    limits = [
-        _cover_times(times, _UNPLANNED_ARRIVAL_COVERAGE)
-        * (1 + min(_MAX_SAMPLE_MARGIN, _SAMPLE_MARGIN / len(times)))
-        for item in recent
-        if (times := list(chain(*item.list_stratum_seconds(is_planned=False))))
-    ]
+def _estimate_unplanned_seconds(recent: Sequence[RoundArrivals], work_level: float) -> float | None:
+    limits = []
+    for item in recent:
+        if times := list(chain(*item.list_stratum_seconds(is_planned=False))):
+            margin = min(_MAX_SAMPLE_MARGIN, _SAMPLE_MARGIN / len(times))
+            shortest = _cover_times(times, _UNPLANNED_ARRIVAL_COVERAGE) * (1 + margin)
+            longest = _cover_slow_groups(times, sum(len(group.seconds) for group in item.groups))
+            limits.append(_interpolate_seconds(shortest, longest, work_level))
     return round(_select_repeated_value(limits), 3) if limits else None
 
 

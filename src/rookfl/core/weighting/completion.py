@@ -5,11 +5,12 @@ that in every level of every feature, the updates represent as many devices as w
 """
 
 from collections.abc import Hashable, Iterable, Sequence
-from itertools import zip_longest
+from itertools import product, zip_longest
 
 import numpy as np
 
 from rookfl.core.devices.selection import split_stratum
+from rookfl.core.formats import FormatRules
 from rookfl.core.weighting import main_effects
 from rookfl.core.weighting.device_classes import (
     OLD_CLIENT_CLASS,
@@ -32,6 +33,7 @@ class Rows:
         strata: Sequence[str],
         device_classes: Sequence[int],
         extra_columns: Iterable[Sequence[Hashable]] = (),
+        has_interactions: bool = False,
     ) -> None:
         download, upload, training, text = zip(
             *map(split_device_class, device_classes), strict=True
@@ -39,19 +41,36 @@ class Rows:
         locales, link_classes, *attributes = zip_longest(*map(split_stratum, strata))
         # Without speeds, an old client's stratum must explain more than another client's.
         cells = zip(strata, device_classes, strict=True)
-        # Coarse features come first, so that the fit attributes a shared effect to them.
-        self.group_features = [
+        speeds = [
             Feature("download", download),
             Feature("upload", upload),
             Feature("training", training),
+        ]
+        declared = [
             Feature("locale", locales),
             Feature("link_class", link_classes),
             *(Feature(f"attribute{index}", column) for index, column in enumerate(attributes)),
+        ]
+        # Coarse features come first, so that the fit attributes a shared effect to them.
+        self.group_features = [
+            *speeds,
+            *declared,
             *(Feature(f"extra{index}", column) for index, column in enumerate(extra_columns)),
             Feature("stratum", (name + "/old" * (c == OLD_CLIENT_CLASS) for name, c in cells)),
         ]
         self.features = [Feature("text", text), *self.group_features]
+        if has_interactions:
+            # The link class stands for the link's speeds, so it is not paired with them.
+            (locale, link_class, *others), measured = declared, [*speeds, self.features[0]]
+            pairs = [*product([locale, *others], measured), *product([link_class], measured[2:])]
+            self.features += [main_effects.create_interaction(*pair) for pair in pairs]
         self.is_unreported = np.array(device_classes) == UNREPORTED_CLASS
+
+
+def create_cell_rows(rules: FormatRules, cells: Sequence[tuple[str, int]]) -> Rows:
+    """Each of `cells` is a stratum and a device class."""
+    strata, device_classes = zip(*cells, strict=True)
+    return Rows(strata, device_classes, has_interactions=rules.fits_completion_interactions)
 
 
 def update_missing_odds(

@@ -30,8 +30,7 @@ _MIN_QUORUM = 1000
 # The octiles of the standard normal distribution.
 _STANDARD_BOUNDS = (-1.15, -0.67, -0.32, 0.0, 0.32, 0.67, 1.15)
 _CLASS_COUNT = len(_STANDARD_BOUNDS) + 1
-# A class's factor is within this factor of 1, which is half of `_FACTOR_UNIT`.
-_MAX_RATIO = 2
+# The stored factor of a class whose ratio is `max_direction_ratio`.
 _FACTOR_UNIT = 256
 _MAX_DIRECTION_VALUE = 127
 # This fraction of the sketches' mean square is added to each index's, so that noise is not raised.
@@ -48,7 +47,8 @@ def plan_directions(
     ratios = main_effects.predict_ratios(
         directions.statistics, _create_features(rows), measured_weights.PRIOR_DEVICE_COUNT
     )
-    ratios = np.clip(ratios, 1 / _MAX_RATIO, _MAX_RATIO) / _MAX_RATIO
+    max_ratio = config.rules.max_direction_ratio
+    ratios = np.clip(ratios, 1 / max_ratio, max_ratio) / max_ratio
     table = np.rint(_FACTOR_UNIT * ratios).astype(np.int64).reshape(-1, _CLASS_COUNT).tolist()
     factors = dict(zip(names, map(tuple, table), strict=True))
     # The limit must hold even if every update has its stratum's lowest factor.
@@ -97,7 +97,7 @@ def advance_directions(
         _add_decayed(earlier.products, sums.products),
         _add_decayed(earlier.squares, sums.squares),
         _compute_bounds(sums, len(entries)),
-        _update_statistics(earlier, state, plan, entries) if earlier.bounds else {},
+        _update_statistics(config, earlier, state, plan, entries) if earlier.bounds else {},
     )
 
 
@@ -145,12 +145,16 @@ def _compute_bounds(sums: SketchSums, update_count: int) -> tuple[int, ...]:
 
 
 def _update_statistics(
-    earlier: DirectionState, state: LearningState, plan: RoundPlan, entries: Sequence[UpdateEntry]
+    config: JobConfig,
+    earlier: DirectionState,
+    state: LearningState,
+    plan: RoundPlan,
+    entries: Sequence[UpdateEntry],
 ) -> dict[str, tuple[float, float]]:
     """Fit factors that give each class its share of the text, and leave each stratum's share."""
     assert state.groups
     cells = sorted(plan.cell_counts)
-    rows = completion.Rows(*zip(*cells, strict=True))
+    rows = completion.create_cell_rows(config.rules, cells)
     counts = completion.predict_represented_counts(state.groups.missing, rows).tolist()
     represented = dict(zip(cells, counts, strict=True))
     text: Values = measured_weights.cap_values([1 << entry.text_class for entry in entries])

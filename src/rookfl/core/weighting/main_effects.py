@@ -20,6 +20,7 @@ _ITERATION_COUNT = 10
 DECAY = 0.8
 # Devices declare their locale and attributes, so the number of levels is otherwise unbounded.
 _MAX_LEVEL_COUNT = 768
+_INTERACTION_PREFIX = "&"
 
 
 class Feature:
@@ -36,6 +37,12 @@ class Feature:
     def get_statistics(self, statistics: Statistics) -> Values:
         """Return two arrays, with the observed and the expected total of each level."""
         return np.array([statistics.get(level, (0.0, 0.0)) for level in self.levels]).T
+
+
+def create_interaction(first: Feature, second: Feature) -> Feature:
+    """Return the feature whose levels are the pairs of a level of `first` and one of `second`."""
+    pairs = zip(first.indices.tolist(), second.indices.tolist(), strict=True)
+    return Feature(_INTERACTION_PREFIX, (f"{first.levels[i]}/{second.levels[j]}" for i, j in pairs))
 
 
 def update_statistics(
@@ -71,6 +78,8 @@ def update_statistics(
     for feature, sums in zip(features, current, strict=True):
         result.update(zip(feature.levels, map(tuple, sums.T.tolist()), strict=True))
     levels = sorted(result, key=lambda level: (level != _OVERALL_LEVEL, -sum(result[level]), level))
+    # An interaction only refines the other levels, so it must not evict one.
+    levels.sort(key=lambda level: level.startswith(_INTERACTION_PREFIX))
     return {level: result[level] for level in sorted(levels[:_MAX_LEVEL_COUNT])}
 
 

@@ -65,7 +65,7 @@ def advance_state(
     earlier, invited_counts = state.groups or GroupStatistics(), plan.cell_counts
     completed_counts = Counter((entry.stratum, entry.device_class) for entry in entries)
     cells = sorted(invited_counts)
-    rows = completion.Rows(*zip(*cells, strict=True))
+    rows = completion.create_cell_rows(config.rules, cells)
     invited, completed = (
         np.array([counts[cell] for cell in cells], np.float64)
         for counts in (invited_counts, completed_counts)
@@ -131,7 +131,8 @@ def remove_small_levels(
 def _compute_weights(
     config: JobConfig, state: LearningState, cells: list[Cell], counts: Values
 ) -> Values:
-    groups, rows = state.groups or GroupStatistics(), completion.Rows(*zip(*cells, strict=True))
+    groups = state.groups or GroupStatistics()
+    rows = completion.create_cell_rows(config.rules, cells)
     text_ratios, step_ratios = (
         main_effects.predict_ratios(statistics, rows.group_features, PRIOR_DEVICE_COUNT)
         for statistics in (groups.text, groups.steps)

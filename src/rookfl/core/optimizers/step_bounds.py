@@ -1,0 +1,114 @@
+"""Keeps the default optimizer's steps in proportion to what devices changed (docs/optimizers.md).
+
+Normalization gives every row a step of one size, whatever its delta and its parameters are. These
+rules keep that from erasing what a model has already learned.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from rookfl.core.optimizers.preconditioner import TINY
+from rookfl.core.optimizers.whitening import Matrix, compute_row_powers
+from rookfl.system.jit import lazy_numba as numba
+
+# A value's step is at most this many times the largest change that a typical device can have made.
+_MAX_DEVICE_STEP_RATIO = 10.0
+# At rate 1, a step may also be this many times the RMS of the value's row and of its column.
+_MAX_RELATIVE_STEP = 3.0
+# Without these bounds, a value has the full weight decay from this fraction of its row's RMS delta.
+_MIN_ACTIVE_FRACTION = 0.01
+
+# Local weight decay removes less than this fraction of a parameter in one round.
+_MAX_DEVICE_DECAY = 0.05
+# The part of a decayed row's squared delta that may be quantization noise. A row of fewer values
+# is allowed proportionally less, because it is more often parallel to its gradient by chance.
+_MAX_NOISE_SHARE = 0.2
+_FULL_NOISE_VALUE_COUNT = 32
+# All rows decay alike, so a row that shrinks this much faster than its tensor changes is trained.
+_MAX_DECAY_RATIO = 2.0
+# Fewer values can be proportional to their deltas by chance.
+_MIN_DECAY_VALUE_COUNT = 8
+# In a tensor with shorter rows, this share of the shrinking values must agree within the ratio.
+_MIN_COMMON_DECAY_SHARE = 0.2
+_COMMON_DECAY_RATIO = 1.1
+
+
+def compute_max_amplification(update_count: float) -> float:
+    """The mean of uncorrelated changes is smaller than each by the root of their number."""
+    return _MAX_DEVICE_STEP_RATIO * math.sqrt(update_count)
+
+
+def find_decayed_values(delta: Matrix, parameters: Matrix) -> NDArray[np.bool_]:
+    """Return where the tall matrix `delta` is only the devices' weight decay of `parameters`."""
+    if delta.shape[1] < _MIN_DECAY_VALUE_COUNT:
+        return _find_common_decay(delta, parameters)
+    rows, columns = _find_decayed_lines(delta, parameters)
+    return rows[:, None] | columns
+
+
+def _find_common_decay(delta: Matrix, parameters: Matrix) -> NDArray[np.bool_]:
+    decays = np.divide(-delta, parameters, np.zeros(delta.shape), where=parameters != 0)
+    ordered = np.sort(decays[(decays > 0) & (decays < _MAX_DEVICE_DECAY)])
+    counts = np.searchsorted(ordered, _COMMON_DECAY_RATIO * ordered) - np.arange(len(ordered))
+    if counts.max(initial=0) < _MIN_DECAY_VALUE_COUNT + _MIN_COMMON_DECAY_SHARE * len(ordered):
+        return np.zeros(delta.shape, np.bool_)
+    median = float(ordered[counts.argmax() + counts.max() // 2])
+    return (decays > median / _COMMON_DECAY_RATIO) & (decays < median * _COMMON_DECAY_RATIO)
+
+
+def _find_decayed_lines(delta: Matrix, parameters: Matrix) -> list[NDArray[np.bool_]]:
+    """Return a flag for each row, and one for each column."""
+    products, delta_squares, squares = _sum_line_products(delta, parameters)
+    relative_change = math.sqrt(math.fsum(delta_squares) / (math.fsum(squares) + TINY))
+    max_decay = min(_MAX_DEVICE_DECAY, _MAX_DECAY_RATIO * relative_change)
+    is_small = (products < 0) & (-products < max_decay * squares)
+    value_counts = np.repeat(delta.shape[::-1], delta.shape)
+    noise_shares = _MAX_NOISE_SHARE * np.minimum(1.0, value_counts / _FULL_NOISE_VALUE_COUNT)
+    is_parallel = products * products > (1 - noise_shares) * delta_squares * squares
+    return np.split(is_small & is_parallel, [len(delta)])
+
+
+@numba.njit(nogil=True, cache=True)
+def _sum_line_products(delta: Matrix, parameters: Matrix) -> Matrix:
+    """Return the three inner products of the arguments, for each row and then each column."""
+    sums = np.zeros((3, delta.shape[0] + delta.shape[1]))
+    for row in range(delta.shape[0]):
+        for column in range(delta.shape[1]):
+            change, value = delta[row, column], parameters[row, column]
+            for index in (row, delta.shape[0] + column):
+                sums[0, index] += change * value
+                sums[1, index] += change * change
+                sums[2, index] += value * value
+    return sums
+
+
+def compute_max_scale(delta_rms: float, parameter_rms: float, max_amplification: float) -> float:
+    """Return the largest RMS of a tensor's step at rate 1, as `compute_step_limits` allows it."""
+    return _MAX_RELATIVE_STEP * parameter_rms + max_amplification * delta_rms
+
+
+def compute_step_limits(
+    delta: Matrix, parameters: Matrix, max_amplification: float, rate: float
+) -> Matrix:
+    """Return the largest step of each value. `rate` includes the tensor's gain."""
+    row_rms = np.sqrt(compute_row_powers(parameters))
+    column_rms = np.sqrt(compute_row_powers(np.ascontiguousarray(parameters.T))).T
+    amplified = max_amplification * np.abs(delta)
+    relative = _MAX_RELATIVE_STEP * np.minimum(row_rms, column_rms)
+    limits: Matrix = np.minimum(amplified, rate * (relative + amplified))
+    return limits
+
+
+def compute_activities(delta: Matrix) -> Matrix:
+    """Return each value's part of its row's weight decay, which is 0 if no device changed it."""
+    floors = _MIN_ACTIVE_FRACTION * np.sqrt(compute_row_powers(delta)) + TINY
+    activities: Matrix = np.minimum(1.0, np.abs(delta) / floors)
+    return activities
+
+
+def compute_decay_factors(limits: Matrix, step_size: float) -> Matrix:
+    """Steps that are limited to less than `step_size` could not restore what full decay removes."""
+    factors: Matrix = np.minimum(1.0, limits / (step_size + TINY))
+    return factors * factors

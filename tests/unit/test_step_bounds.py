@@ -1,0 +1,120 @@
+"""A pretrained value that devices hardly change hardly changes under the default optimizer."""
+
+import numpy as np
+import pytest
+
+from rookfl.core.config import AdaptiveConfig
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers.dispatch import create_optimizer
+from rookfl.protocol.encodings import decode_quantized, encode_quantized
+from rookfl.tensors import flatten_tensors, get_schema, split_vector
+from testkit.known_bugs import expect_bug, mark_known_bug
+from testkit.reference.optimizers import compute_reference_step
+
+DEVICE_COUNT = 20
+CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
+# A table's shape, and the axis that indexes its entries.
+LAYOUTS = [((200, 32), 0), ((48, 64), 0), ((32, 200), 1), ((400,), 0)]
+
+
+def train_rounds(model, compute_delta, round_count, metrics=None):
+    """Return each version. Uploads are int8, and each step must equal that of the reference."""
+    generator, state, moments, schema = np.random.default_rng(1), {}, {}, get_schema(model)
+    versions = []
+    for number in range(1, round_count + 1):
+        deltas = []
+        for _ in range(DEVICE_COUNT):
+            delta = {
+                name: np.float32(item) for name, item in compute_delta(model, generator).items()
+            }
+            upload = encode_quantized(delta, "int8", (), generator)
+            deltas.append(flatten_tensors(decode_quantized(upload)))
+        mean, norm = np.mean(deltas, 0, float), float(np.linalg.norm(deltas, axis=1).mean())
+        arguments = number, float(DEVICE_COUNT), norm, metrics or {}
+        inputs = StepInput(model, mean, state, *arguments)
+        step, state = create_optimizer(AdaptiveConfig()).compute_step(inputs)
+        expected, moments = compute_reference_step(
+            AdaptiveConfig(), schema, np.float64(flatten_tensors(model)), moments, mean, *arguments
+        )
+        np.testing.assert_allclose(step, expected, atol=1e-4 * np.abs(expected).max())
+        steps = split_vector(step, schema)
+        model = {name: np.float32(tensor + steps[name]) for name, tensor in model.items()}
+        versions.append(model)
+    return versions
+
+
+def fine_tune_table(shape, axis, device_decay, metrics=None):
+    """Devices train every third entry. Return the others' relative change, and the used error."""
+    table, target = np.random.default_rng(0).normal(size=(2, *shape)).astype(np.float32)
+    is_used = np.indices(shape)[axis] % 3 == 0
+
+    def compute_delta(model, generator):
+        gradient = is_used * (model["table"] - generator.normal(target))
+        return {"table": -0.005 * gradient - device_decay * model["table"]}
+
+    versions = train_rounds({"table": table}, compute_delta, 30, metrics)
+    change, error = versions[-1]["table"] - table, versions[-1]["table"] - target
+    return np.linalg.norm(change[~is_used]) / np.linalg.norm(table[~is_used]), error[is_used].std()
+
+
+@pytest.mark.parametrize("metrics", [None, CHANCE_METRICS], ids=["pretrained", "untrained"])
+@pytest.mark.parametrize(("shape", "axis"), [*LAYOUTS, ((300, 4), 0), ((6, 12, 20), 1)], ids=str)
+def test_values_that_no_device_changes_stay_equal_in_every_layout(shape, axis, metrics):
+    unused_change, used_error = fine_tune_table(shape, axis, 0.0, metrics)
+    assert unused_change == 0
+    assert used_error < 0.5
+
+
+@pytest.mark.parametrize("device_decay", [4e-6, 4e-5, 1e-3])
+@pytest.mark.parametrize(("shape", "axis"), LAYOUTS, ids=str)
+def test_weight_decay_on_devices_is_not_amplified(shape, axis, device_decay):
+    unused_change, used_error = fine_tune_table(shape, axis, device_decay)
+    assert unused_change < 30 * device_decay + 0.03
+    assert used_error < 0.6
+
+
+@mark_known_bug("decay-of-narrow-tables")
+def test_weight_decay_of_a_narrow_quantized_table_is_not_amplified():
+    unused_change, _ = fine_tune_table((300, 4), 0, 4e-5)
+    assert unused_change < 0.1
+    with expect_bug():
+        assert unused_change < 30 * 4e-5 + 0.03
+
+
+@pytest.mark.parametrize("units", [[3000] * 16, [3000, 1] * 8], ids=["all", "half"])
+def test_converged_classifier_of_unscaled_features_keeps_its_accuracy(units):
+    centers, units = np.random.default_rng(0).normal(0, 0.7, (4, 16)), np.array(units)
+
+    def compute_logits(model, generator, example_count):
+        labels = generator.integers(4, size=example_count)
+        features = units * generator.normal(centers[labels])
+        return labels, features, features @ model["weight"].T + model["bias"]
+
+    def compute_delta(model, generator):
+        labels, features, logits = compute_logits(model, generator, 32)
+        probabilities = np.exp(logits - np.logaddexp.reduce(logits, 1, keepdims=True))
+        errors = 0.4 * (np.eye(4)[labels] - probabilities) / len(labels)
+        return {"weight": errors.T @ features / units**2, "bias": errors.sum(0)}
+
+    def compute_accuracy(model):
+        labels, _, logits = compute_logits(model, np.random.default_rng(2), 5000)
+        return np.mean(logits.argmax(1) == labels)
+
+    model = {"weight": np.float32(centers / units), "bias": np.float32(-(centers**2).sum(1) / 2)}
+    accuracies = map(compute_accuracy, train_rounds(model, compute_delta, 40))
+    assert min(accuracies) > compute_accuracy(model) - 0.01
+
+
+def test_new_output_layer_does_not_expose_a_pretrained_one_to_large_steps():
+    generator = np.random.default_rng(0)
+    pretrained = generator.normal(size=(100, 4)) @ generator.normal(0, 0.1, (4, 16))
+    model = {"body": np.float32(pretrained), "head": np.zeros((100, 16), np.float32)}
+    target = generator.normal(size=(100, 16))
+
+    def compute_delta(model, generator):
+        head = 0.02 * (generator.normal(target) - model["head"])
+        return {"body": generator.normal(0, 1e-4, target.shape), "head": head}
+
+    last = train_rounds(model, compute_delta, 30, CHANCE_METRICS)[-1]
+    assert np.linalg.norm(last["body"] - pretrained) < 0.05 * np.linalg.norm(pretrained)
+    assert np.std(last["head"] - target) < 0.5
