@@ -149,3 +149,21 @@ One entry per design decision. An entry names modules and figures as they were w
 - [shared-harness](shared-harness.md): One harness for tests, benchmarks and experiments
 - [test-disk-use](test-disk-use.md): Disk space of the test suite
 - [test-threads](test-threads.md): Threads and workers of the test suite
+
+## Bugs
+
+- [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplifies the devices' weight decay where it cannot recognize it
+- [descriptor-limit-excludes-devices](bugs/descriptor-limit-excludes-devices.md): At the descriptor limit, held check-ins and spilled uploads exclude invited devices
+- [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
+- [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
+- [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
+- [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): A node that sends heartbeats keeps its shards or the leadership although it cannot do that work
+- [optimizer-damages-pretrained-model](bugs/optimizer-damages-pretrained-model.md): The default optimizer erased pretrained values that devices hardly changed
+- [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
+- [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
+- [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
+- [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
+- [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
+- [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
+- [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [upgraded-job-differs-from-request](bugs/upgraded-job-differs-from-request.md): An upgraded job no longer equals the request that created it
