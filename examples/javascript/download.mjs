@@ -76,6 +76,8 @@ export class Download {
   /** Fetches the next `size` bytes, or the last ones again. */
   fetchRange(size, deadline) {
     return this.#runWithFallback(() => {
+      // The range is unverified, so it must not overwrite `#fileBytes`.
+      if (this.#bytes === this.#fileBytes) this.#bytes = this.#bytes.slice();
       this.#offset = Math.max(0, Math.min(this.#offset, this.#source.size - size));
       const endOffset = Math.min(this.#offset + size, this.#source.size);
       const attempt = (url) => this.#appendBytes(url, endOffset);

@@ -8,6 +8,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
+import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.client.training import AssignedTraining, TrainingFunction, TrainingResult
@@ -52,7 +53,10 @@ def adapt_client(client: NumPyClient, names: Sequence[str]) -> TrainingFunction:
         if model.keys() != set(names):
             raise ValueError(f"names is {list(names)}; the job's model has {sorted(model)}")
         parameters = [model[name] for name in names]
-        loss, evaluated_count, metrics = client.evaluate(parameters, dict(settings))
+        # `evaluate` may modify its arrays, because Flower passes new ones to each call.
+        loss, evaluated_count, metrics = client.evaluate(
+            [np.copy(array) for array in parameters], dict(settings)
+        )
         # A client without `evaluate` inherits one that returns a loss of 0 on 0 examples.
         metrics = {"loss": loss, **metrics} if evaluated_count else {}
         if isinstance(settings, AssignedTraining) and settings.is_evaluation:

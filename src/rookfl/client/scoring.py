@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Sequence
+from dataclasses import replace
 
 import msgspec
 
@@ -25,11 +26,15 @@ async def compute_scores(
     results = []
     for content in model_contents:
         try:
-            results.append(await call_training_function(train, content, assignment))
+            returned = await call_training_function(train, content, assignment)
         except Exception:
             # The operator must learn of a model that does not load, and training must go on.
             _logger.exception("job %s: cannot evaluate a model", assignment.job_id)
-            results.append(TrainingResult({}, 1))
+            returned = TrainingResult({}, 1)
+        if result := check_result(returned):
+            # The next call of `train` may modify the same mapping, or an array in it.
+            result = replace(result, metrics=select_metrics(result.metrics, assignment))
+        results.append(result)
     return encode_scores(results, assignment)
 
 

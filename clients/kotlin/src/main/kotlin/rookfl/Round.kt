@@ -184,7 +184,10 @@ internal class Round(
     /** The operator must learn of a model that does not load, and training must go on. */
     private fun scoreModel(trainer: Trainer, file: ModelFile): TrainingResult? =
         try {
-            callTrainer(trainer, file, training)
+            // The next call of `trainer` may modify the same map.
+            callTrainer(trainer, file, training)?.let {
+                TrainingResult(emptyMap(), it.exampleCount, it.metrics.toMap())
+            }
         } catch (error: Throwable) {
             cancellation.throwIfCancelled()
             if (error !is Exception && error !is OutOfMemoryError) throw error
