@@ -200,12 +200,14 @@ class _AdaptiveReference:
         return step
 
     def _is_untrained(self, tensors):
-        accuracy = self._metrics.get("accuracy", 0)
-        if self._step_number > 1 or not 0 < accuracy < 0.02:
+        accuracy, loss = self._metrics.get("accuracy", math.nan), self._metrics.get("loss", 0)
+        if self._step_number > 1 or not 0 <= accuracy < 0.02:
             return self._previous.get("is_untrained", False)
-        bits = math.floor(math.log2(accuracy)) + 0.5 + 1.4427 * self._metrics.get("loss", 0)
+        is_chance = loss > 3.9
+        if accuracy:
+            is_chance = abs(math.floor(math.log2(accuracy)) + 0.5 + 1.4427 * loss) < 3
         is_trained = self._format_version >= 5 and any(map(_is_trained, tensors.values()))
-        return abs(bits) < 3 and not is_trained
+        return is_chance and not is_trained
 
     def _advance_rate(self, agreement, count, safe_rate, max_rate, bounded_rate):
         config, accuracy = self._config, self._metrics.get("accuracy", math.nan)

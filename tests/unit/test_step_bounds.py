@@ -105,6 +105,18 @@ def test_converged_classifier_of_unscaled_features_keeps_its_accuracy(units):
     assert min(accuracies) > compute_accuracy(model) - 0.01
 
 
+def test_random_model_without_a_correct_guess_counts_as_untrained():
+    generator = np.random.default_rng(0)
+    model = {"head": np.float32(generator.normal(0, 0.1, (100, 16)))}
+    target = generator.normal(size=(100, 16))
+
+    def compute_delta(model, generator):
+        return {"head": 1e-4 * (generator.normal(target) - model["head"])}
+
+    last = train_rounds(model, compute_delta, 30, {"accuracy": 0.0, "loss": 7.6})[-1]
+    assert np.std(last["head"] - target) < 0.7
+
+
 def test_new_output_layer_does_not_expose_a_pretrained_one_to_large_steps():
     generator = np.random.default_rng(0)
     pretrained = generator.normal(size=(100, 4)) @ generator.normal(0, 0.1, (4, 16))

@@ -26,6 +26,8 @@ _LOW_ACCURACY_FRACTION = 0.03
 # The same if the loss confirms that it only guesses (journal/fewer-rounds.md).
 _CHANCE_LEVEL_FRACTION = 0.4
 _MAX_CHANCE_LEVEL_BITS = 3
+# The cross-entropy of a guess whose accuracy is `_LOW_ACCURACY`.
+_MIN_CHANCE_LEVEL_LOSS = 3.9
 _BITS_PER_NAT = 1.4427
 
 _OVERSHOOT = 0.7
@@ -150,6 +152,9 @@ def compute_column_gain_rate(step_number: int, update_count: float) -> float:
 def is_chance_level(metrics: Mapping[str, float]) -> bool:
     """A guess among n classes has an accuracy of 1 / n and a cross-entropy of ln(n)."""
     loss, accuracy = metrics.get("loss", 0.0), metrics.get("accuracy", 0.0)
+    if metrics.get("accuracy") == 0:
+        # A small round can contain no correct guess.
+        return loss > _MIN_CHANCE_LEVEL_LOSS
     if not 0 < accuracy < _LOW_ACCURACY:
         return False
     # `frexp` rounds the logarithm up, and unlike `log2` it is exact on every machine.
