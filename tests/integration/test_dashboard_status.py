@@ -7,6 +7,7 @@ import signal
 
 from playwright.async_api import expect
 
+from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
@@ -120,7 +121,8 @@ async def test_page_keeps_its_job_and_shows_the_problems_of_other_jobs_and_nodes
         await expect(alerts).to_contain_text("aggregator-1 is short of disk")
         await expect(alerts).to_contain_text(f"Job {other.job_id} is blocked")
         await expect(alerts).to_contain_text("No job is upgraded beyond format 2")
-        await expect(page.locator("#nodes [data-label=Format]")).to_have_text(["4", "4", "2", "4"])
+        formats = [str(number) for number in (FORMAT_VERSION, FORMAT_VERSION, 2, FORMAT_VERSION)]
+        await expect(page.locator("#nodes [data-label=Format]")).to_have_text(formats)
         await assert_no_horizontal_overflow(page)
 
 

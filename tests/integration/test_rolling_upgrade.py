@@ -201,6 +201,8 @@ async def create_role_jobs(prefix, format_version, directory):
         if is_private and format_version >= 3:
             settings = settings | {"trained_tensors": UNCLEAR_NAMES[:2]}
             settings["frozen_tensors"] = UNCLEAR_NAMES[2:4]
+        if is_private and format_version >= 4:
+            settings["optimizer"] = {"fine_tune": False}
         if name == "whitened" and format_version >= 3:
             # In format 3, "whitened" runs "adaptive", and format 4 ends its decay of vectors.
             settings = {"optimizer": {"kind": "adaptive", "learning_rate": 0.1, "weight_decay": 0}}
