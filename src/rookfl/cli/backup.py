@@ -11,7 +11,7 @@ from rookfl.cli.common.operator_session import NamedJobArgument, operator_comman
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import format_size
 from rookfl.cli.node import ConfigArgument
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, ProtocolError
 from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
@@ -39,18 +39,16 @@ async def create_backup(client: "OperatorClient", directory: DirectoryArgument) 
         # One job that cannot be saved, or that is being deleted, must not cost the others' backups.
         try:
             backup_files.append(await back_up_job(client, job.job_id, directory))
-        except (ClusterError, RefusalError) as error:
-            errors.append(str(error))
+        except (ClusterError, ProtocolError, OSError) as error:
+            errors.append(f"job {job.job_id!r} is not saved: {error}")
     for job_id, reason in (await client.get_cluster()).unreadable_jobs.items():
         errors.append(f"job {job_id!r} is not saved: {reason}")
     try:
         await save_audit_log(client.get_audit_page, directory)
-    except ClusterError as error:
-        errors.append(str(error))
-    except RefusalError as error:
+    except (ClusterError, ProtocolError, OSError) as error:
         # A coordinator of release 0.3.0 has no audit log.
-        if error.code != ErrorCode.NOT_FOUND:
-            raise
+        if not (isinstance(error, ProtocolError) and error.code == ErrorCode.NOT_FOUND):
+            errors.append(f"the audit log is not saved: {error}")
     _report_backups(backup_files, errors)
 
 
@@ -65,20 +63,31 @@ def expire_backup(
         bool, typer.Option("--keep-models", help="Only sums, and optimizer and privacy states.")
     ] = False,
     is_whole_job: Annotated[
-        bool, typer.Option("--all", help="Everything of the job, archived manifests included.")
+        bool, typer.Option("--all", help="Every saved version, archived manifests included.")
     ] = False,
 ) -> None:
     """Delete from a backup what the cluster had already deleted when it was last backed up."""
-    from rookfl.cluster.backup import delete_backup, expire_blobs
+    from rookfl.cluster.backup import delete_backup, expire_blobs, read_backup
 
     if not is_whole_job:
         freed_bytes = expire_blobs(directory, job_id, before_version, keep_models)
         typer.echo(f"Job {job_id}: freed {format_size(freed_bytes)}")
+        job = read_backup(directory, job_id).job
+        if job.is_private and job.last_erased_version < job.latest.version:
+            typer.echo(
+                "The backup keeps the unnoised sums and noise keys that the job had when it was "
+                "last backed up. If the job has been deleted since, --all deletes them"
+            )
     elif before_version is not None or keep_models:
         raise typer.BadParameter("--all excludes --before and --keep-models")
     else:
-        delete_backup(directory, job_id)
+        kept_count = delete_backup(directory, job_id)
         typer.echo(f"Job {job_id}: deleted from {directory}")
+        if kept_count:
+            typer.echo(
+                f"Kept {kept_count} manifests in {directory / 'blobs' / job_id}, which may be the "
+                "archive of another job with this ID"
+            )
 
 
 @app.command("fetch")
@@ -182,18 +191,21 @@ async def restore_backup(
 
 
 def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> None:
+    from rookfl.cluster.missing_blobs import describe_blobs
+
+    errors = list(errors)
     for backup_file in backup_files:
-        job = backup_file.job
+        job, versions = backup_file.job, backup_file.backup.versions
         typer.echo(
-            f"Job {job.job_id}: saved up to version {backup_file.backup.versions[-1].version}; "
+            f"Job {job.job_id}: saved up to version {versions[-1].version}; "
             f"last version {job.latest.version}, last round {job.last_round_id}"
         )
+        prefix = f"job {job.job_id!r}: the backup is usable, but the source lacks"
+        if versions[-1].version < job.latest.version:
+            errors.append(f"{prefix} versions {len(versions)} to {job.latest.version}")
+        if backup_file.missing_blobs:
+            errors.append(f"{prefix} {describe_blobs(versions, backup_file.missing_blobs)}")
     if errors:
         raise CommandError("; ".join(errors))
     if not backup_files:
         raise CommandError("there is no job to back up")
-    if missing_blobs := [blob for file in backup_files for blob in file.missing_blobs]:
-        raise CommandError(
-            f"the backup is usable, but the source lacks {len(missing_blobs)} models or manifests, "
-            f"such as {missing_blobs[0]}"
-        )

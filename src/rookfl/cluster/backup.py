@@ -4,23 +4,33 @@ A backup directory holds `<job>.json`, and the blobs in the layout of a coordina
 """
 
 import asyncio
+import contextlib
 import secrets
-from collections.abc import Awaitable, Callable, Collection, Sequence
+import time
+from collections.abc import Awaitable, Callable, Collection, Iterator, Sequence
 from functools import partial
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 from msgspec import Struct, structs
 
 from rookfl.client.operator import OperatorClient
+from rookfl.cluster.archive import check_archive_directory, read_unlisted_manifests
+from rookfl.cluster.missing_blobs import (
+    MAX_RESTORED_KEPT_COUNT,
+    describe_blobs,
+    exclude_blobs,
+    exclude_pruned_blobs,
+    retain_last_version,
+)
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.releases import ReleaseError, restore_releases
+from rookfl.core.records.releases import ReleaseError, get_last_release, restore_releases
 from rookfl.core.rounds.dependencies import get_protected_versions
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, apply_policy, prune_models
+from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, apply_policy
 from rookfl.core.versions.publication import derive_rollback
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -31,6 +41,7 @@ from rookfl.storage.state.versions import PAGE_SIZE, encode_page
 from rookfl.system.errors import ClusterError
 from rookfl.system.file_lock import lock_file
 from rookfl.system.private_files import write_private_file
+from rookfl.tensors import compute_digest
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -40,10 +51,8 @@ MAX_LOST_VERSION_COUNT = 100_000
 
 _CONCURRENT_UPLOAD_COUNT = 8
 _LOCK_FILE = "backup.lock"
-# The job record lists each model that precedes a gap.
-_MAX_RESTORED_KEPT_COUNT = 1024
 
-# Returns None if the source lacks the blob.
+# Returns None if the source lacks the blob. A live one raises `blob_lost` unless it is pruned.
 BlobSource = Callable[[BlobId], Awaitable[bytes | None]]
 
 
@@ -51,9 +60,11 @@ class BackupFile(Struct, frozen=True):
     # From 2 on, manifests are compressed.
     format_version: Literal[1, 2]
     backup: JobBackup
-    # The models and manifests that the source should have had, and lacked.
+    # The blobs that the source should have had, and lacked.
     missing_blobs: list[BlobId]
     evaluations: list[FleetEvaluation] = []
+    # Of the other fields. Releases up to 0.5.0 wrote none.
+    checksum: str | None = None
 
     @property
     def job(self) -> Job:
@@ -70,12 +81,14 @@ async def back_up_job(client: OperatorClient, job_id: str, directory: Path) -> B
                 raise
             return None
 
-    backup, evaluations = await client.get_backup(job_id), list[FleetEvaluation]()
-    before_id = decode_job(backup.job_record).evaluation_count + 1
-    while before_id > 1 and (page := await client.list_evaluations(job_id, before_id)):
-        evaluations += page
-        before_id = page[-1].evaluation_id
-    return await write_backup(backup, fetch_blob, directory, evaluations[::-1], is_live=True)
+    # A record that was read before the lock could replace a newer one.
+    with _lock_directory(directory):
+        backup, evaluations = await client.get_backup(job_id), list[FleetEvaluation]()
+        before_id = decode_job(backup.job_record).evaluation_count + 1
+        while before_id > 1 and (page := await client.list_evaluations(job_id, before_id)):
+            evaluations += page
+            before_id = page[-1].evaluation_id
+        return await _write_locked_backup(backup, fetch_blob, directory, evaluations[::-1], True)
 
 
 async def write_backup(
@@ -88,59 +101,97 @@ async def write_backup(
 ) -> BackupFile:
     """Add what `directory` lacks, and delete nothing. An interruption leaves it restorable.
 
-    A source that `is_live` lacks only the blobs that it has pruned during this call.
+    A source that `is_live` returns None only for the blobs that it has pruned during this call.
     """
-    job = decode_job(backup.job_record)
-    directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # noqa: ASYNC240
+    with _lock_directory(directory):
+        return await _write_locked_backup(backup, fetch_blob, directory, evaluations, is_live)
+
+
+@contextlib.contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    check_archive_directory(directory)
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with lock_file(directory / _LOCK_FILE):
-        store = BlobStore(directory / "blobs")
-        store.delete_temporary_files()
-        path = directory / f"{job.job_id}.json"
-        saved_versions = read_backup(directory, job.job_id).backup.versions if path.exists() else []
+        yield
 
-        def check_history(versions: list[VersionRecord]) -> None:
-            if versions[: len(saved_versions)] != saved_versions:
-                raise ClusterError(
-                    f"{path} holds versions that job {job.job_id!r} lacks; use another directory"
-                )
 
-        check_history(backup.versions)
-        versions, missing_blobs = await _copy_blobs(job, backup.versions, fetch_blob, store)
-        check_history(versions)
-        job = structs.replace(
-            job,
-            first_model_version=min(job.first_model_version, versions[-1].version),
-            first_sum_version=min(job.first_sum_version, versions[-1].version),
+async def _write_locked_backup(
+    backup: JobBackup,
+    fetch_blob: BlobSource,
+    directory: Path,
+    evaluations: Sequence[FleetEvaluation],
+    is_live: bool,
+) -> BackupFile:
+    job, store = decode_job(backup.job_record), BlobStore(directory / "blobs")
+    store.delete_temporary_files()
+    path = directory / f"{job.job_id}.json"
+    saved = read_backup(directory, job.job_id) if path.exists() else None
+
+    def check_history(versions: list[VersionRecord]) -> None:
+        if saved and versions[: len(saved.backup.versions)] != saved.backup.versions:
+            raise ClusterError(
+                f"{path} holds versions that job {job.job_id!r} lacks; use another directory"
+            )
+
+    check_history(backup.versions)
+    if saved and not _can_replace_record(saved.job, job, is_live):
+        raise ClusterError(
+            f"{path} may hold releases, pins or evaluations that the source's record of job "
+            f"{job.job_id!r} lacks; use another directory"
         )
-        # Sums and optimizer states expire while a backup runs.
-        for blob_id in list(missing_blobs):
-            if blob_id.digest not in versions[blob_id.version].permanent_digests:
-                first_version = max(job.first_sum_version, blob_id.version + 1)
-                job = structs.replace(job, first_sum_version=first_version)
-                missing_blobs.remove(blob_id)
-        pruned = {b for b in missing_blobs if b.digest == versions[b.version].model_digest}
-        if is_live and pruned:
-            pruned_versions = {blob_id.version for blob_id in pruned}
-            saved_models = set(range(max(pruned_versions))) - pruned_versions
-            retained = prune_models(job.retained, max(pruned_versions) + 1, saved_models)
-            job = job.replace_retained(retained)
-            missing_blobs = [blob_id for blob_id in missing_blobs if blob_id not in pruned]
-        backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
-        backup_file = BackupFile(2, backup, missing_blobs, list(evaluations))
-        write_private_file(path, msgspec.json.encode(backup_file).decode())
+    pruned_blobs = set[BlobId]()
+
+    async def fetch_unless_lost(blob_id: BlobId) -> bytes | None:
+        try:
+            content = await fetch_blob(blob_id)
+        except RefusalError as error:
+            if error.code != ErrorCode.BLOB_LOST:
+                raise
+            return None
+        if content is None and is_live:
+            pruned_blobs.add(blob_id)
+        return content
+
+    versions, absent_blobs = await _copy_blobs(job, backup.versions, fetch_unless_lost, store)
+    check_history(versions)
+    job = retain_last_version(job, versions[-1].version)
+    job = exclude_pruned_blobs(job, versions, pruned_blobs.intersection(absent_blobs))
+    missing_blobs = [blob_id for blob_id in absent_blobs if blob_id not in pruned_blobs]
+    backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
+    return _write_backup_file(directory, BackupFile(2, backup, missing_blobs, list(evaluations)))
+
+
+def _write_backup_file(directory: Path, backup_file: BackupFile) -> BackupFile:
+    checksum = _compute_checksum(msgspec.json.encode(backup_file))
+    backup_file = structs.replace(backup_file, checksum=checksum)
+    path = directory / f"{backup_file.job.job_id}.json"
+    write_private_file(path, msgspec.json.encode(backup_file).decode())
     return backup_file
+
+
+def _can_replace_record(saved: Job, job: Job, is_live: bool) -> bool:
+    """A disk may be older than the backup, and so may a job that was restored from another one."""
+    if is_live:
+        return job.salt == saved.salt or (
+            job.evaluation_count >= saved.evaluation_count
+            and get_last_release(job.releases).number >= get_last_release(saved.releases).number
+        )
+    return job.replace_retained(saved.retained) == saved or (
+        (job.last_used_round_id, job.latest.version)
+        > (saved.last_used_round_id, saved.latest.version)
+    )
 
 
 async def _copy_blobs(
     job: Job, versions: list[VersionRecord], fetch_blob: BlobSource, store: BlobStore
 ) -> tuple[list[VersionRecord], list[BlobId]]:
-    """Return the versions up to the last complete one, and their blobs that the source lacks."""
-    versions, missing_blobs = list(versions), []
-    unpruned_job = structs.replace(job, first_model_version=0, first_sum_version=0)
+    """Return the versions up to the last with a model and a manifest, and their absent blobs."""
+    versions, missing_blobs = list(versions), list[BlobId]()
     for record in reversed(versions.copy()):
-        is_last = record == versions[-1]
+        is_last, retained_digests = record == versions[-1], job.get_retained_digests(record)
+        required_digests = record.permanent_digests if is_last else []
         absent_blobs = []
-        for digest in (unpruned_job if is_last else job).get_retained_digests(record):
+        for digest in dict.fromkeys(required_digests + retained_digests):
             blob_id = BlobId(job.job_id, record.version, digest)
             if await asyncio.to_thread(store.read_blob, blob_id) is not None:
                 continue
@@ -148,19 +199,30 @@ async def _copy_blobs(
                 absent_blobs.append(blob_id)
             else:
                 await asyncio.to_thread(store.write_blob, blob_id, content)
-        if is_last and (absent_blobs or record.is_lost):
+        if is_last and (record.is_lost or any(b.digest in required_digests for b in absent_blobs)):
             versions.pop()
         else:
-            missing_blobs += absent_blobs
+            missing_blobs += (b for b in absent_blobs if b.digest in retained_digests)
     if not versions:
         raise ClusterError(f"the source has no complete version of job {job.job_id!r}")
     return versions, missing_blobs
 
 
+def _compute_checksum(content: bytes) -> str:
+    """Independent of the JSON's layout, and of the fields that this release knows."""
+    fields = msgspec.json.decode(content, type=dict[str, Any]) | {"checksum": None}
+    return compute_digest(msgspec.json.encode(fields, order="sorted"))
+
+
 def read_backup(directory: Path, job_id: str) -> BackupFile:
     path = directory / f"{job_id}.json"
+    content = path.read_bytes()
     try:
-        backup_file = msgspec.json.decode(path.read_bytes(), type=BackupFile)
+        backup_file = msgspec.json.decode(content, type=BackupFile)
+        if backup_file.checksum is not None and backup_file.checksum != _compute_checksum(content):
+            raise ClusterError(
+                f'{path} is damaged; use another copy, or remove its "checksum" key to accept it'
+            )
         if backup_file.job.job_id != job_id:
             raise ValueError(f"it holds job {backup_file.job.job_id!r}")
     except ValueError as error:
@@ -177,22 +239,61 @@ def expire_blobs(
     """
     with lock_file(directory / _LOCK_FILE):
         backup_file, store = read_backup(directory, job_id), BlobStore(directory / "blobs")
-        job, freed_bytes = backup_file.job, 0
-        for record in backup_file.backup.versions[:before_version]:
+        job, versions = backup_file.job, backup_file.backup.versions
+        expired_blobs: list[BlobId] = []
+        for record in versions:
             digests = record.permanent_digests if keep_models else [record.manifest_digest]
-            digests += job.get_retained_digests(record)
-            sizes = store.list_blobs(job_id, record.version)
-            if expired_digests := (sizes.keys() & record.digests) - set(digests):
-                store.retain_blobs(job_id, record.version, sizes.keys() - expired_digests)
-                freed_bytes += sum(sizes[digest] for digest in expired_digests)
+            expired_digests = set(record.digests) - {*digests, *job.get_retained_digests(record)}
+            expired_blobs += (BlobId(job_id, record.version, item) for item in expired_digests)
+        # An interrupted backup leaves sums and states that no restore uses.
+        for blob_id, manifest in read_unlisted_manifests(directory, job_id, versions):
+            if blob_id.version >= len(versions):
+                privacy_digest = manifest.privacy.state_digest if manifest.privacy else None
+                unused = manifest.sum_digest, manifest.optimizer_digest, privacy_digest
+                expired_blobs += (BlobId(job_id, blob_id.version, item) for item in unused if item)
+        freed_bytes = 0
+        for blob_id in expired_blobs:
+            if before_version is None or blob_id.version < before_version:
+                freed_bytes += store.list_blobs(job_id, blob_id.version).get(blob_id.digest, 0)
+                store.delete_blob(blob_id)
     return freed_bytes
 
 
-def delete_backup(directory: Path, job_id: str) -> None:
+def delete_backup(directory: Path, job_id: str) -> int:
+    """Return the number of manifests that stay, because they may be another job's archive."""
     with lock_file(directory / _LOCK_FILE):
-        read_backup(directory, job_id)
-        BlobStore(directory / "blobs").delete_generations(job_id, 1)
+        versions = read_backup(directory, job_id).backup.versions
+        store, kept_digests, shared_count = BlobStore(directory / "blobs"), set[str](), 0
+        for blob_id, manifest in read_unlisted_manifests(directory, job_id, versions):
+            kept_digests.add(blob_id.digest)
+            # Jobs with equal settings and initial models share their first manifests.
+            parents = versions[blob_id.version - 1 : blob_id.version]
+            if any(item.manifest_digest == manifest.parent_manifest_digest for item in parents):
+                shared_count = max(shared_count, blob_id.version)
+        kept_digests.update(record.manifest_digest for record in versions[:shared_count])
+        if kept_digests:
+            for path in (directory / "blobs" / job_id).glob("*/*"):
+                if path.stem not in kept_digests:
+                    path.unlink()
+        else:
+            store.delete_generations(job_id, 1)
         (directory / f"{job_id}.json").unlink()
+    return len(kept_digests)
+
+
+def _remove_damaged_versions(backup_file: BackupFile, store: BlobStore) -> BackupFile:
+    """Return the backup up to its last version with an intact model and manifest."""
+    job, versions = backup_file.job, backup_file.backup.versions
+    for record in reversed(versions):
+        blob_ids = [BlobId(job.job_id, record.version, item) for item in record.permanent_digests]
+        if not record.is_lost and all(map(store.read_blob, blob_ids)):
+            backup = structs.replace(
+                backup_file.backup,
+                job_record=encode_record(retain_last_version(job, record.version)),
+                versions=versions[: record.version + 1],
+            )
+            return structs.replace(backup_file, backup=backup)
+    raise ClusterError(f"the backup has no intact version of job {job.job_id!r}")
 
 
 def _adopt_saved_blobs(
@@ -204,15 +305,9 @@ def _adopt_saved_blobs(
     model_versions, first_model_version, first_sum_version = [], 0, job.first_sum_version
     unpruned_job = structs.replace(job, first_model_version=0)
     for record in versions:
-        absent_digests = {
-            digest
-            for digest in unpruned_job.get_retained_digests(record)
-            - store.list_blobs(job.job_id, record.version).keys()
-            if BlobId(job.job_id, record.version, digest) not in backup_file.missing_blobs
-        }
-        if lost_digests := absent_digests.intersection(job.get_retained_digests(record)):
-            blob_id = BlobId(job.job_id, record.version, min(lost_digests))
-            raise ClusterError(f"the backup has no intact copy of {blob_id}")
+        absent_digests = set(unpruned_job.get_retained_digests(record)).difference(
+            job.get_retained_digests(record), store.list_blobs(job.job_id, record.version)
+        )
         if record.model_digest in absent_digests:
             first_model_version = record.version + 1
         else:
@@ -221,8 +316,8 @@ def _adopt_saved_blobs(
             first_sum_version = record.version + 1
     older_versions = [version for version in model_versions if version < first_model_version]
     kept_versions = {
-        *older_versions[-_MAX_RESTORED_KEPT_COUNT:],
-        *{*job.kept_versions[:_MAX_RESTORED_KEPT_COUNT], *get_protected_versions(job)}.intersection(
+        *older_versions[-MAX_RESTORED_KEPT_COUNT:],
+        *{*job.kept_versions[:MAX_RESTORED_KEPT_COUNT], *get_protected_versions(job)}.intersection(
             older_versions
         ),
     }
@@ -277,6 +372,10 @@ async def _upload_pages(
         return []
 
 
+class IncompleteRestoreError(ClusterError):
+    """The job is restored, but without something that its backup lists."""
+
+
 async def restore_job(
     client: OperatorClient,
     job_id: str,
@@ -288,8 +387,13 @@ async def restore_job(
     withdraw_missing_releases: bool = False,
     served_release: int | None = None,
 ) -> JobStatus:
-    """Create the job, paused. No number up to `last_version` or `last_round_id` is used again."""
-    backup_file = read_backup(directory, job_id)
+    """Create the job, paused. No number up to `last_version` or `last_round_id` is used again.
+
+    Raises `IncompleteRestoreError` after restoring the intact part of a damaged backup.
+    """
+    backup_file, store = read_backup(directory, job_id), BlobStore(directory / "blobs")
+    listed_version = backup_file.backup.versions[-1].version
+    backup_file = await asyncio.to_thread(_remove_damaged_versions, backup_file, store)
     job, versions = backup_file.job, list(backup_file.backup.versions)
     saved = versions[-1]
     if last_version < job.latest.version or last_round_id < job.last_round_id:
@@ -304,7 +408,7 @@ async def restore_job(
         )
     try:
         # The cluster repeats this check, but only after the uploads.
-        restore_releases(job.releases, last_release or 0, served_release, 0.0)
+        history = restore_releases(job.releases, last_release or 0, served_release, time.time())
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
     if last_version - saved.version > MAX_LOST_VERSION_COUNT:
@@ -312,7 +416,6 @@ async def restore_job(
             f"last_version is {last_version}; expected at most {MAX_LOST_VERSION_COUNT} "
             f"above the backup's version {saved.version}"
         )
-    store = BlobStore(directory / "blobs")
     job = await asyncio.to_thread(_adopt_saved_blobs, backup_file, store, added_pins)
     job = _select_restored_models(job, versions, added_pins)
 
@@ -321,24 +424,38 @@ async def restore_job(
             raise ClusterError(f"{directory} has no intact copy of {blob_id}")
         return content
 
+    def list_retained_blobs(job: Job) -> list[BlobId]:
+        return [
+            BlobId(job_id, record.version, digest)
+            for record in versions
+            for digest in job.get_retained_digests(record)
+        ]
+
+    generations = set[int | None]()
+
     async def upload_blob(blob_id: BlobId) -> None:
         content = await asyncio.to_thread(read_blob, blob_id)
-        await client.restore_blob(job_id, blob_id.version, blob_id.digest, content)
+        generations.add(await client.restore_blob(job_id, blob_id.version, blob_id.digest, content))
 
-    blob_ids = [
-        blob_id
-        for record in versions
-        for digest in job.get_retained_digests(record)
-        if (blob_id := BlobId(job_id, record.version, digest)) not in backup_file.missing_blobs
-    ]
-    await _upload_items(upload_blob, blob_ids)
+    absent_blobs = await asyncio.to_thread(
+        lambda: {item for item in list_retained_blobs(job) if store.read_blob(item) is None}
+    )
+    job = exclude_blobs(job, versions, absent_blobs)
+    await _upload_items(upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs])
     evaluations = [
         structs.replace(item, state="cancelled") if item.state == "pending" else item
         for item in backup_file.evaluations
     ]
     await _upload_items(partial(client.restore_evaluation, job_id), evaluations)
 
-    if last_version > saved.version:
+    # The next round needs these states. A version that repeats the model starts without them.
+    absent_states = {saved.optimizer_digest, saved.privacy_digest} - {None}
+    absent_states -= set(job.get_retained_digests(saved))
+    if job.is_privacy_state_erased:
+        absent_states.discard(saved.privacy_digest)
+    if absent_states and job.is_private:
+        job = structs.replace(job, is_privacy_state_erased=True)
+    if last_version > saved.version or absent_states:
         model = read_blob(BlobId(job_id, saved.version, saved.model_digest))
         manifest_content = read_blob(BlobId(job_id, saved.version, saved.manifest_digest))
         # Devices refuse a version below the highest they have seen, so the model gets a new one.
@@ -351,6 +468,9 @@ async def restore_job(
                 await client.restore_blob(job_id, version, digest, publication.blobs[digest])
             versions.append(publication.record)
             manifest_content = publication.blobs[publication.record.manifest_digest]
+    if served_release not in (None, get_last_release(job.releases).number):
+        # A coordinator of 0.4.0 ignores `served_release`.
+        job, served_release = structs.replace(job, releases=history), history[-1].number
     page_digests = await _upload_pages(client, job_id, versions)
     del versions[: PAGE_SIZE * len(page_digests)]
     backup = structs.replace(backup_file.backup, job_record=encode_record(job), versions=versions)
@@ -362,5 +482,22 @@ async def restore_job(
         last_release or 0,
         withdraw_missing_releases,
         served_release,
+        min((item for item in generations if item is not None), default=None),
     )
-    return await client.restore_job(job_id, request)
+    status, omissions = await client.restore_job(job_id, request), []
+    if saved.version < listed_version:
+        omissions.append(f"versions {saved.version + 1} to {listed_version}, which are damaged")
+    # The command that wrote the backup has reported `missing_blobs`.
+    if damaged_blobs := absent_blobs.difference(backup_file.missing_blobs):
+        blob_ids = sorted(damaged_blobs, key=lambda item: (item.version, item.digest))
+        description = describe_blobs(backup_file.backup.versions, blob_ids)
+        omissions.append(f"{description}, of which {directory} has no intact copy")
+    if len(status.releases) < len(history) and not withdraw_missing_releases:
+        # A coordinator up to 0.5.0 does not refuse such a restore.
+        omissions.append("the earlier releases whose models the cluster lacks")
+    if omissions:
+        raise IncompleteRestoreError(
+            f"job {job_id!r} is restored, and {status.state} at version {status.latest.version}, "
+            f"but without {'; and without '.join(omissions)}"
+        )
+    return status

@@ -19,6 +19,7 @@ from rookfl.cluster.directory import (
     write_certificate,
 )
 from rookfl.protocol.administration import NodeCredentials
+from rookfl.system.durable_files import replace_file
 from rookfl.system.errors import ClusterError
 from rookfl.system.private_files import write_private_file
 
@@ -83,6 +84,8 @@ class AuthorityRotation:
         self._ca_file = cluster.ca_file
 
     def add_authority(self) -> None:
+        if not self._ca_file.read_text().strip():
+            raise ClusterError(f"{self._ca_file} is empty; replace it by a node's copy")
         authority = CertificateAuthority.create()
         self._write_authorities([self._ca_file.read_text(), authority.issue_own_certificate()])
         # Written last, so that no certificate comes from a CA that `ca.pem` lacks.
@@ -111,5 +114,6 @@ class AuthorityRotation:
         self._write_authorities([certificates[name]])
 
     def _write_authorities(self, certificates: list[str]) -> None:
-        self._ca_file.write_text("".join(certificates))
+        temporary_path = self._ca_file.with_name(f".{self._ca_file.name}.tmp")
+        replace_file(self._ca_file, "".join(certificates).encode(), temporary_path, mode=0o644)
         self._cluster.copy_secrets_to_nodes()

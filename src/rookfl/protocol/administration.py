@@ -43,6 +43,11 @@ class JobBackup(Struct, frozen=True):
     is_partial: bool = False
 
 
+class RestoredBlob(Struct, frozen=True):
+    # For `Restore.generation`. A coordinator up to 0.5.0 sends none.
+    generation: int | None = None
+
+
 class RestoredPage(Struct, frozen=True):
     digest: str
 
@@ -57,7 +62,9 @@ class Restore(Struct, frozen=True):
     page_digests: list[str] = []
     # No device is served a release number below this one, or another model under it.
     last_release: Annotated[int, Meta(ge=0, le=2**48)] = 0
-    # Without it, the restore is refused if the cluster lacks the model of a served release.
+    # Without it, the restore is refused if the cluster lacks the model of any release.
     withdraw_missing_releases: bool = False
     # The last saved release that was not withdrawn since, or 0. Required if releases were lost.
     served_release: Annotated[int, Meta(ge=0, le=2**48)] | None = None
+    # The lowest one in the replies to the uploads. With it, a refusal discards the uploads.
+    generation: int | None = None

@@ -36,6 +36,7 @@ class ErrorCode(enum.StrEnum):
     OUTLIER_UPDATE = "outlier_update"
     INVALID_EXAMPLE_COUNT = "invalid_example_count"
     GATE_FAILED = "gate_failed"
+    BLOB_LOST = "blob_lost"
     UNAVAILABLE = "unavailable"
     WRONG_NODE = "wrong_node"
     WRONG_OFFSET = "wrong_offset"
@@ -72,6 +73,7 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.OUTLIER_UPDATE: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.INVALID_EXAMPLE_COUNT: HTTPStatus.UNPROCESSABLE_ENTITY,
     ErrorCode.GATE_FAILED: HTTPStatus.CONFLICT,
+    ErrorCode.BLOB_LOST: HTTPStatus.NOT_FOUND,
     ErrorCode.UNAVAILABLE: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.WRONG_NODE: HTTPStatus.SERVICE_UNAVAILABLE,
     ErrorCode.WRONG_OFFSET: HTTPStatus.SERVICE_UNAVAILABLE,

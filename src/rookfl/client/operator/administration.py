@@ -87,13 +87,17 @@ class AdministrationMethods(OperatorRequests):
             if not backup.is_partial:
                 return msgspec.structs.replace(backup, versions=versions)
 
-    async def restore_blob(self, job_id: str, version: int, digest: str, content: bytes) -> None:
+    async def restore_blob(
+        self, job_id: str, version: int, digest: str, content: bytes
+    ) -> int | None:
+        """Return the value for `Restore.generation`."""
         path = format_job_path(
             administration.RESTORE_BLOB_PATH, job_id, version=version, digest=digest
         )
-        await self._client.fetch_message(
-            "PUT", path, object, self._retry_timeout_seconds, body=content
+        blob = await self._client.fetch_message(
+            "PUT", path, administration.RestoredBlob, self._retry_timeout_seconds, body=content
         )
+        return blob.generation
 
     async def restore_page(self, job_id: str, content: bytes) -> str:
         """Store a JSON list of 100 version records. Return its entry of `Restore.page_digests`."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import re
 
 import msgspec
 from aiohttp import web
@@ -9,7 +10,8 @@ from msgspec import structs
 
 from rookfl.coordinator.api.commands import check_job_capacity
 from rookfl.coordinator.api.dependencies import RelatedWrites, prepare_job_write
-from rookfl.coordinator.releases.restoration import remove_missing_releases
+from rookfl.coordinator.api.retention_commands import discard_uploads
+from rookfl.coordinator.releases.restoration import has_blob, remove_missing_releases
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
@@ -148,8 +150,8 @@ class AdministrationRoutes:
         content = await request.clone(client_max_size=MAX_BLOB_SIZE).read()
         if await asyncio.to_thread(compute_digest, content) != digest:
             raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
-        await self._store_restored_blob(job_id, version, digest, content)
-        return create_json_response({})
+        generation = await self._store_restored_blob(job_id, version, digest, content)
+        return create_json_response(administration.RestoredBlob(generation))
 
     async def _post_restored_page(self, request: web.Request) -> web.Response:
         job_id, content = parse_job_id(request.match_info["job_id"]), await request.read()
@@ -177,22 +179,38 @@ class AdministrationRoutes:
 
     async def _store_restored_blob(
         self, job_id: str, version: int, digest: str, content: bytes
-    ) -> None:
+    ) -> int:
+        """Return the generation that holds the blob."""
         if job_id in (await self._read_snapshot()).jobs:
             raise _create_exists_error(job_id)
         tombstone, _ = await read_tombstone(self._view.store, job_id)
         blob_id = BlobId(job_id, version, digest, tombstone.next_generation)
         # Every copy counts: a lost disk fetches no blob until the job is created.
         await self._replicator.store_on_live(blob_id, content)
+        return blob_id.generation
 
     async def _post_restore(self, request: web.Request) -> web.Response:
         job_id = parse_job_id(request.match_info["job_id"])
+        try:
+            restore = msgspec.json.decode(await request.read(), type=Restore)
+        except (ValueError, RecursionError) as error:
+            message = f"the backup is invalid: {error}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
+        try:
+            await self._restore_job(job_id, restore)
+        except RefusalError:
+            # They may include a private job's unnoised sums.
+            if restore.generation is not None:
+                await discard_uploads(self._view, job_id, restore.generation)
+            raise
+        return create_json_response({})
+
+    async def _restore_job(self, job_id: str, restore: Restore) -> None:
         snapshot = await self._read_snapshot()
         # A coordinator of format 2 would drop `pseudonym_salt`.
         key_id = snapshot.get_cluster_key_id() if snapshot.format_version >= 3 else None
         tombstone, expected = await read_tombstone(self._view.store, job_id)
         try:
-            restore = msgspec.json.decode(await request.read(), type=Restore)
             job = _create_restored_job(
                 job_id, restore, tombstone, key_id, self._view.clock.get_time()
             )
@@ -211,10 +229,20 @@ class AdministrationRoutes:
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         if job_id not in (await self._read_snapshot()).jobs:
             check_job_capacity(self._view.snapshot)
-            stored_digests = await self._replicator.list_local_blobs(job, PAGES_VERSION)
-            if absent_digests := set(restore.page_digests) - stored_digests:
-                message = f"page {min(absent_digests)[:64]!r} of page_digests is not stored"
+            if restore.generation not in (None, job.generation):
+                message = (
+                    f"a deletion or a refused restore of job {job_id!r} has discarded the uploads; "
+                    "repeat the restore"
+                )
                 raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            # This coordinator may have been down during the uploads.
+            local_digests = await self._replicator.list_local_blobs(job, PAGES_VERSION)
+            for digest in sorted(set(restore.page_digests) - local_digests):
+                page_id = job.create_blob_id(PAGES_VERSION, digest)
+                is_digest = re.fullmatch("[0-9a-f]{64}", digest)
+                if not (is_digest and await has_blob(self._replicator, page_id)):
+                    message = f"page {digest[:64]!r} of page_digests is not stored"
+                    raise RefusalError(ErrorCode.INVALID_REQUEST, message)
             for digest in job.get_retained_digests(job.latest):
                 await self._replicator.read_blob(job.create_blob_id(job.latest.version, digest))
             await self._commit_job(job, restore, expected)
@@ -224,7 +252,6 @@ class AdministrationRoutes:
         if stored_job.salt != job.salt:
             raise _create_exists_error(job_id)
         logger.info("job %s: restored at version %d", job_id, job.latest.version)
-        return create_json_response({})
 
     async def _commit_job(
         self, job: Job, restore: Restore, expected: dict[str, bytes | None]
@@ -250,7 +277,15 @@ class AdministrationRoutes:
 
     async def _resolve_dependencies(self, job: Job, restore: Restore) -> tuple[Job, RelatedWrites]:
         view, may_withdraw = self._view, restore.withdraw_missing_releases
-        job = await remove_missing_releases(view, self._replicator, job, may_withdraw)
+
+        async def read_version(version: int) -> VersionRecord:
+            if (index := version - PAGE_SIZE * len(restore.page_digests)) >= 0:
+                return restore.backup.versions[index]
+            page_id = job.create_blob_id(PAGES_VERSION, restore.page_digests[version // PAGE_SIZE])
+            content = await self._replicator.read_blob(page_id)
+            return msgspec.json.decode(content, type=list[VersionRecord])[version % PAGE_SIZE]
+
+        job = await remove_missing_releases(view, self._replicator, job, may_withdraw, read_version)
         related = await prepare_job_write(view, None, job, is_restore=True)
         return update_pins(job, view.snapshot.jobs.values()), related
 
@@ -285,11 +320,9 @@ def _create_restored_job(
         raise ValueError(f"last_round_id is {restore.last_round_id}; the job had later rounds")
     # After lost versions, the last one is new.
     last_old_version = versions[-1].version - (versions[-1] != job.latest)
-    is_same_job = tombstone.salt_digest == compute_lineage_digest(job)
-    if is_same_job and tombstone.last_version > last_old_version:
-        raise ValueError(
-            f"the job was deleted at version {tombstone.last_version}; raise last_version"
-        )
+    lineage_digest = compute_lineage_digest(job)
+    if (deleted_version := tombstone.last_versions.get(lineage_digest, 0)) > last_old_version:
+        raise ValueError(f"the job was deleted at version {deleted_version}; raise last_version")
     # The participation limit holds only if the participants of every published round are known,
     # and if devices keep their tags.
     is_continuable = not job.is_private or (
@@ -303,6 +336,7 @@ def _create_restored_job(
         # Tickets and privacy noise from before the restore must never be valid or used again.
         salt=restore.salt,
         pseudonym_salt=(job.pseudonym_salt or job.salt) if job.is_private else None,
+        lineage_digest=lineage_digest,
         generation=tombstone.next_generation,
         recent_versions=versions[-1:],
         version_page_count=len(restore.page_digests),

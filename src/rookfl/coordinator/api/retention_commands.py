@@ -28,6 +28,7 @@ from rookfl.storage.state.view import ClusterView
 logger = logging.getLogger(__name__)
 
 _IDEMPOTENCY_KEY_COUNT = 64
+_EARLIER_DELETION_COUNT = 64
 _MAX_ATTEMPT_COUNT = 10
 
 
@@ -121,6 +122,7 @@ class RetentionCommands:
                 salt_digest=compute_lineage_digest(job),
                 last_version=job.latest.version,
                 last_release=get_last_release(job.releases).number,
+                earlier_deletions=(*previous.last_versions.items(),)[-_EARLIER_DELETION_COUNT:],
             )
             related, remaining_count = prepare_job_deletion(snapshot, fence, job_id)
             expected = expected | snapshot.get_expected(job_key) | related.expected
@@ -142,6 +144,19 @@ class RetentionCommands:
                 [job_key],
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to delete it")
+
+
+async def discard_uploads(view: ClusterView, job_id: str, generation: int) -> None:
+    """Have every coordinator delete what restores have stored in `generation` for an absent job."""
+    tombstone, expected = await read_tombstone(view.store, job_id)
+    # A node of format 2 knows no generations.
+    if tombstone.next_generation == generation and view.snapshot.format_version >= 3:
+        tombstone = structs.replace(tombstone, next_generation=generation + 1)
+        await view.commit(
+            expected | {records.JOB_PREFIX + job_id: None},
+            {format_tombstone_key(job_id): tombstone},
+            format_evaluation_prefixes(job_id),
+        )
 
 
 def _check_before_version(job: Job, before_version: int) -> None:

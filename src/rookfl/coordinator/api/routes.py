@@ -24,7 +24,7 @@ from rookfl.node.listener import parse_integer
 from rookfl.protocol import operator
 from rookfl.protocol.access import OperatorRole
 from rookfl.protocol.disclosure import can_disclose, redact_counts
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.evaluations import FILE_JOB_PATTERN, format_file_job_id
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.protocol.messages import decode_message
@@ -230,7 +230,17 @@ class OperatorRoutes:
                 ErrorCode.NOT_FOUND, f"this blob of version {record.version} {cause}"
             )
         blob_id = job.create_blob_id(record.version, digest)
-        content = await self._coordinator.replicator.read_blob(blob_id)
+        try:
+            content = await self._coordinator.replicator.read_blob(blob_id)
+        except UnavailableError as error:
+            is_lost = await self._coordinator.replicator.is_blob_lost(blob_id)
+            # It may have been pruned meanwhile, which the client's retry learns.
+            if not (
+                is_lost and digest in (await self._read_job(request)).get_retained_digests(record)
+            ):
+                raise
+            message = f"no coordinator has an intact copy of {blob_id}"
+            raise RefusalError(ErrorCode.BLOB_LOST, message) from error
         return web.Response(body=content, content_type="application/octet-stream")
 
     async def _read_snapshot(self) -> Snapshot:

@@ -1,17 +1,36 @@
 """The releases of a restored job, whose models may be in jobs that the cluster lacks."""
 
+from collections.abc import Awaitable, Callable
+
 from msgspec import structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list_served_releases
 from rookfl.core.rounds.jobs import Job
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.view import ClusterView
 
 
+async def has_blob(replicator: BlobReplicator, blob_id: BlobId) -> bool:
+    """Raises `UnavailableError` unless one coordinator has it, or all confirm that they lack it."""
+    try:
+        await replicator.read_blob(blob_id)
+    except UnavailableError:
+        if await replicator.is_blob_lost(blob_id):
+            return False
+        raise
+    return True
+
+
 async def remove_missing_releases(
-    view: ClusterView, replicator: BlobReplicator, job: Job, may_withdraw: bool
+    view: ClusterView,
+    replicator: BlobReplicator,
+    job: Job,
+    may_withdraw: bool,
+    read_own_version: Callable[[int], Awaitable[VersionRecord]],
 ) -> Job:
     """Return `job` with only the releases that it can serve, now or after a withdrawal."""
 
@@ -22,23 +41,26 @@ async def remove_missing_releases(
         if not source.retained.has_model(model.version):
             return False
         if source is job:
-            return model.digest in await replicator.list_local_blobs(job, model.version)
+            record = await read_own_version(model.version)
+        else:
+            record = await replicator.versions.read_version(source, model.version)
         # The ID may belong to another job by now, or the version may have been lost.
-        record = await replicator.versions.read_version(source, model.version)
-        return record.model_digest == model.digest and not record.is_lost
+        if record.model_digest != model.digest or record.is_lost:
+            return False
+        return await has_blob(replicator, source.create_blob_id(model.version, model.digest))
 
     history = job.releases
     missing_models = {model for model in list_pinned_models(history) if not await has_model(model)}
-    while served := [
-        item for item in list_served_releases(history) if item.model in missing_models
-    ]:
-        if not may_withdraw:
+    for release in reversed(history):
+        if release.model in missing_models and not (release.is_withdrawn or may_withdraw):
+            condition = "" if release in list_served_releases(history) else " after a withdrawal"
             raise RefusalError(
                 ErrorCode.INVALID_REQUEST,
-                f"job {job.job_id!r} would serve {releases.describe_release(served[0])}, whose "
-                "model the cluster lacks; restore the job that has it first, with --pin if its "
-                "policy omits it, or pass --withdraw-missing-releases",
+                f"job {job.job_id!r} would{condition} serve {releases.describe_release(release)}, "
+                "whose model the cluster lacks; restore the job that has it first, with --pin if "
+                "its policy omits it, or pass --withdraw-missing-releases",
             )
+    while any(item.model in missing_models for item in list_served_releases(history)):
         history = releases.withdraw_release(history, history[-1].number, view.get_unix_time())
     remaining = (item for item in history if item.is_withdrawn or item.model not in missing_models)
     return structs.replace(job, releases=tuple(remaining))

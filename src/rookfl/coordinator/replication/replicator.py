@@ -135,11 +135,13 @@ class BlobReplicator:
         await call_all(lambda name: self._put_blob(name, blob_id, content), names)
 
     async def store_on_live(self, blob_id: BlobId, content: bytes) -> None:
-        """Store the blob on every running coordinator. They must be a majority."""
+        """Store the blob on every running coordinator with space. They must be a majority."""
         live_names = {node.name for node in self._view.snapshot.live_nodes.values()}
+        available = self._view.snapshot.get_available_disk_bytes()
+        live_names -= {name for name, size in available.items() if size < len(content)}
         names = [name for name in self._coordinator_urls if name in live_names]
         if 2 * len(names) <= self.count_coordinators():
-            raise UnavailableError(f"the running coordinators {names} are no majority")
+            raise UnavailableError(f"the running coordinators with space, {names}, are no majority")
         await call_all(lambda name: self._put_blob(name, blob_id, content), names)
 
     def request_derivations(self, request: StoreVersion) -> Confirmations:

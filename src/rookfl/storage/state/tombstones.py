@@ -22,11 +22,18 @@ class Tombstone(Struct, frozen=True):
     last_version: int = 0
     # A new job continues the release numbers, because devices refuse lower ones.
     last_release: int = 0
+    # The `salt_digest` and `last_version` of the most recent earlier deletions, oldest first.
+    earlier_deletions: tuple[tuple[str, int], ...] = ()
+
+    @property
+    def last_versions(self) -> dict[str, int]:
+        """By lineage digest: the version at which that job was last deleted."""
+        return dict([*self.earlier_deletions, (self.salt_digest, self.last_version)])
 
 
 def compute_lineage_digest(job: Job) -> str:
-    """Return `Tombstone.salt_digest`. A private job keeps it, like its budget, across restores."""
-    return compute_digest((job.pseudonym_salt or job.salt).encode())
+    """Return `Tombstone.salt_digest`. A job keeps it across restores."""
+    return job.lineage_digest or compute_digest((job.pseudonym_salt or job.salt).encode())
 
 
 def format_tombstone_key(job_id: str) -> str:

@@ -1,0 +1,250 @@
+"""Backups and restores keep all that is intact, and name the rest."""
+
+import asyncio
+import os
+import shutil
+import signal
+from hashlib import sha256
+from pathlib import Path
+
+import pytest
+
+from rookfl.client import HttpTransport
+from rookfl.client.operator import OperatorClient
+from rookfl.cluster.archive import DirectoryArchive
+from rookfl.cluster.backup import (
+    back_up_job,
+    delete_backup,
+    expire_blobs,
+    restore_job,
+    write_backup,
+)
+from rookfl.cluster.local import LocalCluster
+from rookfl.protocol.errors import RefusalError
+from rookfl.system.errors import ClusterError
+from rookfl.system.file_lock import lock_file
+from testkit.clusters import create_operator
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config
+from testkit.releases import RELEASE_COMMITS, create_release_prefix
+from testkit.waiting import wait_until
+from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+from tests.integration.test_disk_space import change_node_files, read_log
+from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_rolling_upgrade import run_released_job
+
+
+async def test_source_without_sums_and_states_keeps_every_model(create_job, tmp_path):
+    job = await create_job(1, 1)
+    records = await publish_versions(job, 2)
+
+    async def fetch_blob(blob_id):
+        if blob_id.digest not in records[blob_id.version].permanent_digests:
+            return None
+        return await job.operator.get_blob(job.job_id, blob_id.version, blob_id.digest)
+
+    saved = await write_backup(await job.operator.get_backup(job.job_id), fetch_blob, tmp_path)
+    assert saved.backup.versions == records
+    await delete_job(job)
+    restored = (await restore_job(job.operator, job.job_id, tmp_path, 2, 99)).latest
+    assert restored.model_digest == records[2].model_digest
+    await job.operator.verify_version(job.job_id, restored.version)
+
+
+async def test_damaged_sum_is_named_and_the_job_is_restored(create_job, tmp_path):
+    job = await create_job(1, 1)
+    records = await publish_versions(job, 2)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    (tmp_path / "blobs" / job.job_id / "1" / records[1].sum_digest).write_bytes(b"damaged")
+
+    with pytest.raises(ClusterError, match="without the sum of version 1"):
+        await restore_job(job.operator, job.job_id, tmp_path, 2, 99)
+    assert (await job.operator.verify_version(job.job_id, 2)).is_rederived
+
+
+async def test_blob_that_every_coordinator_lacks_is_named(create_job, tmp_path):
+    job = await create_job(1, 1)
+    records = await publish_versions(job, 3)
+    for name in job.cluster.coordinator_names:
+        shutil.rmtree(get_job_directory(job, name) / "1", ignore_errors=True)
+
+    saved = await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    assert saved.backup.versions == records
+    assert {blob_id.version for blob_id in saved.missing_blobs} == {1}
+
+
+async def test_saved_record_is_neither_replaced_by_an_older_nor_trusted_if_damaged(
+    create_job, tmp_path
+):
+    job = await create_job(1, 1)
+    older_backup = await job.operator.get_backup(job.job_id)
+    await job.operator.pin_version(job.job_id, 0)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    with pytest.raises(ClusterError, match="use another directory"):
+        await write_backup(older_backup, None, tmp_path)
+
+    path = tmp_path / f"{job.job_id}.json"
+    path.write_text(path.read_text().replace('"is_lost":false', '"is_lost":true'))
+    with pytest.raises(ClusterError, match="is damaged"):
+        expire_blobs(tmp_path, job.job_id)
+
+
+async def test_restore_refuses_to_drop_an_earlier_release(create_job, tmp_path):
+    job, source = await create_job(1, 1), await create_job(1, 1)
+    await publish_versions(job, 1)
+    await job.operator.release_version(job.job_id, 0, source_job_id=source.job_id)
+    await job.operator.release_version(job.job_id, 1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    for number in (2, 3):
+        await job.operator.withdraw_release(job.job_id, number)
+    await delete_job(job)
+    await delete_job(source)
+
+    with pytest.raises(RefusalError, match="after a withdrawal serve release 1"):
+        await restore_job(job.operator, job.job_id, tmp_path, 1, 99, (), 4, served_release=2)
+
+
+async def test_second_restore_of_a_plain_job_reuses_no_version(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, 3, 99)
+    await delete_job(job)
+    generation = await job.operator.restore_blob(job.job_id, 0, sha256(b"a").hexdigest(), b"a")
+
+    with pytest.raises(RefusalError, match="deleted at version 4"):
+        await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+    # The refusal discards the uploads.
+    directory = get_job_directory(job, job.cluster.coordinator_names[0])
+    await wait_until(lambda: not directory.with_name(f"{job.job_id}.{generation}").exists())
+
+
+async def test_archive_is_never_deleted_by_a_coordinator_or_with_another_job(create_job, tmp_path):
+    job, archive = await create_job(1, 1), DirectoryArchive(tmp_path)
+    with pytest.raises(ClusterError, match="data directory"):
+        DirectoryArchive(get_job_directory(job, job.cluster.coordinator_names[0]).parents[1])
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await job.create(create_config(1, 1))
+    await publish_versions(job, 5)
+    await job.operator.archive_manifests(job.job_id, 2, archive)
+
+    delete_backup(tmp_path, job.job_id)
+    assert (await job.operator.verify_version(job.job_id, 1, archive=archive)).is_rederived
+
+
+async def test_backup_spares_the_temporary_file_of_an_archive(create_job, tmp_path, monkeypatch):
+    job, archive = await create_job(1, 1), DirectoryArchive(tmp_path)
+    loop, sync_file, digest = asyncio.get_running_loop(), os.fsync, sha256(b"a").hexdigest()
+
+    def back_up_during_write(descriptor):
+        monkeypatch.undo()
+        backup = back_up_job(job.operator, job.job_id, tmp_path)
+        asyncio.run_coroutine_threadsafe(backup, loop).result()
+        sync_file(descriptor)
+
+    monkeypatch.setattr(os, "fsync", back_up_during_write)
+    await asyncio.to_thread(archive.write_blob, job.job_id, 1, digest, b"a")
+    assert (tmp_path / f"{job.job_id}.json").exists()
+    assert archive.read_blob(job.job_id, 1, digest) == b"a"
+
+
+async def test_manifests_that_are_archived_during_a_backup_are_not_missed(create_job, tmp_path):
+    job, directory = await create_job(1, 1), tmp_path / "backup"
+    await publish_versions(job, 5)
+    backup, operator = await job.operator.get_backup(job.job_id), job.operator
+    await operator.archive_manifests(job.job_id, 2, DirectoryArchive(tmp_path / "archive"))
+    operator.get_backup = lambda job_id: asyncio.sleep(0, backup)
+
+    assert (await back_up_job(operator, job.job_id, directory)).missing_blobs == []
+    await delete_job(job)
+    assert (await restore_job(operator, job.job_id, directory, 5, 99)).first_manifest_version == 2
+
+
+async def test_backup_that_waits_for_the_lock_saves_the_current_job(create_job, tmp_path):
+    job, lock_path = await create_job(1, 1), tmp_path / "backup.lock"
+
+    async def run_backup():
+        async with HttpTransport() as transport:
+            return await back_up_job(create_operator(job.cluster, transport), job.job_id, tmp_path)
+
+    def is_waiting():
+        lines, suffix = Path("/proc/locks").read_text().splitlines(), f":{lock_path.stat().st_ino} "
+        return any("->" in line and suffix in line for line in lines)
+
+    with lock_file(lock_path):
+        task = asyncio.create_task(asyncio.to_thread(asyncio.run, run_backup()))
+        await wait_until(is_waiting)
+        await job.operator.pin_version(job.job_id, 0)
+    assert (await task).job.pinned_versions == (0,)
+
+
+async def test_restore_keeps_releases_at_a_coordinator_that_missed_the_uploads(
+    create_cluster, transport, tmp_path
+):
+    cluster = create_cluster(aggregator_count=2)
+    job = Job(cluster, transport)
+    await job.create(create_config(1, 1))
+    await publish_versions(job, 2)
+    for version in range(3):
+        releases = (await job.operator.release_version(job.job_id, version)).releases
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    last_release = (await job.operator.withdraw_release(job.job_id, 3)).releases[-1].number + 2
+    await delete_job(job)
+    await asyncio.to_thread(cluster.stop_node, cluster.coordinator_names[-1], signal.SIGKILL)
+
+    async def restore_at_last_coordinator(job_id, request):
+        await asyncio.to_thread(cluster.start)
+        operator = OperatorClient(cluster.operator_urls[-1:], cluster.operator_token, transport)
+        return await operator.restore_job(job_id, request)
+
+    job.operator.restore_job = restore_at_last_coordinator
+    status = await restore_job(
+        job.operator, job.job_id, tmp_path, 2, 99, (), last_release, served_release=3
+    )
+    assert status.releases[:3] == releases
+
+
+async def test_restore_omits_a_coordinator_with_a_full_disk(create_job, transport, tmp_path):
+    job, directory = await create_job(1, 1), tmp_path / "backup"
+    records = await publish_versions(job, 1)
+    await back_up_job(job.operator, job.job_id, directory)
+    cluster = LocalCluster.create(tmp_path / "cluster", aggregator_count=2, use_peer_tls=False)
+    name = cluster.coordinator_names[-1]
+    with cluster:
+        change_node_files(cluster, [name], min_free_disk_bytes=2**60)
+        await asyncio.to_thread(cluster.stop_node, name)
+        cluster.start_node(name)
+        await wait_until(lambda: "taking no new work" in read_log(cluster, name))
+        operator = create_operator(cluster, transport)
+        assert (await restore_job(operator, job.job_id, directory, 1, 99)).latest == records[1]
+        assert (await operator.verify_version(job.job_id, 1)).is_rederived
+
+
+async def test_restore_into_release_0_4_serves_the_named_release(transport, tmp_path):
+    prefix, directory = create_release_prefix(RELEASE_COMMITS[3]), tmp_path / "backup"
+    async with run_released_job(prefix, tmp_path, transport) as job:
+        await job.operator.roll_back_job(job.job_id, 0)
+        for version in (0, 1):
+            await job.operator.release_version(job.job_id, version)
+        await back_up_job(job.operator, job.job_id, directory)
+        await delete_job(job)
+        status = await restore_job(
+            job.operator, job.job_id, directory, 1, 99, (), 10, served_release=0
+        )
+    assert status.releases[-1].number > 10
+    assert status.releases[-1].model is None
+
+
+async def test_failed_addition_of_an_authority_keeps_the_old_one(tmp_path):
+    cluster = LocalCluster.create(tmp_path / "cluster", use_tls=True)
+    command = "certificate", "add-ca", f"--cluster={cluster.directory}"
+    certificate = cluster.ca_file.read_text()
+
+    prefix = "sh", "-c", 'ulimit -f 0 && exec "$@"', "sh"
+    assert "too large" in await run_rookfl(*command, expected_code=1, command_prefix=prefix)
+    assert cluster.ca_file.read_text() == certificate
+    cluster.ca_file.write_text("")
+    assert "is empty" in await run_rookfl(*command, expected_code=1)
