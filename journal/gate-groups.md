@@ -33,12 +33,13 @@ smallest large groups, and none that fails on a fifth of such a group.
 | 300 | 15% | Bound, with the fitted tail | 0% | 4% | 1% |
 | 300 | 5% | The mean, below 100 invitations | 29% | 91% | 39% |
 | 300 | 15% | The mean, below 100 invitations | 1% | 48% | 25% |
+| 300 | 5% | Bound, and a group without a mean refuses (current) | 1% | 3% | 0% |
 
 - At a noise of 15% the equal rate misses its goal. About 180 reports cannot give both rates, and the rule
   gives up the one that harms no user. With the narrower intervals of a
   [fitted tail](evaluation-weights.md) it was 88%.
-- The bound alone made small comparisons useless, so a group with under 100 invitations keeps the old
-  test of its mean. With 300 invited, the 5% group often has under 10 reports, and then no mean at all.
+- With 300 invited, the 5% group often has under 10 reports, and then no mean at all. Both rules above
+  [passed it without evidence](bugs/gate-passes-without-evidence.md), and the gate now refuses.
 
 ## Devices that cannot score
 

@@ -280,7 +280,7 @@ async def test_requests_are_validated_and_idempotent(create_job, cluster, transp
     await job.operator.stop_job(job.job_id)
 
 
-async def test_javascript_example_scores_quantized_models(create_job):
+async def test_javascript_example_scores_the_models_of_a_job_with_quantized_downloads(create_job):
     settings = {"max_version": 1, "min_metric_group_size": 1, "download_encoding": "int8"}
     job = await create_job(1, 1, {"a": [3] * 2048}, **settings)
     await job.operator.start_evaluation(job.job_id, encode_values({"a": [2] * 2048}), 0)

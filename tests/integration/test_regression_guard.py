@@ -2,19 +2,23 @@
 
 import asyncio
 import math
+import random
 
 import pytest
 
 from rookfl.client import RefusalError, TrainingResult
-from testkit.jobs import send_request
+from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.core.settings.source import SourceConfig
+from testkit.jobs import create_config, send_request
+from tests.integration.test_job_deletion import delete_job
 
 
-async def run_rounds(job, losses):
+async def run_rounds(job, losses, step=1):
     """Return the job's status after one round per loss."""
     for loss in losses:
 
         def train(model, settings, loss=loss):
-            model["b"] += 1
+            model["b"] += step
             return TrainingResult(model, 1, metrics={"loss": loss})
 
         results = await asyncio.gather(*(device.client.run_round(train) for device in job.devices))
@@ -56,7 +60,8 @@ async def test_regression_pauses_the_job_until_a_rollback_and_a_resume(create_jo
     status = await job.operator.roll_back_job(job.job_id, 1)
     assert (status.state, status.regression) == ("paused", None)
     await job.operator.resume_job(job.job_id)
-    assert (await run_rounds(job, [0.004])).state == "running"
+    # With a step of 1, version 7 would have the model of the flagged version 2.
+    assert (await run_rounds(job, [0.004], step=0.5)).state == "running"
     await job.operator.roll_back_job(job.job_id, 3)
     await assert_flagged(job, 2, 5, 8)
     for version in (1, 6, 7):
@@ -80,3 +85,81 @@ async def test_versions_stay_flagged_after_a_stop_or_a_recovery(create_job, reco
     assert (await job.operator.stop_job(job.job_id)).regression is None
     await assert_flagged(job, 1, 3)
     await job.operator.release_version(job.job_id, 4 if recovers else 0)
+
+
+async def create_flagged_job(create_job, **changes):
+    """Return a job with a model of its own, whose guard is one round from flagging version 2."""
+    model = {"b": [random.randrange(10**3, 10**7)]}
+    job = await create_job(2, 2, model, min_metric_group_size=2, **changes)
+    await run_rounds(job, [1, 1, 9, 9])
+    return job
+
+
+async def test_rollout_and_withdrawal_serve_no_flagged_model(create_job):
+    job = await create_flagged_job(create_job)
+    operator, job_id = job.operator, job.job_id
+    for version, percentage in [(1, 100), (2, 100), (3, 1)]:
+        await operator.release_version(job_id, version, percentage=percentage)
+    assert (await run_rounds(job, [9])).regression.last_good_version == 1
+
+    with pytest.raises(
+        RefusalError, match=r"gate_failed.* flagged version 3 .* withdraw release 3"
+    ):
+        await operator.extend_rollout(job_id, 3, 100)
+    assert (await operator.withdraw_release(job_id, 3)).releases[-1].model.version == 1
+
+
+@pytest.mark.parametrize("is_copied_first", [False, True])
+async def test_flag_follows_the_model_into_other_jobs(create_job, is_copied_first):
+    job = await create_flagged_job(create_job)
+    operator, job_id = job.operator, job.job_id
+    if not is_copied_first:
+        await run_rounds(job, [9])
+    for name, source in [
+        ("good", (job_id, 1)),
+        ("copy", (job_id, 2)),
+        ("x", (f"{job_id}-copy", 0)),
+    ]:
+        config = create_config(2, 2, source=SourceConfig(*source))
+        await operator.create_job(f"{job_id}-{name}", config)
+    content = await operator.get_model(job_id, 3)
+    await operator.create_job(f"{job_id}-file", create_config(2, 2), content)
+    if is_copied_first:
+        await run_rounds(job, [9])
+
+    async def assert_copies_flagged(*names):
+        for name in names:
+            with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+                await operator.release_version(f"{job_id}-{name}", 0)
+
+    await assert_copies_flagged("copy", "x", "file")
+    await delete_job(job)
+    await assert_copies_flagged("copy", "x")
+    await operator.release_version(f"{job_id}-good", 0)
+
+
+async def test_version_that_a_restore_republishes_stays_flagged(create_job, tmp_path):
+    job = await create_flagged_job(create_job)
+    await run_rounds(job, [9])
+    await job.operator.stop_job(job.job_id)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
+
+    with pytest.raises(RefusalError, match=rf"flagged version 8 .* copy of {job.job_id}:5"):
+        await job.operator.release_version(job.job_id, 8)
+    await job.operator.release_version(job.job_id, 1)
+
+
+async def test_resume_does_not_accept_a_regression_found_during_a_pause(create_job):
+    job = await create_flagged_job(create_job)
+    await job.open_round()
+    await job.operator.pause_job(job.job_id)
+    await run_rounds(job, [9])
+
+    status = await job.operator.resume_job(job.job_id)
+    assert (status.state, status.regression.last_good_version) == ("running", 1)
+    await assert_flagged(job, 2, 5)
+    assert (await run_rounds(job, [9])).state == "paused"
+    assert (await job.operator.resume_job(job.job_id)).regression is None
+    await job.operator.release_version(job.job_id, 5)

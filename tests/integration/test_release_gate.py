@@ -99,3 +99,56 @@ async def test_gate_measures_routed_devices_and_hides_a_private_job_from_viewers
         [listed] = await client.list_evaluations(entry.job_id)
         assert listed == await client.get_evaluation(entry.job_id, 1)
         assert bool(listed.metrics) == (role == "trainer")
+
+
+async def score_and_release(job, get_loss, version, **options):
+    """Release through a gate while the job's devices score models with `get_loss`."""
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": get_loss(model)})
+
+    async def score_models(device):
+        while True:
+            await device.client.run_round(score_model)
+
+    tasks = [asyncio.create_task(score_models(Device(job, name))) for name in "ab"]
+    try:
+        return await job.operator.release_version(job.job_id, version, gate=Gate(), **options)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+async def test_gate_compares_with_the_staged_release_too(create_job):
+    job = await create_job(2, 2, min_metric_group_size=2)
+    for _ in range(4):
+        await job.open_round()
+        await job.report_updates(*[({"a": [0, 0], "b": [1]}, 1)] * 2)
+    await job.wait_for_values(4)
+    operator, job_id = job.operator, job.job_id
+    await operator.pause_job(job_id)
+
+    def get_loss(model):
+        return [6, 5, 4, 2, 1][int(model["b"][0]) - 10]
+
+    await score_and_release(job, get_loss, 2)
+    await operator.withdraw_release(job_id, 1)
+    await operator.release_version(job_id, 3, percentage=95)
+    with pytest.raises(RefusalError, match=r"none of the last .* release 3 .* staged at 95%"):
+        await operator.release_version(job_id, 2, evaluation_id=1)
+    with pytest.raises(RefusalError, match=r"gate_failed.* loss is worse.* from 2 by 2 "):
+        await score_and_release(job, get_loss, 2)
+    assert (await score_and_release(job, get_loss, 4)).releases[-1].model.version == 4
+
+
+async def test_gate_scores_the_values_that_a_release_serves(create_job):
+    # An int8 copy rounds the small values to 0.
+    baseline, candidate = ({"a": ([20] + [value] * 127) * 32} for value in (0.02, 0))
+    job = await create_job(2, 2, baseline, min_metric_group_size=2, download_encoding="int8")
+    source = await create_job(1, 1, candidate)
+    await job.operator.pause_job(job.job_id)
+    with pytest.raises(RefusalError, match=r"gate_failed.* loss is worse.* from 1 by 2 "):
+        await score_and_release(
+            job, lambda model: 3 - 100 * float(model["a"][1]), 0, source_job_id=source.job_id
+        )

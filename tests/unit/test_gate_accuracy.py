@@ -88,3 +88,30 @@ def test_candidate_on_which_a_group_aborts_is_refused(seed):
     values = {"loss": draw_values(generator, fleet, -0.1)}
     evaluation = run_evaluation(generator, config, fleet, values, fleet.list_large_groups()[0])
     assert "only 0 of" in list_gate_failures(Gate(), evaluation, config)[0]
+
+
+@pytest.mark.parametrize("invited_count", [100, 300, 1000])
+def test_small_comparison_does_not_pass_harm_to_a_twentieth_of_the_fleet(invited_count):
+    config, pass_count = JobConfig(invited_count), 0
+    for seed in range(60):
+        generator = np.random.default_rng(seed)
+        fleet = generate_fleet(generator)
+        group = np.arange(len(fleet.log_speeds)) % 20 == 0
+        fleet.columns["app_version"] = np.where(group, "3.0", fleet.columns["app_version"])
+        values = {"loss": draw_values(generator, fleet, np.where(group, 0.05, -0.1))}
+        evaluation = run_evaluation(generator, config, fleet, values)
+        pass_count += not list_gate_failures(Gate(), evaluation, config)
+    assert pass_count <= 0.05 * 60
+
+
+def test_group_with_equal_values_gets_the_uncertainty_of_the_other_devices():
+    generator, config = np.random.default_rng(0), JobConfig(1000)
+    fleet = generate_fleet(generator)
+    group = np.arange(len(fleet.log_speeds)) % 20 == 0
+    fleet.columns["app_version"] = np.where(group, "3.0", "2.0")
+    values = draw_values(generator, fleet, 0)
+    values[group] = 1
+    scores = run_evaluation(generator, config, fleet, {"loss": values}).metrics["loss"]
+    small, large = (scores.groups[f"app_version={name}"] for name in ("3.0", "2.0"))
+    assert small.difference.mean == 0
+    assert small.difference.standard_error > 3 * large.difference.standard_error

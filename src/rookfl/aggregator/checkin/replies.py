@@ -98,9 +98,9 @@ class MemberReplies:
         quantized_model, evaluated_models = None, []
         is_quantized = context.config.download_encoding in request.encodings
         if context.evaluation:
+            # A release serves these values, and quantization could hide their difference.
             for model in context.evaluation.models:
-                file = await self._models.describe_download(job.job_id, model, is_quantized)
-                evaluated_models.append(file)
+                evaluated_models.append(self._models.describe_model(job.job_id, model))
         elif uses_differences(job, round_, request):
             quantized_model = await self.downloads.describe_copy(job, pseudonym, request)
         elif is_quantized:
@@ -171,8 +171,7 @@ class MemberReplies:
             return await self._models.describe_download(job.job_id, job.latest, is_quantized)
         if (evaluation := job.get_evaluation(round_)) is None:
             return None
-        model = evaluation.models[0]
-        return await self._models.describe_download(job.job_id, model, is_quantized)
+        return self._models.describe_model(job.job_id, evaluation.models[0])
 
     def _is_open(self, job: Job, round_: Round) -> bool:
         now = self._view.clock.get_time()

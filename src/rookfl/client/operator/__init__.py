@@ -17,7 +17,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_requested_config
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.releases import Gate, get_gate_baseline
+from rookfl.core.records.releases import Gate, get_gate_baseline, list_served_releases
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -81,13 +81,16 @@ class OperatorClient(VersionMethods, AdministrationMethods):
     ) -> JobStatus:
         """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`.
 
-        A `gate` without an `evaluation_id` starts a comparison, and waits for the job's devices.
+        A `gate` without an `evaluation_id` starts a comparison with each served release, and waits
+        for the job's devices.
         """
         if gate and evaluation_id is None:
-            baseline = get_gate_baseline(job_id, (await self.get_job(job_id)).releases)
-            models = VersionReference(version, source_job_id), VersionReference(*baseline)
-            evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id
-            await self.wait_for_evaluation(job_id, evaluation_id)
+            # The request names the comparison with the complete release, which is the last here.
+            for release in reversed(list_served_releases((await self.get_job(job_id)).releases)):
+                baseline = VersionReference(*get_gate_baseline(job_id, release))
+                models = VersionReference(version, source_job_id), baseline
+                evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id
+                await self.wait_for_evaluation(job_id, evaluation_id)
         request = wire.NewRelease(version, source_job_id, percentage, evaluation_id, gate)
         return await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
 

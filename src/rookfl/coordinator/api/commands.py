@@ -13,12 +13,13 @@ from functools import partial
 from typing import Any, Literal
 
 import msgspec
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.dependencies import prepare_job_write
 from rookfl.coordinator.api.idempotency import Command, identify_command, is_command_stored
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
+from rookfl.coordinator.releases.flags import find_flagged_original
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.config import JobConfig, PluginConfig
@@ -130,6 +131,11 @@ class JobCommands:
                 job = structs.replace(job, generation=tombstone.next_generation, releases=releases)
                 reason = "the IDs up to this one belong to a deleted job"
                 job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
+            # The flag must outlast the source job, which a backup of this one does not contain.
+            if config.source and await find_flagged_original(
+                self._replicator.versions, snapshot.jobs, job, 0
+            ):
+                job = transitions.flag_versions(job, 0, 0)
             if is_stopped:
                 job = transitions.apply_requests(
                     structs.replace(job, requested_state="stopped"), now
@@ -174,7 +180,11 @@ class JobCommands:
                 job = structs.replace(job, pending_evaluations=())
             elif job.is_finished:
                 raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is {job.state}")
-            if job.regression and state != "paused":
+            if job.regression and job.regression.is_unseen and state != "stopped":
+                # The reply shows it, so the next resumption accepts it.
+                regression = structs.replace(job.regression, is_unseen=UNSET)
+                job = structs.replace(job, regression=regression)
+            elif job.regression and state != "paused":
                 job = transitions.reset_guard(job, accepts_regression=state == "running")
             return structs.replace(job, requested_state=state)
 

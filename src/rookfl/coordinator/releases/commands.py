@@ -8,15 +8,17 @@ from msgspec import structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
+from rookfl.coordinator.releases.flags import find_flagged_original
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation
 from rookfl.core.records.releases import (
     Gate,
     History,
     ModelFile,
+    Release,
     ReleasedModel,
     ReleaseError,
     get_gate_baseline,
@@ -24,12 +26,14 @@ from rookfl.core.records.releases import (
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
-from rookfl.storage.state.evaluations import read_evaluation
+from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest
 from rookfl.tensors.control_variates import remove_controls
 
 _MAX_LISTED_FAILURE_COUNT = 8
+# The comparison with a staged release must be among this many of the job's last evaluations.
+_SEARCHED_EVALUATION_COUNT = 20
 
 
 class ReleaseCommands:
@@ -59,9 +63,14 @@ class ReleaseCommands:
         )
         model = await self._describe_model(source, record)
         subject = f"version {model.version} of job {model.job_id}"
-        evaluation = None
-        if request.evaluation_id is not None:
+        evaluation, flagged, recent = None, None, []
+        if request.evaluation_id is None:
+            flagged = await self._find_flagged_original(model)
+        else:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
+            if len(releases.list_served_releases(job.releases)) > 1:
+                recent_ids = get_retained_ids(job)[::-1][:_SEARCHED_EVALUATION_COUNT]
+                recent = await read_evaluations(self._view.store, job, recent_ids)
 
         def change(history: History) -> History:
             current = self._view.snapshot.get_job(source.job_id)
@@ -70,13 +79,10 @@ class ReleaseCommands:
             check_model_exists(current, record)
             if evaluation:
                 job = self._view.snapshot.get_job(job_id)
-                _check_gate(job, model, request.gate or Gate(), evaluation)
-            elif current.is_flagged(model.version):
-                raise RefusalError(
-                    ErrorCode.GATE_FAILED,
-                    f"the regression guard has flagged {subject}; release it through a gate, or "
-                    "release an earlier version",
-                )
+                _check_gate(job, model, request.gate or Gate(), evaluation, recent)
+            elif flagged:
+                remedy = "release it through a gate, or release an earlier version"
+                raise _create_flag_error(model, flagged, remedy)
             unix_time = self._view.get_unix_time()
             return releases.add_release(
                 history, model, unix_time, request.percentage, request.evaluation_id
@@ -85,8 +91,14 @@ class ReleaseCommands:
         await self._commit_history(job_id, command, f"released {subject}", change, operator)
 
     async def extend_rollout(self, job_id: str, key: str, request: Rollout) -> None:
+        flagged = await self._find_flagged_releases(job_id)
+
         def change(history: History) -> History:
-            return releases.extend_rollout(history, request.release, request.percentage)
+            extended = releases.extend_rollout(history, request.release, request.percentage)
+            if (model := extended[-1].model) and model.digest in flagged:
+                remedy = f"withdraw release {request.release}; only a gate can release it again"
+                raise _create_flag_error(model, flagged[model.digest], remedy)
+            return extended
 
         description = f"extended release {request.release} to {request.percentage:g}%"
         command = identify_command(key, "rollout", request)
@@ -95,12 +107,32 @@ class ReleaseCommands:
     async def withdraw_release(
         self, job_id: str, key: str, request: Withdrawal, operator: str
     ) -> None:
+        flagged = await self._find_flagged_releases(job_id)
+
         def change(history: History) -> History:
-            return releases.withdraw_release(history, request.release, self._view.get_unix_time())
+            unix_time = self._view.get_unix_time()
+            return releases.withdraw_release(history, request.release, unix_time, flagged)
 
         command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"
         await self._commit_history(job_id, command, description, change, operator)
+
+    async def _find_flagged_releases(self, job_id: str) -> dict[str, EvaluatedModel]:
+        """Return the flagged original of each released model that passed no gate, by digest."""
+        history = (await self._view.read_job(job_id)).releases
+        return {
+            model.digest: original
+            for model in releases.list_ungated_models(history)
+            if (original := await self._find_flagged_original(model))
+        }
+
+    async def _find_flagged_original(self, model: ReleasedModel) -> EvaluatedModel | None:
+        jobs = self._view.snapshot.jobs
+        source = jobs.get(model.job_id)
+        # A restored history can name a version that the cluster lacks.
+        if source is None or model.version > source.latest.version:
+            return None
+        return await find_flagged_original(self._replicator.versions, jobs, source, model.version)
 
     async def _describe_model(self, source: Job, record: VersionRecord) -> ReleasedModel:
         model = ReleasedModel(source.job_id, record.version, record.model_digest, record.model_size)
@@ -136,16 +168,57 @@ class ReleaseCommands:
         await self._commands.commit_change(job_id, command, description, change_job)
 
 
-def _check_gate(job: Job, model: ReleasedModel, gate: Gate, evaluation: FleetEvaluation) -> None:
-    """`job` is the record that the transaction compares, so the baseline cannot be outdated."""
-    version, job_id = get_gate_baseline(job.job_id, job.releases)
-    candidate, baseline = evaluation.candidate, evaluation.baseline
+def _create_flag_error(model: ReleasedModel, original: EvaluatedModel, remedy: str) -> RefusalError:
+    subject = f"version {model.version} of job {model.job_id}"
+    if (model.job_id, model.version) != (original.job_id, original.version):
+        subject += f", which is a copy of {original}"
+    message = f"the regression guard has flagged {subject}; {remedy}"
+    return RefusalError(ErrorCode.GATE_FAILED, message)
+
+
+def _check_gate(
+    job: Job,
+    model: ReleasedModel,
+    gate: Gate,
+    evaluation: FleetEvaluation,
+    recent: list[FleetEvaluation],
+) -> None:
+    """`job` is the record that the transaction compares, so no baseline can be outdated.
+
+    `evaluation` must compare `model` with the complete release, and one of `recent`, which has the
+    newest first, with the staged one.
+    """
+    complete, *staged = releases.list_served_releases(job.releases)
+    _check_comparison(job, model, gate, evaluation, complete)
+    for release in staged:
+        comparisons = [item for item in recent if _has_compared(job, model, item, release)]
+        if not comparisons:
+            raise RefusalError(
+                ErrorCode.GATE_FAILED,
+                f"none of the last {_SEARCHED_EVALUATION_COUNT} evaluations compared "
+                f"{model.job_id}:{model.version} with {releases.describe_release(release)}",
+            )
+        comparison = max(comparisons, key=lambda item: item.state == "completed")
+        _check_comparison(job, model, gate, comparison, release)
+
+
+def _has_compared(
+    job: Job, model: ReleasedModel, evaluation: FleetEvaluation, release: Release
+) -> bool:
+    baseline = evaluation.baseline
+    if baseline is None or evaluation.candidate.model_digest != model.digest:
+        return False
     # A job ID can be reused, so only a digest identifies the model of another job.
-    if released := releases.list_served_releases(job.releases)[0].model:
-        has_baseline = baseline and baseline.model_digest == released.digest
-    else:
-        has_baseline = baseline and (baseline.version, baseline.job_id) == (version, job_id)
-    if not has_baseline or candidate.model_digest != model.digest:
+    if release.model:
+        return baseline.model_digest == release.model.digest
+    return (baseline.version, baseline.job_id) == get_gate_baseline(job.job_id, release)
+
+
+def _check_comparison(
+    job: Job, model: ReleasedModel, gate: Gate, evaluation: FleetEvaluation, release: Release
+) -> None:
+    if not _has_compared(job, model, evaluation, release):
+        version, job_id = get_gate_baseline(job.job_id, release)
         failures = [f"it did not compare {model.job_id}:{model.version} with {job_id}:{version}"]
     elif evaluation.state != "completed":
         failures = [f"it is {evaluation.state}", *filter(None, [evaluation.failure_reason])]

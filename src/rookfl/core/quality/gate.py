@@ -21,8 +21,6 @@ _INTERVAL_TAIL = 0.025
 _GROUP_TOLERANCE_FACTOR = 2.5
 # The chance that a group's upper bound is below its true worsening.
 _GROUP_MISS_RATE = 0.035
-# In invitations. A smaller group's bound would refuse most good models, so its mean is used.
-_MIN_BOUNDED_SIZE = 100
 # The chance that an equal model seems worse overall, and the same for any of its groups.
 _FALSE_ALARM_RATE = 0.015
 # Of `min_locale_share`. A group with that share of the fleet has less in half of the cohorts.
@@ -52,10 +50,16 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
         return [f'{name} has the goal "none", or no device reported it' for name in absent]
     metrics = {name: reported[name] for name in names}
     invited_count = next(iter(metrics.values())).counts[ALL_DEVICES].invited_count
-    min_size = _SHARE_MARGIN * gate.min_locale_share * invited_count
+    min_size = _compute_min_size(gate.min_locale_share, invited_count)
     failures = list_score_shortages(metrics.values(), min_size, config.min_metric_group_size)
-    if any(scores.max_omitted_group_size >= max(1, min_size) for scores in metrics.values()):
+    omitted_size = max(scores.max_omitted_group_size for scores in metrics.values())
+    if omitted_size >= max(config.min_metric_group_size, min_size):
         failures.append("the result has no room for a large group; raise min_locale_share")
+    elif omitted_size >= max(1, min_size):
+        failures.append(
+            f"a group with {omitted_size} of {invited_count} invited devices is below "
+            "min_metric_group_size, and has no mean; raise cohort_size or min_locale_share"
+        )
     for name, scores in metrics.items():
         failures += [f"{name} {cause}" for cause in _check_failure_counts(scores, min_size)]
         if sign := config.metric_signs.get(name):
@@ -82,7 +86,7 @@ def list_score_shortages(
     for name, counts in groups.items():
         overall = groups[ALL_DEVICES]
         expected_count = overall.scored_count * counts.invited_count / overall.invited_count
-        has_no_mean = counts.scored_count < min_scored_count <= expected_count / 2
+        has_no_mean = counts.scored_count < min_scored_count
         is_rare = counts.scored_count < _MIN_RELATIVE_COMPLETION_RATE * expected_count
         if counts.invited_count >= min_size and (has_no_mean or is_rare):
             shortages.append(
@@ -90,6 +94,14 @@ def list_score_shortages(
                 f"{name} scored the candidate"
             )
     return shortages
+
+
+def _compute_min_size(share: float, invited_count: int) -> float:
+    """Return the invitations that a group with `share` of the fleet has in nearly every cohort."""
+    expected_count = share * invited_count
+    deviation = math.sqrt(expected_count * (1 - share))
+    low_count = expected_count + NormalDist().inv_cdf(_GROUP_MISS_RATE) * deviation
+    return min(_SHARE_MARGIN * expected_count, low_count)
 
 
 def _check_failure_counts(scores: MetricScores, min_size: float) -> Iterator[str]:
@@ -125,10 +137,8 @@ def _check_means(
         for name, group in scores.list_groups().items()
         if scores.counts[name].invited_count >= min_size and group != scores.overall
     }
+    tolerance, miss_rate = _GROUP_TOLERANCE_FACTOR * gate.tolerance, _GROUP_MISS_RATE
     for name, group in groups.items():
-        tolerance, miss_rate = _GROUP_TOLERANCE_FACTOR * gate.tolerance, _GROUP_MISS_RATE
-        if scores.counts[name].invited_count < _MIN_BOUNDED_SIZE:
-            tolerance, miss_rate = gate.tolerance, 0.5
         # Bonferroni's correction, so that more groups do not refuse more equal models.
         if cause := _check_group(group, sign, tolerance, miss_rate, alarm_rate / len(groups)):
             yield f"with {name} {cause}"

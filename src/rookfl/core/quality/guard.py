@@ -9,7 +9,7 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
@@ -115,7 +115,18 @@ def advance_trends(
     for item in [item for item in regressions if _is_chance_variation(item, advanced)]:
         regressions.remove(item)
         del advanced[item.metric]
-    return advanced, regressions[-1] if regressions else None
+    if any(trend.worse_round_count for trend in advanced.values()):
+        # A version that is worse by one metric must not become the last good one of another.
+        for name in advanced.keys() & trends.keys():
+            if (old := trends[name]).definition == advanced[name].definition:
+                advanced[name] = structs.replace(
+                    advanced[name], last_steady=old.last_steady, last_best=old.last_best
+                )
+    return advanced, min(reversed(regressions), key=get_last_good_version, default=None)
+
+
+def get_last_good_version(regression: Regression) -> int:
+    return regression.last_good_version
 
 
 def list_reference_versions(

@@ -32,6 +32,8 @@ DeviceScores = Sequence[Mapping[str, float | None]]
 _MAX_GROUP_COUNT = 512
 # The Cornish-Fisher series of Student's 97.5% quantile, in powers of 1 / degrees of freedom.
 _T_QUANTILE_COEFFICIENTS = (1.959964, 2.372271, 2.822499, 2.555850, 1.589534)
+# The variance of fewer devices could reveal their values.
+_MIN_BORROWED_COUNT = 10
 
 
 class _Sample(NamedTuple):
@@ -68,10 +70,10 @@ def summarize_scores(
     values = np.full((len(reports), *reported.shape[1:]), math.nan)
     values[has_report] = reported
     weights, min_size = compute_weights(participation), config.min_metric_group_size
-    groups = _list_groups(participation.dimensions, min_size)
+    groups = _list_groups(participation.dimensions)
     max_group_count = _MAX_GROUP_COUNT // len(config.metrics)
     # The pool of locales needs an entry too.
-    listed = dict(list(groups.items())[: max_group_count - 1])
+    listed = {k: m for k, m in list(groups.items())[: max_group_count - 1] if m.sum() >= min_size}
     omitted_size = max((int(m.sum()) for key, m in groups.items() if key not in listed), default=0)
     results = {}
     for name, (minimum, maximum) in config.metrics.items():
@@ -90,14 +92,14 @@ def compute_t_quantile(degrees_of_freedom: float) -> float:
     return sum(c / degrees_of_freedom**power for power, c in enumerate(_T_QUANTILE_COEFFICIENTS))
 
 
-def _list_groups(dimensions: Mapping[str, Dimension], min_size: int) -> dict[tuple[str, str], Mask]:
-    """Return the distinct groups with `min_size` invitations, largest first."""
+def _list_groups(dimensions: Mapping[str, Dimension]) -> dict[tuple[str, str], Mask]:
+    """Return the distinct groups, largest first."""
     groups: dict[tuple[str, str], Mask] = {}
     contents = set()
     for name, dimension in dimensions.items():
         for value, mask in dimension.create_masks().items():
             is_duplicate = name != LOCALE_DIMENSION and (mask.all() or mask.tobytes() in contents)
-            if mask.sum() >= min_size and not is_duplicate:
+            if not is_duplicate:
                 groups[name, value] = mask
                 contents.add(mask.tobytes())
     return dict(sorted(groups.items(), key=lambda item: -item[1].sum()))
@@ -156,17 +158,25 @@ def _count_devices(sample: _Sample, mask: Mask) -> GroupCounts:
 
 
 def _score_group(sample: _Sample, mask: Mask) -> GroupScores:
-    indices = np.flatnonzero(mask)
-    series = list(sample.values[indices].T)
+    indices, others = np.flatnonzero(mask), sample.is_valid & ~mask
+    series = list(sample.values.T)
     if len(series) == 2:
         series.append(series[0] - series[1])
     weights = Weights(sample.weights.values[indices], sample.weights.errors[indices])
-    estimates = (_estimate_mean(values, weights, sample.range_width) for values in series)
+    estimates = (
+        _estimate_mean(values[indices], weights, sample.range_width, values[others])
+        for values in series
+    )
     return GroupScores(len(indices), *estimates)
 
 
-def _estimate_mean(values: Values, weights: Weights, range_width: float) -> Estimate:
-    """Return Student's interval, with the variance sum(w² (x - mean)²) / sum(w)²."""
+def _estimate_mean(
+    values: Values, weights: Weights, range_width: float, other_values: Values
+) -> Estimate:
+    """Return Student's interval, with the variance sum(w² (x - mean)²) / sum(w)².
+
+    `other_values` are those of the devices outside the group.
+    """
     total_weight = float(weights.values.sum())
     # Equal values then have exactly their own mean, and no variance.
     mean = float(values[0] + weights.values @ (values - values[0]) / total_weight)
@@ -176,6 +186,9 @@ def _estimate_mean(values: Values, weights: Weights, range_width: float) -> Esti
     # The effective number of devices, minus 1.
     degrees_of_freedom = 1 / float(shares @ shares) - 1
     variance = float(shares**2 @ residuals**2) * (1 + 1 / degrees_of_freedom)
+    if not residuals.any() and len(other_values) >= _MIN_BORROWED_COUNT:
+        # A few values can be equal by chance, so they get the variance of the other devices.
+        variance = float(shares @ shares) * float(np.var(other_values - other_values[0]))
     censoring_error = float(weights.errors @ residuals) / total_weight
     standard_error = math.sqrt(variance + censoring_error**2)
     margin = compute_t_quantile(max(1.0, degrees_of_freedom)) * standard_error

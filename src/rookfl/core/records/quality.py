@@ -3,7 +3,7 @@
 from typing import Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.system.serialization.unknown_fields import ExtensibleRecord
@@ -69,7 +69,7 @@ class MetricScores(Struct, frozen=True):
     groups: dict[str, GroupScores] = msgspec.field(default_factory=dict)
     # Of `ALL_DEVICES` and of each group, also if it has too few valid values for a mean.
     counts: dict[str, GroupCounts] = msgspec.field(default_factory=dict)
-    # The invitations of the largest group for which the record has no room.
+    # The invitations of the largest group that is too small, or for which the record has no room.
     max_omitted_group_size: int = 0
 
     def list_groups(self) -> dict[str, GroupScores]:
@@ -109,6 +109,8 @@ class Regression(Struct, frozen=True):
     version: int
     value: float
     locale: str | None = None
+    # The guard found it after an operator's pause, and no later command has replied with it.
+    is_unseen: bool | UnsetType = UNSET
 
     @property
     def summary(self) -> str:

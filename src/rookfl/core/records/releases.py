@@ -6,7 +6,7 @@ that a device is served, or changes the model of a number.
 """
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import Annotated
 
 from msgspec import Meta, Struct, structs
@@ -80,14 +80,19 @@ def list_served_releases(history: History) -> History:
     return (last,) if last.percentage == 100 else (get_last_release(history[:-1]), last)
 
 
-def get_gate_baseline(job_id: str, history: History) -> tuple[int, str]:
-    """Return the version and job of the complete release, or else of the job's initial model."""
-    model = list_served_releases(history)[0].model
-    return (model.version, model.job_id) if model else (0, job_id)
+def get_gate_baseline(job_id: str, release: Release) -> tuple[int, str]:
+    """Return the version and job of the release's model, or else of the job's initial model."""
+    return (release.model.version, release.model.job_id) if release.model else (0, job_id)
 
 
 def list_pinned_models(history: Iterable[Release]) -> list[ReleasedModel]:
     return [release.model for release in history if release.model and not release.is_withdrawn]
+
+
+def list_ungated_models(history: History) -> list[ReleasedModel]:
+    """Return the pinned models that have passed no gate."""
+    gated = {item.model.digest for item in history if item.model and item.evaluation_id}
+    return [model for model in list_pinned_models(history) if model.digest not in gated]
 
 
 def select_release(
@@ -134,11 +139,14 @@ def extend_rollout(history: History, number: int, percentage: float) -> History:
     return (*history[:-1], structs.replace(last, percentage=percentage))
 
 
-def withdraw_release(history: History, number: int, unix_time: float) -> History:
-    """Serve the last other model that reached all devices, under a new number."""
+def withdraw_release(
+    history: History, number: int, unix_time: float, flagged_digests: Container[str] = ()
+) -> History:
+    """Serve the last other unflagged model that reached all devices, under a new number."""
     _, model = _get_changeable_release(history, number)
     marked = _mark_withdrawn(history, {model.digest})
     candidates = list_pinned_models(item for item in marked if item.percentage == 100)
+    candidates = [item for item in candidates if item.digest not in flagged_digests]
     replacement = Release(number + 1, candidates[-1] if candidates else None, unix_time)
     return (*marked, replacement)[-MAX_RELEASE_COUNT:]
 

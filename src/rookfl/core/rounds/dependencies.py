@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 
 from msgspec import structs
 
+from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.quality.guard import list_reference_versions
 from rookfl.core.records.releases import list_pinned_models, list_served_releases
 from rookfl.core.rounds.jobs import Job
@@ -103,7 +104,10 @@ def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
 
 
 def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
-    """Return the other jobs that lose pins or earlier releases when `job_id` is deleted."""
+    """Return the other jobs that lose pins or earlier releases when `job_id` is deleted.
+
+    A job that started from a flagged version of it takes over that flag.
+    """
     changed_jobs = []
     for job in jobs.values():
         pins = {key: versions for key, versions in job.release_pins.items() if key != job_id}
@@ -112,8 +116,13 @@ def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
             for release in job.releases
             if all(model.job_id != job_id for model in list_pinned_models([release]))
         )
-        if job.job_id != job_id and (pins, history) != (job.release_pins, job.releases):
-            changed_jobs.append(structs.replace(job, release_pins=pins, releases=history))
+        changed = structs.replace(job, release_pins=pins, releases=history)
+        source, deleted = job.config.source, jobs.get(job_id)
+        if source and source.job_id == job_id and deleted and deleted.is_flagged(source.version):
+            ranges = add_flagged_range(job.flagged_ranges, 0, 0)
+            changed = structs.replace(changed, flagged_ranges=ranges)
+        if job.job_id != job_id and changed != job:
+            changed_jobs.append(changed)
     return changed_jobs
 
 

@@ -7,7 +7,8 @@ from msgspec import structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.slots import Pacing
-from rookfl.core.quality.guard import advance_trends
+from rookfl.core.quality.flags import add_flagged_range
+from rookfl.core.quality.guard import advance_trends, get_last_good_version
 from rookfl.core.records.evaluation import MetricSums
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import upgrade_config
@@ -19,7 +20,6 @@ from rookfl.core.rounds.nodes import Node, get_domain_ranks
 from rookfl.core.settings.retention import SERVED_VERSION_COUNT, apply_policy
 
 _ENDED_ROUND_COUNT = 16
-_FLAGGED_RANGE_COUNT = 64
 # One transaction writes all heads, so their size must not grow with the number of aggregators.
 _INITIAL_HOLDER_COUNT = 16
 
@@ -194,16 +194,26 @@ def apply_guard(job: Job, histograms: MetricSums) -> Job:
     trends, regression = advance_trends(
         job.config, job.metric_trends, job.latest.version, histograms
     )
+    earlier = job.regression
+    trend = trends.get(earlier.metric) if earlier else None
+    if earlier and (regression or (trend and trend.worse_round_count)):
+        # Neither another metric's regression nor a round with too few reports ends this one.
+        regression = min(regression or earlier, earlier, key=get_last_good_version)
+        regression = structs.replace(regression, is_unseen=earlier.is_unseen)
+    elif earlier:
+        # Without a trend, nothing shows that the latest version has recovered.
+        last_version = job.latest.version - (trend is not None)
+        job = flag_versions(job, earlier.last_good_version + 1, last_version)
+    elif regression and job.requested_state == "paused":
+        regression = structs.replace(regression, is_unseen=True)
     if regression and job.config.regression_guard == "pause":
         job = structs.replace(job, requested_state="paused")
-    if job.regression and not regression:
-        job = flag_versions(job, job.regression.last_good_version + 1, job.latest.version - 1)
     return structs.replace(job, metric_trends=trends, regression=regression)
 
 
 def flag_versions(job: Job, first_version: int, last_version: int) -> Job:
-    ranges = (*job.flagged_ranges, (first_version, last_version))
-    return structs.replace(job, flagged_ranges=ranges[-_FLAGGED_RANGE_COUNT:])
+    ranges = add_flagged_range(job.flagged_ranges, first_version, last_version)
+    return structs.replace(job, flagged_ranges=ranges)
 
 
 def reset_guard(job: Job, accepts_regression: bool = False) -> Job:

@@ -1,0 +1,58 @@
+"""Finds the flagged version whose model another version repeats.
+
+A rollback, a restore, `[source]` and an exported file all give a model a further version number,
+possibly before the guard flags the original.
+"""
+
+from collections.abc import Mapping
+
+from rookfl.core.quality.flags import add_flagged_range
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.quality import EvaluatedModel, describe_version
+from rookfl.core.rounds.jobs import Job
+from rookfl.storage.state.versions import VersionIndex
+
+
+async def find_flagged_original(
+    versions: VersionIndex, jobs: Mapping[str, Job], job: Job, version: int
+) -> EvaluatedModel | None:
+    """Return a flagged version that has the model of `version` of `job`, possibly that one."""
+    record = await versions.read_version(job, version)
+    if job.is_flagged(version):
+        return describe_version(job.job_id, record)
+    for flagged in await _read_flagged_versions(versions, job):
+        if flagged.version < version and flagged.model_digest == record.model_digest:
+            return describe_version(job.job_id, flagged)
+    if record.model_digest != (await versions.read_version(job, 0)).model_digest:
+        return None
+    others = {job_id: other for job_id, other in jobs.items() if job_id != job.job_id}
+    # A copy with a larger vocabulary or other control variates has another digest.
+    source = job.config.source
+    if source and (origin := others.get(source.job_id)) and source.version <= origin.latest.version:
+        copied = await versions.read_version(origin, source.version)
+        if copied.model_digest == source.model_digest:
+            return await find_flagged_original(versions, others, origin, source.version)
+    digests = {record.model_digest, source and source.model_digest}
+    for other in others.values():
+        for flagged in await _read_flagged_versions(versions, other):
+            # Many jobs share an initial model, which a job repeats if its deltas are zero.
+            if flagged.model_digest in digests and (
+                other.is_flagged(0)
+                or flagged.model_digest != (await versions.read_version(other, 0)).model_digest
+            ):
+                return describe_version(other.job_id, flagged)
+    return None
+
+
+async def _read_flagged_versions(versions: VersionIndex, job: Job) -> list[VersionRecord]:
+    ranges = job.flagged_ranges
+    if job.regression:
+        first_version = job.regression.last_good_version + 1
+        ranges = add_flagged_range(ranges, first_version, job.latest.version)
+    return [
+        record
+        for first, last in ranges
+        for record in await versions.read_all_versions(job, first, last - first + 1)
+        # A lost version has the digest of the last saved model.
+        if not record.is_lost
+    ]
