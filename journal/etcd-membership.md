@@ -79,8 +79,7 @@ tmpfs and an occupied port led to restarts on the same data, as intended.
 
 - A rollback of a running member by less than about a second is missed, unless etcd panics.
 - Reports reach a majority that includes the reporter, and a start consults a majority that includes
-  the starter, so the two may share only the member with the old disk. Closing that gap needs both
-  other members of three at every start, and then a majority could not restart alone. The gap
-  requires an old disk while all of its witnesses are down, which is a failure of a majority.
+  the starter, so the two may share only the member with the old disk. A disk that may be a copy
+  therefore needs one more witness (bugs/old-disk-without-witness-loses-version.md).
 - Corruption that etcd does not notice is not noticed here. The diagnosis matches etcd's messages,
   and an unknown message leads to restarts, never to deletion.

@@ -157,6 +157,30 @@ async def test_removed_coordinator_that_starts_again_stays_out_until_it_is_added
         assert "c3" in await list_names()
 
 
+async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path):
+    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+        job, hosts = await deployment.create_job(), deployment.hosts
+        old_url = deployment.files.operator_urls[2] + "/health/ready"
+        await kill_node(deployment, "c2")
+        await set_coordinator_host(deployment, "c2", choose_loopback_address(), ["c0", "c1"])
+        new_url = deployment.files.read_node_config("c0").coordinators["c2"]
+        await wait_until(lambda: all(" is now " in read_log(deployment, n) for n in ("c0", "c1")))
+
+        hosts.start_node("c2")
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                with contextlib.suppress(UnavailableError, OSError):
+                    reply = await send_request(
+                        job.transport, "GET", old_url, None, is_retried=False
+                    )
+                    if f"c2 is at {new_url}" in reply.json["message"]:
+                        break
+                await asyncio.sleep(0.1)
+        async with Training(job) as training:
+            await training.wait_for_rounds(2)
+        assert not (tmp_path / "data/c2/blobs" / job.job_id / "1").exists()
+
+
 async def test_removal_waits_for_a_ready_coordinator_that_lacks_a_version(tmp_path):
     async with Deployment(tmp_path, aggregator_count=2) as deployment:
         job = await deployment.create_job()

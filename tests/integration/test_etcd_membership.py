@@ -7,6 +7,7 @@ import functools
 import os
 import shutil
 from base64 import b64decode, b64encode
+from pathlib import Path
 
 import aiohttp
 import psutil
@@ -21,6 +22,7 @@ from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.etcd_supervisor.member_state import MemberDirectory, request_bootstrap
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
 from testkit import waiting
+from tests.programs import ETCD_3_5, require_program
 
 PEER_TOKEN = KeyRing("peer-token")
 TIMEOUT_SECONDS = 90
@@ -95,6 +97,18 @@ class MemberGroup:
         self.wipe_disk(index)
         directory.with_name("backup").rename(directory)
 
+    async def wait_for_reports(self, index):
+        """Return once the member has stored two more counters, and so has reported the first."""
+        read_state = self.get_directory(index).read_state
+        counter = read_state().counter
+        await wait_until(lambda: read_state().counter >= counter + 2)
+
+    async def wait_for_new_member_id(self, index, previous_id):
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while await self.get_member_id(index) == previous_id:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+        await self.wait_for_voters(index)
+
     def create_admin(self, index):
         return EtcdAdmin(self.session, [self.configs[index].etcd_member.client_listener.url], 5)
 
@@ -116,7 +130,7 @@ class MemberGroup:
         self.written_keys.add(key)
 
     async def assert_complete_data(self, index):
-        request = {"key": "AA==", "range_end": "AA=="}
+        request = {"key": b64encode(b"key-").decode(), "range_end": "AA=="}
         items = (await self.call_gateway(index, "kv/range", request))["kvs"]
         assert {b64decode(item["key"]).decode() for item in items} == self.written_keys
 
@@ -130,9 +144,9 @@ class MemberGroup:
 async def create_group(tmp_path):
     async with contextlib.AsyncExitStack() as stack:
 
-        async def start_group(member_count=3, *, use_tls=False, should_start=True):
+        async def start_group(member_count=3, *, use_tls=False, should_start=True, name="cluster"):
             cluster = LocalCluster.create(
-                tmp_path,
+                tmp_path / name,
                 coordinator_count=member_count,
                 aggregator_count=0,
                 use_tls=use_tls,
@@ -152,6 +166,17 @@ async def create_group(tmp_path):
             return group
 
         yield start_group
+
+
+@pytest.fixture(params=["default", ETCD_3_5])
+async def group(create_group, request):
+    """Three running members, with each supported release of etcd."""
+    members = await create_group(should_start=False)
+    for index in range(3 * (request.param == ETCD_3_5)):
+        members.change_member_config(index, binary=Path(require_program(ETCD_3_5)))
+    await members.start_members(0, 1, 2)
+    await members.write_key(0)
+    return members
 
 
 @pytest.mark.parametrize("use_tls", [False, True])

@@ -61,6 +61,9 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             config.plugin_timeout_seconds,
         )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
+        if member:
+            runtime.view.status.find_exclusion = member.find_exclusion
+            runtime.view.status.is_voting = lambda: member.is_voting
         disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
         history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
         monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
@@ -77,9 +80,10 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             return await coordinator.handle_peer_request(request)
 
         async def get_readiness(request: web.Request) -> web.Response:
-            readiness = runtime.check_readiness()
             if member and not member.is_voting:
+                runtime.view.check_readiness()
                 raise UnavailableError(f"the etcd member of {config.name} is not a voter")
+            readiness = runtime.check_readiness()
             if not is_compiled.is_set():
                 raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")
             return create_json_response(readiness)

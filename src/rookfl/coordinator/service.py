@@ -72,6 +72,9 @@ class Coordinator:
             await self.view.run()
 
     async def handle_peer_request(self, request: peers.PeerRequest) -> bytes:
+        is_write = isinstance(request, peers.StoreVersion | peers.PutBlob)
+        if is_write and (reason := self.view.status.find_exclusion()):
+            raise UnavailableError(reason)
         match request:
             case peers.GetBlob():
                 return await self._read_blob(request.blob_id)

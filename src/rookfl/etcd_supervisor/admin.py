@@ -1,5 +1,7 @@
 """The membership and maintenance calls of etcd's JSON gateway."""
 
+import secrets
+from base64 import b64encode
 from collections.abc import Iterable
 from typing import TypeVar
 
@@ -8,6 +10,8 @@ import msgspec
 from msgspec import Struct, field
 
 T = TypeVar("T")
+
+_CLUSTER_ID_KEY = b64encode(b"etcd-supervisor/cluster-id").decode()
 
 
 class MembershipError(Exception):
@@ -29,6 +33,14 @@ class _MemberList(Struct, frozen=True):
 class _Header(Struct, frozen=True):
     member_id: str
     revision: int = 0
+
+
+class _KeyValue(Struct, frozen=True):
+    value: bytes
+
+
+class _Range(Struct, frozen=True):
+    kvs: list[_KeyValue] = []
 
 
 class MemberStatus(Struct, frozen=True):
@@ -53,6 +65,15 @@ class EtcdAdmin:
 
     async def get_status(self) -> MemberStatus:
         return await self._call_gateway("maintenance/status", {}, MemberStatus)
+
+    async def establish_cluster_id(self) -> str:
+        """Return the cluster's random ID. The first caller creates it, and it never changes."""
+        key = {"key": _CLUSTER_ID_KEY}
+        while not (items := (await self._call_gateway("kv/range", key, _Range)).kvs):
+            put = {"request_put": {**key, "value": b64encode(secrets.token_bytes(16)).decode()}}
+            request = {"compare": [{**key, "target": "VERSION", "version": 0}], "success": [put]}
+            await self._call_gateway("kv/txn", request, object)
+        return items[0].value.hex()
 
     async def list_members(self) -> list[Member]:
         """The reply comes from one member's local state, and can be out of date."""

@@ -59,7 +59,9 @@ class EtcdSpace:
             statuses = [status]
             for url in await find_peer_urls():
                 with contextlib.suppress(MembershipError):
-                    statuses.append(await get_status(url))
+                    # An isolated member answers too, but sees no compaction and never shrinks.
+                    if (peer_status := await get_status(url)).leader_id is not None:
+                        statuses.append(peer_status)
             try:
                 await self._reclaim_space(admin, status, statuses)
             except MembershipError as error:
@@ -68,7 +70,7 @@ class EtcdSpace:
     async def _reclaim_space(
         self, admin: EtcdAdmin, status: MemberStatus, statuses: list[MemberStatus]
     ) -> None:
-        """`statuses` has those of the members that answer, the local `status` included."""
+        """`statuses` has those of the members that have a leader, and the local `status`."""
         if not (alarmed_ids := _list_alarmed_members(status)):
             # A defragmentation blocks its member, so one runs at a time, and only if all are up.
             first_id = min(item.header.member_id for item in statuses if self._is_fragmented(item))

@@ -1,8 +1,9 @@
 """Supervision of a coordinator's etcd member (journal/etcd-membership.md).
 
-etcd starts on existing data only after a majority of the coordinators has failed to show that the
-disk is old. Otherwise the member is removed, added again as a learner under a new ID, and promoted
-once it has caught up. A rejoin keeps no progress record: after a crash it starts from the top.
+etcd starts on existing data only if the disk is this coordinator's, is of this cluster, has its
+whole log, and enough coordinators have failed to show that it is old. A disk of another cluster is
+refused. Any other member is removed, added again as a learner under a new ID, and promoted once it
+has caught up. A rejoin keeps no progress record: after a crash it starts from the top.
 """
 
 import asyncio
@@ -49,6 +50,7 @@ class EtcdMember:
         self._is_removed = False
         self._next_log_time = 0.0
         self.routes = [web.post(WITNESS_PATH, self._witness.handle_exchange)]
+        self.find_exclusion = self._witness.find_exclusion
         # True while etcd runs as a voter that has caught up with the cluster since its start.
         self.is_voting = False
 
@@ -98,9 +100,12 @@ class EtcdMember:
         etcd_version = await asyncio.to_thread(read_etcd_version, self._binary)
         peers = await self._consult_majority()
         initial_members, is_bootstrap = self._member.members, False
+        is_log_intact = await witness.check_log()
         has_data = self._directory.has_etcd_data()
         if witness.is_disk_behind:
             initial_members = await self._rejoin_cluster(peers, "the disk is empty or old")
+        elif not is_log_intact:
+            initial_members = await self._rejoin_cluster(peers, "etcd's log has lost records")
         elif self._is_removed:
             initial_members = await self._rejoin_cluster(peers, "the member was removed")
         elif not has_data and witness.is_bootstrap_requested:
@@ -117,11 +122,15 @@ class EtcdMember:
             # If the other members fail too, this data may be needed for a quorum: try it again.
             with contextlib.suppress(MembershipError):
                 initial_members = await self._rejoin_cluster(peers, "the etcd data is corrupt")
+        may_be_copy = self._directory.has_etcd_data() and not await witness.is_disk_unchanged()
+        if may_be_copy:
+            self._check_witness_count(peers)
         # Any copy of the disk from before this start must be recognized as old afterwards.
         await witness.advance_counter()
         await self._consult_majority(is_durable=True)
-        if witness.is_disk_behind:
-            raise MembershipError("a late answer showed that the disk is old")
+        await witness.record_disk_identity()
+        if not await witness.check_log() or witness.is_disk_behind:
+            raise MembershipError("a late check showed that the disk is old")
         return create_etcd_arguments(
             self._config,
             self._member,
@@ -137,8 +146,19 @@ class EtcdMember:
             raise MembershipError(
                 f"no majority of coordinators; answers from {sorted(peers)} "
                 "(only those count whose [coordinators] table has this node's address)"
+                + (f": {reason}" if (reason := self.find_exclusion()) else "")
             )
         return peers
+
+    def _check_witness_count(self, peers: dict[str, str]) -> None:
+        """Refuse if this member and the absent ones are a majority, whose writes no peer saw."""
+        absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
+        if absent_names and 1 + len(absent_names) > len(self._config.coordinators) // 2:
+            raise MembershipError(
+                "the host has rebooted or its data directory was copied, and only "
+                f"{sorted(absent_names)} can show that the disk is current; start one of them, "
+                "with an empty data directory if its disk is lost"
+            )
 
     async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
         """Replace this member by a learner with no data. Return the members' peer URLs."""
@@ -165,10 +185,12 @@ class EtcdMember:
             async with asyncio.TaskGroup() as tasks:
                 process = tasks.create_task(run_etcd(self._binary, arguments))
                 promotion = tasks.create_task(self._promote_member())
+                announcement = tasks.create_task(self._announce_peer_url())
                 # A witness that was unreachable at the start can still show that the disk is old.
                 while not (process.done() or self._witness.is_disk_behind):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
                 promotion.cancel()
+                announcement.cancel()
                 process.cancel()
         finally:
             self._witness.is_counting = self.is_voting = False
@@ -184,21 +206,33 @@ class EtcdMember:
                 # etcd before 3.4.24 would also promote a learner that has never started.
                 status = await local_admin.get_status()
                 if not status.is_learner:
-                    await self._update_peer_url(local_admin, status.header.member_id)
+                    await self._update_peer_url(local_admin)
+                    if not self._witness.has_cluster_id:
+                        cluster_id = await local_admin.establish_cluster_id()
+                        await self._witness.record_cluster_id(cluster_id)
                     break
                 admin = self._create_admin(await self._find_peer_urls())
                 await admin.promote_learner(status.header.member_id)
-            except MembershipError as error:
+            except (MembershipError, OSError) as error:
                 self._log_retry(f"etcd member is not a voter yet: {error}")
         self.is_voting = True
         _logger.info("etcd member is a voter")
 
-    async def _update_peer_url(self, admin: EtcdAdmin, member_id: str) -> None:
+    async def _announce_peer_url(self) -> None:
+        """A member may need a snapshot before it answers, which is sent to its registered URL."""
+        await asyncio.sleep(self._config.node_timeout_seconds)
+        while not self.is_voting:
+            with contextlib.suppress(MembershipError):
+                peers = await self._consult_majority()
+                await self._update_peer_url(self._create_admin(list(peers.values())))
+            await asyncio.sleep(self._config.node_timeout_seconds)
+
+    async def _update_peer_url(self, admin: EtcdAdmin) -> None:
         """etcd keeps the old peer URL of a member that has moved with its data."""
         peer_url = self._member.peer_listener.url
         for member in await admin.list_members():
-            if member.member_id == member_id and member.peer_urls != [peer_url]:
-                await admin.set_peer_url(member_id, peer_url)
+            if member.name == self._config.name and member.peer_urls != [peer_url]:
+                await admin.set_peer_url(member.member_id, peer_url)
                 _logger.info("etcd member has moved from %s to %s", member.peer_urls, peer_url)
 
     async def _find_peer_urls(self) -> list[str]:

@@ -2,14 +2,18 @@
 
 import logging
 import shutil
+from pathlib import Path
 from typing import Literal
 
 import msgspec
 from msgspec import Struct
 
+from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.node.config import CoordinatorConfig
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
+
+_BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 
 _logger = logging.getLogger(__name__)
 
@@ -21,6 +25,13 @@ class MemberState(Struct, frozen=True):
     # Coordinator name to the highest counter that it is known to have stored.
     witnessed: dict[str, int] = {}
     is_bootstrap_requested: bool = False
+    # Release 0.5.0 stores none of the following fields.
+    name: str | None = None
+    # Random. etcd's own cluster ID is equal in all clusters that have the same addresses.
+    cluster_id: str | None = None
+    log_checkpoint: LogCheckpoint | None = None
+    # The result of `read_disk_identity` at the last start of etcd.
+    disk_identity: str | None = None
 
 
 class MemberDirectory:
@@ -28,10 +39,22 @@ class MemberDirectory:
         self._directory = config.data_directory / "etcd"
         self._state_file = self._directory / "state.json"
         self.etcd_data_directory = self._directory / "data"
+        self.log_directory = self.etcd_data_directory / "member" / "wal"
+        self._name = config.name
 
     def has_etcd_data(self) -> bool:
         # etcd makes the same test to decide between a restart and a first start.
-        return any(self.etcd_data_directory.glob("member/wal/*.wal"))
+        return any(self.log_directory.glob("*.wal"))
+
+    def read_disk_identity(self) -> str:
+        """Return a value that changes with a copy of the files, another device, or a reboot."""
+        path = self._directory / "identity"
+        if not path.exists():
+            self._create_directory()
+            path.touch(mode=0o600)
+        status = path.stat()
+        boot_id = _BOOT_ID_FILE.read_text().strip() if _BOOT_ID_FILE.exists() else ""
+        return f"{boot_id}:{status.st_dev}:{status.st_ino}:{status.st_ctime_ns}"
 
     def delete_etcd_data(self) -> None:
         # A crash during the deletion must not leave a partial log that etcd would start from.
@@ -44,7 +67,7 @@ class MemberDirectory:
 
     def read_state(self) -> MemberState:
         try:
-            return msgspec.json.decode(self._state_file.read_bytes(), type=MemberState)
+            state = msgspec.json.decode(self._state_file.read_bytes(), type=MemberState)
         except FileNotFoundError:
             return MemberState()
         except msgspec.ValidationError as error:
@@ -53,14 +76,22 @@ class MemberDirectory:
             # A counter of 0 is behind every witness, so the member rejoins.
             _logger.warning("ignoring the corrupt file %s: %s", self._state_file, error)
             return MemberState()
+        if state.name in (None, self._name):
+            return state
+        # A copy of another coordinator's disk has none of this member's votes, so it is behind.
+        witnessed = state.witnessed | {self._name: max(1, state.witnessed.get(self._name, 0))}
+        return MemberState(witnessed=witnessed, cluster_id=state.cluster_id)
 
     def write_state(self, state: MemberState) -> None:
-        if not self._directory.exists():
-            self._directory.mkdir(parents=True)
-            for parent in self._directory.parents[:2]:
-                sync_directory(parent)
+        self._create_directory()
         content = msgspec.json.encode(state)
         replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
+
+    def _create_directory(self) -> None:
+        if not self._directory.exists():
+            self._directory.mkdir(parents=True, exist_ok=True)
+            for parent in self._directory.parents[:2]:
+                sync_directory(parent)
 
 
 def request_bootstrap(config: CoordinatorConfig) -> None:

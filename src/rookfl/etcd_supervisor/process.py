@@ -17,6 +17,7 @@ _MAX_ELECTION_TIMEOUT_MS = 50_000
 # etcd waits up to 7 s for a leadership transfer, which cannot succeed when all members stop.
 _STOP_TIMEOUT_SECONDS = 1.0
 _MAX_LINE_BYTES = 2**24
+_MAX_PANIC_SIZE = 2**14
 # With TLS, etcd logs this for every request, which would fill the disk.
 _PER_REQUEST_MESSAGE = b"ignoring common name in gRPC-gateway proxy request"
 
@@ -49,7 +50,9 @@ _EXIT_PATTERNS = {
         r'^fatal error: fault$|(^panic: |"level":"(fatal|panic)").*'
         r"(crc mismatch|wal: (max entry size|file not found|snapshot not found|slice bounds)"
         r"|proto: |unexpected EOF|failed to repair WAL|freepages: |invalid page type"
-        r"|page \d+ already freed|failed to open database|failed to recover v3 backend)"
+        r"|page \d+ already freed|failed to open database|failed to recover v3 backend"
+        r"|assertion failed: |cannot use none as id|failed to unmarshal|failed to find database"
+        r"|state\.commit \d+ is out of range)"
     ),
 }
 
@@ -57,6 +60,14 @@ _EXIT_PATTERNS = {
 def classify_output_line(line: str) -> ExitCause:
     causes = (cause for cause, pattern in _EXIT_PATTERNS.items() if re.search(pattern, line))
     return max(causes, default=ExitCause.UNKNOWN)
+
+
+def classify_panic(output: str) -> ExitCause:
+    """A damaged page can cause any runtime error, so the function that panicked decides."""
+    frames = re.findall(r"^(?:go\.etcd\.io|github\.com)/\S+", output, re.MULTILINE)
+    is_in_storage = bool(frames and re.search(r"/(bbolt|mvcc|wal)\b", frames[0]))
+    is_corrupt = is_in_storage and output.startswith("panic: runtime error")
+    return ExitCause.CORRUPT_DATA if is_corrupt else ExitCause.UNKNOWN
 
 
 def create_etcd_arguments(
@@ -130,7 +141,7 @@ async def run_etcd(binary: Path, arguments: list[str]) -> ExitCause:
         limit=_MAX_LINE_BYTES,
     )
     assert process.stdout is not None
-    cause = ExitCause.UNKNOWN
+    cause, crash_output = ExitCause.UNKNOWN, ""
     try:
         async for raw_line in process.stdout:
             if _PER_REQUEST_MESSAGE in raw_line:
@@ -138,6 +149,9 @@ async def run_etcd(binary: Path, arguments: list[str]) -> ExitCause:
             line = raw_line.decode(errors="replace").rstrip()
             _logger.info("%s", line)
             cause = max(cause, classify_output_line(line))
+            if (crash_output or line.startswith("panic: ")) and len(crash_output) < _MAX_PANIC_SIZE:
+                crash_output += line + "\n"
+        cause = max(cause, classify_panic(crash_output))
         _logger.warning("exited with code %d, cause %s", await process.wait(), cause.name)
         return cause
     finally:

@@ -2,24 +2,28 @@
 
 A coordinator reports a counter only after it is on its disk. If any coordinator has witnessed a
 higher value than the disk holds, the disk has lost writes, and with them possibly Raft votes and
-acknowledged log entries.
+acknowledged log entries. Counters are comparable only within one cluster.
 """
 
 import asyncio
 import logging
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import aiohttp
 import msgspec
 from aiohttp import web
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, structs
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState
+from rookfl.etcd_supervisor.log_checkpoint import LostLogError, advance_checkpoint, is_log_intact
+from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.peers import send_peer_request
 from rookfl.protocol.errors import UnavailableError
+
+T = TypeVar("T")
 
 WITNESS_PATH = "/peer/etcd/witness"
 
@@ -35,6 +39,9 @@ class WitnessMessage(Struct, frozen=True):
     is_durable: bool = False
     # The sender's `[coordinators]`. Release 0.3.0 sends none.
     coordinators: dict[str, str] | None = None
+    # Of the sender. Release 0.5.0 sends neither, and a disk has no cluster ID until it has voted.
+    name: str | None = None
+    cluster_id: str | None = None
 
 
 class Witness:
@@ -51,6 +58,9 @@ class Witness:
         self._peer_token = peer_token
         self._stored = directory.read_state()
         self._witnessed = dict(self._stored.witnessed)
+        self._initial_state = self._stored
+        self._last_replies: dict[str, WitnessMessage] = {}
+        self._was_admitted = False
         self._write_lock = asyncio.Lock()
         # In the default executor, the counter would wait behind the writes of large blobs.
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="witness")
@@ -65,8 +75,57 @@ class Witness:
         return self._stored.counter > 0
 
     @property
+    def has_cluster_id(self) -> bool:
+        return self._stored.cluster_id is not None
+
+    @property
     def is_bootstrap_requested(self) -> bool:
         return self._stored.is_bootstrap_requested
+
+    def find_exclusion(self) -> str | None:
+        """Return why the other coordinators do not accept this host or its disk."""
+        name, coordinators = self._config.name, self._config.coordinators
+        accepting_count, objections = 1, []
+        for peer, reply in sorted(self._last_replies.items()):
+            if peer not in coordinators:
+                continue
+            if self._is_of_other_cluster(reply):
+                objections.append(
+                    f"{self._config.data_directory} belongs to another cluster than the disk of "
+                    f"{peer}; stop {name}, move that directory aside, and start it again"
+                )
+            elif self._is_listed(reply):
+                accepting_count += 1
+            elif url := (reply.coordinators or {}).get(name):
+                objections.append(f"{name} is at {url} in [coordinators] of {peer}")
+        if objections and 2 * len(objections) >= len(coordinators):
+            return objections[0]
+        self._was_admitted |= 2 * accepting_count > len(coordinators)
+        if self._was_admitted:
+            return None
+        return (
+            f"{name} was removed or is not added yet, or cannot reach the other coordinators: "
+            "no majority has confirmed its address in [coordinators]"
+        )
+
+    async def check_log(self) -> bool:
+        """Read the disk again. Return whether etcd's log has all that it is known to have had."""
+        async with self._write_lock:
+            await self._reload_state()
+            directory, checkpoint = self._directory.log_directory, self._stored.log_checkpoint
+            return await self._run_blocking(lambda: is_log_intact(directory, checkpoint))
+
+    async def is_disk_unchanged(self) -> bool:
+        """Return whether etcd last started on these very files, since the host's last boot."""
+        identity = await self._run_blocking(self._directory.read_disk_identity)
+        return identity == self._stored.disk_identity
+
+    async def record_disk_identity(self) -> None:
+        identity = await self._run_blocking(self._directory.read_disk_identity)
+        await self._store_state(disk_identity=identity)
+
+    async def record_cluster_id(self, cluster_id: str) -> None:
+        await self._store_state(cluster_id=cluster_id)
 
     async def run(self, session: aiohttp.ClientSession) -> None:
         """Store and exchange the counters periodically, until cancelled."""
@@ -113,10 +172,9 @@ class Witness:
             except (UnavailableError, msgspec.DecodeError) as error:
                 _logger.debug("no witness reply from %s: %s", name, error)
                 return
-            self._merge_counters(reply.witnessed)
-            # A coordinator that was removed, or has moved elsewhere, must not add itself again.
-            own_entry = self._config.name, self._config.coordinators[self._config.name]
-            if reply.coordinators is None or own_entry in reply.coordinators.items():
+            self._last_replies[name] = reply
+            self._merge_message(reply)
+            if self._is_listed(reply) and not self._is_of_other_cluster(reply):
                 etcd_urls[name] = reply.etcd_url
 
         peers = [item for item in self._config.coordinators.items() if item[0] != self._config.name]
@@ -128,7 +186,7 @@ class Witness:
             message = msgspec.json.decode(await request.read(), type=WitnessMessage)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from error
-        self._merge_counters(message.witnessed)
+        self._merge_message(message)
         if message.is_durable:
             try:
                 await self._store_state()
@@ -142,34 +200,88 @@ class Witness:
             # The empty disk of an added coordinator counts as old, so that it joins this cluster
             # even with --bootstrap.
             self._merge_counters(dict.fromkeys(coordinators.keys() - self._witnessed.keys(), 1))
-        message = WitnessMessage(self._witnessed, self._etcd_url, is_durable, coordinators)
-        return msgspec.json.encode(message)
+        name, cluster_id = self._config.name, self._stored.cluster_id
+        return msgspec.json.encode(
+            WitnessMessage(
+                self._witnessed, self._etcd_url, is_durable, coordinators, name, cluster_id
+            )
+        )
+
+    def _is_listed(self, reply: WitnessMessage) -> bool:
+        """A coordinator that was removed, or has moved elsewhere, must not add itself again."""
+        own_entry = self._config.name, self._config.coordinators[self._config.name]
+        return reply.coordinators is None or own_entry in reply.coordinators.items()
+
+    def _is_of_other_cluster(self, message: WitnessMessage) -> bool:
+        if message.name is None or message.cluster_id is None:
+            return False
+        if self._stored.cluster_id is not None:
+            return message.cluster_id != self._stored.cluster_id
+        # A disk of release 0.5.0 is foreign if it knows a counter that the sender never reached.
+        initial, sender_counter = self._initial_state, message.witnessed.get(message.name, 0)
+        return initial.counter > 0 and initial.witnessed.get(message.name, 0) > sender_counter
+
+    def _merge_message(self, message: WitnessMessage) -> None:
+        if self._is_of_other_cluster(message):
+            return
+        names = set(message.witnessed)
+        if message.name is not None and message.cluster_id != self._stored.cluster_id:
+            # A disk without a cluster ID must not carry counters from one cluster to another.
+            names &= {message.name} if self.has_cluster_id else {message.name, self._config.name}
+        self._merge_counters({name: message.witnessed[name] for name in names})
 
     def _merge_counters(self, counters: dict[str, int]) -> None:
         for name in counters.keys() & self._config.coordinators.keys():
             self._witnessed[name] = max(self._witnessed.get(name, 0), counters[name])
 
-    async def _store_state(self, should_advance: bool = False, is_replaced: bool = False) -> None:
+    async def _reload_state(self) -> None:
+        """A disk can be emptied or reverted under this process, whose memory then witnesses it."""
+        self._stored = await self._run_blocking(self._directory.read_state)
+
+    async def _store_state(
+        self,
+        should_advance: bool = False,
+        is_replaced: bool = False,
+        cluster_id: str | None = None,
+        disk_identity: str | None = None,
+    ) -> None:
         async with self._write_lock:
-            counter = self._stored.counter
+            await self._reload_state()
+            name, stored, directory = self._config.name, self._stored, self._directory
+            counter, checkpoint = stored.counter, None if is_replaced else stored.log_checkpoint
+            if self.is_counting and not self.is_disk_behind:
+                try:
+                    checkpoint = await self._run_blocking(
+                        lambda: advance_checkpoint(directory.log_directory, stored.log_checkpoint)
+                    )
+                except LostLogError as error:
+                    _logger.error("the log of the running etcd member is damaged: %s", error)
+                    self._merge_counters({name: counter + 1})
             # Advancing the counter of an old disk would erase the evidence that it is old.
             if is_replaced or (should_advance and not self.is_disk_behind):
-                counter = max(counter, self._witnessed.get(self._config.name, 0)) + 1
-            state = MemberState(
+                counter = max(counter, self._witnessed.get(name, 0)) + 1
+            state = structs.replace(
+                stored,
                 counter=counter,
                 witnessed=dict(self._witnessed),
-                is_bootstrap_requested=self._stored.is_bootstrap_requested
-                and not (is_replaced or self._directory.has_etcd_data()),
+                is_bootstrap_requested=stored.is_bootstrap_requested
+                and not (is_replaced or directory.has_etcd_data()),
+                name=name,
+                cluster_id=cluster_id or stored.cluster_id,
+                log_checkpoint=checkpoint,
+                disk_identity=disk_identity or stored.disk_identity,
             )
-            if state != self._stored:
-                loop = asyncio.get_running_loop()
-                write = loop.run_in_executor(self._executor, self._directory.write_state, state)
-                try:
-                    await asyncio.shield(write)
-                finally:
-                    # A thread cannot be cancelled, and must not write after `run` has returned.
-                    await asyncio.wait([write])
+            if state != stored:
+                await self._run_blocking(lambda: directory.write_state(state))
                 self._stored = state
                 # A witnessed 0 marks a founder, and an added coordinator must not claim to be one.
                 if counter:
-                    self._merge_counters({self._config.name: counter})
+                    self._merge_counters({name: counter})
+
+    async def _run_blocking(self, function: Callable[[], T]) -> T:
+        call = asyncio.get_running_loop().run_in_executor(self._executor, function)
+        try:
+            return await asyncio.shield(call)
+        finally:
+            # A thread cannot be cancelled, and must not write after `run` has returned.
+            await asyncio.wait([call])

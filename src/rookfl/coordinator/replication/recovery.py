@@ -212,6 +212,8 @@ class BlobRecovery:
             await self._view.events.changed.wait()
         while True:
             await asyncio.sleep(_SCRUB_PAUSE_SECONDS)
+            if not self._view.is_member:
+                continue
             unknown_ids = set(self._store.list_job_ids()) - self._synchronized_jobs.keys()
             for job_id in [*sorted(unknown_ids), *self._synchronized_jobs]:
                 try:

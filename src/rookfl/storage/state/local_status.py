@@ -1,6 +1,6 @@
 """What a node reports about itself in its heartbeats."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from rookfl.core.config import FORMAT_VERSION
@@ -19,6 +19,10 @@ class LocalStatus:
     accepts_work: bool = False
     # The node then gets no new work. It still leads and runs the commands that free space.
     is_disk_low: bool = False
+    # Returns why this process must not register, confirm a version or change its blobs.
+    find_exclusion: Callable[[], str | None] = lambda: None
+    # Returns False while the node's own etcd member has no vote.
+    is_voting: Callable[[], bool] = lambda: True
     available_disk_bytes: int | None = None
     jobs_with_candidates: list[str] = field(default_factory=list)
     job_failures: dict[str, str] = field(default_factory=dict)
@@ -41,7 +45,7 @@ class LocalStatus:
         return Heartbeat(
             instance=instance,
             cluster_time=cluster_time,
-            is_ready=is_ready and not self.is_disk_low,
+            is_ready=is_ready and not self.is_disk_low and self.is_voting(),
             jobs_with_candidates=job_ids,
             upload_url=self.upload_url,
             format_version=FORMAT_VERSION,

@@ -81,7 +81,7 @@ class ClusterView:
 
     @property
     def is_member(self) -> bool:
-        return self.snapshot.is_member(self.node)
+        return self.snapshot.is_member(self.node) and not self.status.find_exclusion()
 
     @property
     def is_ready(self) -> bool:
@@ -111,6 +111,8 @@ class ClusterView:
     def check_readiness(self) -> None:
         """Raise `UnavailableError` with the cause unless `is_ready`."""
         self.check_connection()
+        if reason := self.status.find_exclusion():
+            raise UnavailableError(reason)
         if not self.is_member:
             raise UnavailableError(
                 f"{self.node.name} was removed or is not added yet: no majority of the registered "

@@ -1,0 +1,213 @@
+"""An etcd member votes only on a disk that is its own, current, complete and of its cluster."""
+
+import asyncio
+import shutil
+import struct
+
+import pytest
+from msgspec import structs
+
+from rookfl.cluster.local import choose_loopback_address
+from rookfl.etcd_supervisor.member_state import request_bootstrap
+from rookfl.etcd_supervisor.process import create_etcd_arguments
+from tests.integration import test_etcd_membership
+from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, wait_until
+
+create_group, group = test_etcd_membership.create_group, test_etcd_membership.group
+
+PAGE_SIZE = 4096
+
+
+async def write_filler(group, index, count, size):
+    """The key precedes those of `write_key`."""
+    for _ in range(count):
+        await group.call_gateway(index, "kv/put", {"key": "AQ==", "value": "QUFB" * (size // 3)})
+
+
+def zero_block(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(PAGE_SIZE))
+
+
+async def test_disk_that_reverts_under_a_running_supervisor_rejoins(group):
+    previous_id = await group.get_member_id(0)
+    # With no write and no new term meanwhile, etcd itself sees nothing wrong with the copy.
+    group.find_etcd_process(0).suspend()
+    group.copy_disk(0)
+    await group.wait_for_reports(0)
+    directory = group.configs[0].data_directory
+    directory.rename(directory.with_name("replaced"))
+    directory.with_name("backup").rename(directory)
+    group.find_etcd_process(0).kill()
+
+    await group.wait_for_new_member_id(0, previous_id)
+    await group.assert_recovered(0)
+
+
+async def test_member_with_zeroed_log_block_forms_no_quorum_that_lacks_a_write(group, caplog):
+    caplog.set_level("INFO")
+    await group.kill_members(2)
+    await write_filler(group, 0, 8, PAGE_SIZE)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await write_filler(group, 1, 2, 3)
+    await group.wait_for_reports(1)
+    await group.kill_members(0, 1)
+    [path] = (group.configs[1].data_directory / "etcd").glob("data/member/wal/*.wal")
+    zero_block(path, 3 * PAGE_SIZE)
+
+    group.spawn_members(1, 2)
+    await wait_until(lambda: "lost records, and the rejoin must wait" in caplog.text)
+    assert group.find_etcd_process(1) is None
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_old_disk_waits_for_its_only_witness(group, caplog):
+    caplog.set_level("INFO")
+    await group.kill_members(1, 2)
+    group.copy_disk(1)
+    await group.start_members(1)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await group.kill_members(0, 1)
+    group.restore_disk(1)
+
+    group.spawn_members(1, 2)
+    message = f"only {[group.configs[0].name]} can show that the disk is current"
+    await wait_until(lambda: group.members[1].is_voting or message in caplog.text)
+    assert group.find_etcd_process(1) is None
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_copied_disks_start_once_the_lost_coordinator_is_replaced(create_group):
+    group = await create_group()
+    await group.kill_members(0, 1, 2)
+    group.wipe_disk(0)
+    for index in (1, 2):
+        group.copy_disk(index)
+        group.restore_disk(index)
+    await group.start_members(0, 1, 2)
+    await group.assert_recovered(0)
+
+
+async def test_copy_of_another_members_disk_rejoins(group):
+    member_ids = [await group.get_member_id(index) for index in range(3)]
+    await group.kill_members(2)
+    await group.wait_for_reports(1)
+    await group.kill_members(1)
+    group.wipe_disk(2)
+    shutil.copytree(group.configs[1].data_directory, group.configs[2].data_directory)
+    await group.start_members(1, 2)
+    assert await group.get_member_id(2) not in member_ids
+    await group.assert_recovered(2)
+
+
+async def test_disk_of_an_earlier_cluster_is_refused_and_kept(create_group):
+    group = await create_group()
+    await group.kill_members(0, 1, 2)
+    directory = group.get_directory(2)
+    counters = {config.name: 10**6 for config in group.configs}
+    old_state = structs.replace(directory.read_state(), counter=10**6, witnessed=counters)
+    directory.write_state(old_state)
+    group.copy_disk(2)
+    group.written_keys.clear()
+    for index, config in enumerate(group.configs):
+        group.wipe_disk(index)
+        request_bootstrap(config)
+    await group.start_members(0, 1, 2)
+    member_ids = [await group.get_member_id(index) for index in range(2)]
+    await group.kill_members(2)
+    group.restore_disk(2)
+
+    group.spawn_members(2)
+    await wait_until(lambda: "another cluster" in (group.members[2].find_exclusion() or ""))
+    await group.wait_for_reports(0)
+    await group.write_key(0)
+    assert [await group.get_member_id(index) for index in range(2)] == member_ids
+    assert group.find_etcd_process(2) is None
+    assert directory.has_etcd_data()
+
+    await group.kill_members(2)
+    group.wipe_disk(2)
+    await group.start_members(2)
+    await group.assert_recovered(2)
+
+
+def find_root_page(path):
+    """Return the offset of the root bucket's page, from the later of bbolt's two meta pages."""
+    content = path.read_bytes()
+    metas = [struct.unpack_from("<Q24xQ", content, offset + 32) for offset in (0, PAGE_SIZE)]
+    return PAGE_SIZE * max(metas, key=lambda meta: meta[1])[0]
+
+
+@pytest.mark.parametrize("damage", ["database page", "first log block", "empty log"])
+async def test_member_with_damaged_file_rejoins(group, damage):
+    previous_id = await group.get_member_id(0)
+    await write_filler(group, 0, 8, PAGE_SIZE)
+    await group.kill_members(0)
+    directory = group.get_directory(0)
+    # As on a disk of release 0.5.0, only etcd's exit shows the damage.
+    directory.write_state(structs.replace(directory.read_state(), log_checkpoint=None))
+    [log] = directory.log_directory.glob("*.wal")
+    database = directory.etcd_data_directory / "member/snap/db"
+    if damage == "database page":
+        zero_block(database, find_root_page(database))
+    elif damage == "first log block":
+        zero_block(log, 0)
+    else:
+        log.write_bytes(b"")
+    await group.start_members(0)
+    assert await group.get_member_id(0) != previous_id
+    await group.assert_recovered(0)
+
+
+async def test_moved_member_that_needs_a_snapshot_keeps_its_data(group, monkeypatch):
+    def create_arguments(*arguments, **options):
+        return [*create_etcd_arguments(*arguments, **options), "--snapshot-count=100"]
+
+    monkeypatch.setattr("rookfl.etcd_supervisor.member.create_etcd_arguments", create_arguments)
+    previous_id = await group.get_member_id(2)
+    await group.kill_members(0, 1, 2)
+    await group.start_members(0, 1)
+    # etcd keeps 5,000 entries before its last snapshot.
+    await asyncio.gather(*(write_filler(group, index % 2, 66, 3) for index in range(80)))
+    await group.write_key(0)
+    listener, host = group.configs[2].etcd_member.peer_listener, choose_loopback_address()
+    listener = structs.replace(listener, host=host, url=listener.url.replace(listener.host, host))
+    members = group.configs[2].etcd_member.members | {group.configs[2].name: listener.url}
+    group.change_member_config(2, peer_listener=listener, members=members)
+
+    await group.start_members(2)
+    assert await group.get_member_id(2) == previous_id
+    await group.assert_recovered(2)
+
+
+async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_group):
+    quota_bytes = 2**23
+    isolated = await create_group(2, name="isolated")
+    await write_filler(isolated, 0, 9, quota_bytes // 8)
+    await isolated.kill_members(1)
+    group = await create_group(1, should_start=False)
+    group.change_member_config(0, quota_bytes=quota_bytes)
+    group.spawn_members(0)
+
+    async def find_peer_urls():
+        return [isolated.configs[0].etcd_member.client_listener.url]
+
+    group.members[0]._find_peer_urls = find_peer_urls
+    await group.wait_for_voters(0)
+    url = group.configs[0].etcd_member.client_listener.url + "/v3/kv/put"
+    request = {"key": "AQ==", "value": "QUFB" * 2**17}
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        reply = ""
+        while "database space exceeded" not in reply:
+            options = {"raise_for_status": False, "timeout": None}
+            async with group.session.post(url, json=request, **options) as response:
+                reply = await response.text()
+    await group.write_key(0)
+    await group.assert_complete_data(0)
