@@ -1,7 +1,7 @@
 """Encodings of secure aggregation in a `VirtualJob` (journal/secure-encoding.md).
 
 python -m experiments.secure_variants CASE PRESET SEED ROUND_COUNT ARM[,ARM...]
-An ARM is `plain`, `secure`, or settings such as `slices=2+bits=12`. Each run prints one JSON line.
+An ARM is `plain`, `secure`, or settings such as `slices=2+even`. Each run prints one JSON line.
 """
 
 import contextlib
@@ -14,7 +14,6 @@ import numpy as np
 from benchmarks import privacy
 from benchmarks.accuracy.cases import CASES
 from experiments.sampling_variants import TARGET_PERCENT, create_job
-from rookfl.core.aggregation import secure_scales
 from rookfl.core.secure import slices
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import flatten_tensors
@@ -69,8 +68,6 @@ def create_patches(key, value):
         return [patch_words(key, value)]
     if key == "even":
         return [patch.object(slices, "_MAX_SHARE_RATIO", 1)]
-    if key == "span":
-        return [patch.multiple(secure_scales, _MIN_EXPECTED_SPAN=value, _ROUNDING_ERROR_FRACTION=0)]
     return []
 
 
@@ -81,7 +78,7 @@ def create_table(settings):
         table = privacy.create_job_table(
             cohort_size, epsilon=settings["epsilon"], round_count=settings["round_count"]
         )
-    keys = {"slices": "slice_count", "bits": "bit_count"}
+    keys = {"slices": "slice_count"}
     secure = {name: int(settings[key]) for key, name in keys.items() if key in settings}
     return table if "plain" in settings else table | {"secure_aggregation": secure}
 

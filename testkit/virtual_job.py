@@ -17,6 +17,7 @@ from rookfl.core.aggregation.planning import plan_round
 from rookfl.core.aggregation.sketches import create_classifier
 from rookfl.core.aggregation.tensor_scales import (
     add_tensor_rules,
+    count_sum_values,
     expand_tensor_scales,
     get_sum_schema,
 )
@@ -214,7 +215,7 @@ class VirtualJob:
             arguments = self.config, plan, self.manifest, self.model, round_id
             return VirtualMaskedSum(*arguments, generator)
         return Accumulator(
-            tensors.count_parameters(get_sum_schema(plan, model_schema)),
+            count_sum_values(plan, model_schema),
             create_base_vector(plan, self.model),
             create_classifier(plan, model_schema),
         )

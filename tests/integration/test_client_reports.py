@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from rookfl.core.masking.descriptor import WORD_BITS
+from rookfl.core.records.manifest import ExactValues
 from rookfl.core.records.outliers import OutlierLimits, OutlierRule
 from rookfl.core.secure.encoding import compute_max_body_norm, encode_update
 from rookfl.core.secure.parameters import decode_parameters
@@ -122,6 +123,7 @@ def test_report_unmasks_to_the_words_of_the_python_encoder(run_cases):
         {"slice_count": 4, "segments": tuple(map(Segment, SEGMENT_LENGTHS, (4, 1, 4, 2, 4)))},
         {"clip_norm": 0.5, "outlier_rule": RULE},
         {"is_normalized": True},
+        {"exact": ExactValues(((0, 40), (70, 300)), 1e6), "tensor_scales": {"counter": 0.5}},
         {"is_private": True, "slice_count": 3, "clip_norm": 0.5},
         {"tensor_scales": {"counter": 0.1, "weight": 3.0}, "frozen_tensors": ("scalar",)},
     ]

@@ -65,7 +65,7 @@ async def test_versions_are_the_weighted_means_and_hold_no_measurement(create_jo
     assert len(manifest.secure.signatures) >= 3
     assert {(entry.norm, entry.scale, entry.density) for entry in manifest.updates} == {(0, 0, 0)}
     print_job(await job.operator.get_job(job.job_id), as_json=False)
-    assert "secure aggregation (1 slice, 24 bits per value)" in capsys.readouterr().out
+    assert "secure aggregation (1 slice, 24 or 32 bits per value)" in capsys.readouterr().out
     assert "Secure aggregation" in await get_text(job, f"/dashboard/content?job={job.job_id}")
 
 

@@ -4,7 +4,11 @@ import numpy as np
 
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.planning import create_plan
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, expand_tensor_scales
+from rookfl.core.aggregation.tensor_scales import (
+    add_tensor_rules,
+    count_sum_values,
+    expand_tensor_scales,
+)
 from rookfl.core.records.manifest import LearningState, decode_manifest
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import derive_version
@@ -37,7 +41,7 @@ def publish_updates(parent, updates, config=None, evaluation=None):
     model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
     plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
     is_summed = expand_tensor_scales(dict.fromkeys(plan.frozen_tensors or (), 0), schema) > 0
-    accumulator = Accumulator(is_summed.sum())
+    accumulator = Accumulator(count_sum_values(plan, schema))
     factors = expand_tensor_scales(plan.tensor_scales, schema)
     for index, (delta, example_count) in enumerate(updates):
         add_update(accumulator, config, index, (delta * factors)[is_summed], example_count, plan)

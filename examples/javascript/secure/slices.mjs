@@ -3,7 +3,7 @@
 import { formatHex } from "../download.mjs";
 import { expandKey, hashParts, joinBytes } from "./cryptography.mjs";
 import { CHECKSUM_LENGTH, DeviceRefusal, checkSafety } from "./descriptor.mjs";
-import { createTail } from "./tail.mjs";
+import { createTail, encodeLimbs } from "./tail.mjs";
 
 // With fewer values, an honest delta can resemble the model or noise by chance.
 const MIN_VALUE_COUNT = 256;
@@ -15,7 +15,7 @@ const NORM_TOLERANCE = 1 + 2 ** -12;
 const MAX_WORD_RMS = 2 ** 22;
 // A plan with another field may need another encoding, and a wrong report ruins the whole sum.
 const PLAN_FIELDS = (
-  "segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private " +
+  "segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private exact " +
   "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges training"
 ).split(" ");
 
@@ -175,6 +175,6 @@ export async function encodeSlice(secure, base, delta, { exampleCount, metrics }
     weight / plan.max_weight,
     metrics ?? {},
     ranges,
-  );
+  ).concat(encodeLimbs(plan.exact, vector, measurement.norm, weight / plan.max_weight));
   return { weight, words: roundValues(plan, values), tail };
 }

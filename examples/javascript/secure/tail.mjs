@@ -2,6 +2,8 @@
 
 // The word for 1 at the largest weight.
 const TAIL_UNIT = 2 ** 30;
+// The limbs of 2^16 devices add up to at most 2^62.
+const LIMB_RADIX = 2 ** 46;
 const BINS_PER_OCTAVE = 4;
 const DENSITY_BIN_COUNT = 32;
 const METRIC_SCALAR_COUNT = 4;
@@ -42,6 +44,18 @@ function encodeMetric(value, [minimum, maximum], weight) {
     Math.round(weight * fraction),
     ...encodeOneHot(index + isRoundedUp, METRIC_BOUNDS.length),
   ];
+}
+
+/** Returns two words for each value of `vector` that the plan's `exact` field selects. */
+export function encodeLimbs(exact, vector, norm, weightFraction) {
+  if (!exact) return [];
+  const factor = weightFraction / Math.max(norm, exact.clip_norm);
+  const values = exact.spans.flatMap(([start, stop]) => Array.from(vector.subarray(start, stop)));
+  return values.flatMap((value) => {
+    const scaled = value * factor * LIMB_RADIX;
+    // Adding 0 turns -0 into 0.
+    return [Math.trunc(scaled) + 0, Math.trunc((scaled % 1) * LIMB_RADIX) + 0];
+  });
 }
 
 /** The fractions are the clipped norm over the clip norm, and the weight over the largest. */

@@ -11,7 +11,7 @@ from rookfl import tensors
 from rookfl.aggregator.uploads.parser import get_max_update_size
 from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
 from rookfl.core.aggregation.planning import compute_weight
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, get_sum_schema
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_shard_index
 from rookfl.core.masking.descriptor import Descriptor
@@ -59,7 +59,7 @@ class RoundContext:
         """The length of a shard's sum."""
         if self.descriptor:
             return get_sum_length(self.descriptor)
-        return tensors.count_parameters(get_sum_schema(self.plan, self.schema))
+        return count_sum_values(self.plan, self.schema)
 
     def create_secure_assignment(self, pseudonym: bytes) -> SecureAssignment | None:
         if self.descriptor is None:

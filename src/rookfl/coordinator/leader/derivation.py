@@ -22,7 +22,7 @@ from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.secure_rounds import Unmasking
 from rookfl.core.aggregation.secure_statistics import get_guard_histograms
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, get_sum_schema
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.records.evaluation import MetricSums, count_invalid_values, summarize_metrics
@@ -277,7 +277,7 @@ class VersionDeriver:
                 tensors.get_schema(base),
                 decode_manifest(blobs[parent.manifest_digest]),
             )
-            value_count = tensors.count_parameters(get_sum_schema(plan, schema))
+            value_count = count_sum_values(plan, schema)
             if descriptor := derive_descriptor(job, round_id, planned.attempt_keys, plan, schema):
                 value_count = get_sum_length(descriptor)
             return _Inputs(blobs, manifest, planned, plan, value_count, descriptor)

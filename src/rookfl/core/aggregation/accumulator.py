@@ -16,13 +16,14 @@ from rookfl.core.aggregation.masked_updates import MaskedUpdate, SealedSeeds
 from rookfl.core.aggregation.outliers import BaseVector, measure_update
 from rookfl.core.aggregation.planning import compute_weight, estimate_work
 from rookfl.core.aggregation.sampled_rows import Delta, add_samples
+from rookfl.core.aggregation.tensor_scales import list_exact_indices
 from rookfl.core.config import JobConfig
 from rookfl.core.outlier_verdicts import find_outlier_cause
 from rookfl.core.quality.histograms import create_histograms
 from rookfl.core.quality.scores import DeviceScores, encode_scores
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import MetricSums, add_metric_sums, create_metric_sums
-from rookfl.core.records.manifest import RoundPlan, UpdateEntry
+from rookfl.core.records.manifest import ExactValues, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierEntry
 from rookfl.system.serialization.messagepack import encode_parts, resize_last_field
 from rookfl.tensors import Buffer, FloatVector, IntVector
@@ -76,6 +77,8 @@ class Accumulator:
         self._sketch_sums = sketches.create_empty_sums()
         self._queue_size = min(max(4 * 4 * parameter_count, _MIN_QUEUE_BYTES), _MAX_QUEUE_BYTES)
         self._queued: dict[str, tuple[UpdateEntry, Delta]] = {}
+        # By pseudonym: the plan's exact values, and the bits of a limb.
+        self._queued_exact: dict[str, tuple[ExactValues, int]] = {}
         self._queued_masked: list[tuple[UpdateEntry, MaskedUpdate]] = []
         self._is_frozen = False
 
@@ -130,7 +133,8 @@ class Accumulator:
         change. One pass over the sum then adds several updates, which saves memory traffic.
         """
         self._check_unreported([pseudonym])
-        self._check_size(delta.dense.size)
+        limb_count = kernels.LIMB_COUNT * plan.exact.value_count if plan.exact else 0
+        self._check_size(delta.dense.size + limb_count)
         weight_inputs = config, plan, stratum, example_count, arrival_seconds, device_class
         metric_weight = compute_weight(*weight_inputs)
         metric_sums = create_metric_sums(config, stratum, metric_weight, metrics or {})
@@ -174,6 +178,8 @@ class Accumulator:
             if config.rules.isolates_changed_devices and not config.privacy:
                 entry = structs.replace(entry, app_version=app_version)
         self._queued[pseudonym] = entry, delta
+        if plan.exact:
+            self._queued_exact[pseudonym] = plan.exact, config.fixed_point_bits
         add_metric_sums(self.metric_sums, metric_sums)
         add_metric_sums(self.histograms, histograms)
         queued_size = sum(delta.dense.content.size for _, delta in self._queued.values())
@@ -196,6 +202,12 @@ class Accumulator:
             checksum = update.add_words(self.total)
             self.entries[entry.pseudonym] = structs.replace(entry, checksum=checksum)
             self._queued_masked.pop()
+        for pseudonym, (exact, bit_count) in list(self._queued_exact.items()):
+            entry, delta = self._queued[pseudonym]
+            arguments = list_exact_indices(exact), max(entry.norm, exact.clip_norm), bit_count
+            checksum = kernels.add_exact_values(self.total, delta.dense, *arguments, entry.weight)
+            self._queued[pseudonym] = structs.replace(entry, checksum=checksum), delta
+            del self._queued_exact[pseudonym]
         if not self._queued:
             return
         entries, deltas = zip(*self._queued.values(), strict=True)
@@ -212,8 +224,9 @@ class Accumulator:
                 [weights[index] for index in indices],
             )
             for index, dense_checksum in zip(indices, checksums, strict=True):
-                checksum = (dense_checksum + sample_checksums[index]) % kernels.CHECKSUM_MODULUS
                 entry = entries[index]
+                checksum = entry.checksum + dense_checksum + sample_checksums[index]
+                checksum %= kernels.CHECKSUM_MODULUS
                 self.entries[entry.pseudonym] = structs.replace(entry, checksum=checksum)
                 del self._queued[entry.pseudonym]
 

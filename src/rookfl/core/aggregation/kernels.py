@@ -27,6 +27,8 @@ OMITTED_BITS = 0
 # the largest below 2**53, so a checksum is exact in every JSON parser.
 CHECKSUM_MODULUS = 2**53 - 111
 MAX_BATCH_SIZE = 8
+# The int64 words of one value of `RoundPlan.exact` in a plain sum, most significant first.
+LIMB_COUNT = 3
 
 _GROUP_SIZE = 4
 # 1,024 products of a 32-bit value and a 20-bit coefficient cannot overflow int64.
@@ -359,6 +361,54 @@ def add_fixed_point(
 
 
 @compile_loop
+def _add_limbs(
+    total: IntVector,
+    content: ByteVector,
+    layout: Layout,
+    indices: IntVector,
+    divisor: float,
+    radix: float,
+    weight: int,
+    tile: FloatVector,
+) -> int:
+    checksum, cursor, run_start = np.int64(0), 0, 0
+    target = total.size - LIMB_COUNT * indices.size
+    for run in layout:
+        for start in range(0, run[0], _TILE_SIZE):
+            count, first = min(_TILE_SIZE, run[0] - start), cursor
+            while cursor < indices.size and indices[cursor] < run_start + start + count:
+                cursor += 1
+            if cursor == first or run[2] == OMITTED_BITS:
+                continue
+            values = _read_tile(content, run, start, count, tile)
+            for rank in range(first, cursor):
+                remainder = np.float64(values[indices[rank] - run_start - start]) / divisor
+                for index in range(target + LIMB_COUNT * rank, target + LIMB_COUNT * (rank + 1)):
+                    limb = np.int64(remainder * radix)
+                    remainder = remainder * radix - limb
+                    total[index] += weight * limb
+                    checksum = (checksum + limb * get_coefficient(index)) % CHECKSUM_MODULUS
+        run_start += run[0]
+    return int(checksum)
+
+
+def add_exact_values(
+    total: IntVector,
+    delta: EncodedDelta,
+    indices: IntVector,
+    divisor: float,
+    bit_count: int,
+    weight: int,
+) -> int:
+    """Add `weight * delta[indices] / divisor` to the end of `total`, in limbs of `bit_count` bits.
+
+    `indices` ascend, and no value exceeds `divisor`. Returns the unweighted checksum.
+    """
+    tile = np.empty(_TILE_SIZE, np.float32)
+    return _add_limbs(total, *delta, indices, float(divisor), 2.0**bit_count, weight, tile)
+
+
+@compile_loop
 def _compute_half_checksums(total: IntVector) -> tuple[int, int]:
     high = low = np.int64(0)
     for start in range(0, total.size, _TILE_SIZE):
@@ -384,4 +434,5 @@ def compile_kernels() -> None:
     find_invalid_scale(*delta)
     add_fixed_point(total, [delta], [compute_norm(delta)], [1])
     delta.compute_dot_product(np.zeros(1, np.float32))
+    add_exact_values(total, delta, total[:0], 1.0, 1, 1)
     compute_checksum(total)

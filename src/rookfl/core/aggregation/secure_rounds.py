@@ -7,11 +7,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.aggregation.secure_scales import MIN_SPAN
+from rookfl.core.aggregation.secure_scales import (
+    MIN_SPAN,
+    WORST_CASE_SPAN,
+    estimate_rounding_error,
+    is_clip_norm_typical,
+)
 from rookfl.core.aggregation.secure_statistics import is_tail_possible
 from rookfl.core.config import JobConfig
 from rookfl.core.masking import endorsements
 from rookfl.core.masking.descriptor import Attempt, Descriptor, MaskingError
+from rookfl.core.masking.policy import sum_weights_by_slice
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.secure import UNDECODABLE_SUM_REASON, SecureRecord
 from rookfl.core.secure.encoding import compute_max_body_norm
@@ -23,8 +29,20 @@ from rookfl.core.secure.parameters import (
 from rookfl.core.secure.rotation import unrotate_words
 from rookfl.core.secure.slices import get_slice_index, iterate_spans
 from rookfl.core.secure.sums import MaskSums, get_sum_length, remove_masks
-from rookfl.core.secure.tail import TAIL_UNIT, split_tail, suppress_small_metrics
+from rookfl.core.secure.tail import (
+    TAIL_UNIT,
+    TailTotals,
+    count_tail_words,
+    decode_limbs,
+    split_tail,
+    suppress_small_metrics,
+)
 from rookfl.tensors import IntVector, Schema
+
+# The largest expected norm of the mean delta's rounding error, over the updates' typical norm.
+_MAX_ERROR_FRACTION = 0.01
+# Covers the floating-point error of a device's norm and rotation.
+_NORM_TOLERANCE = 1.001
 
 
 class Unmasking(NamedTuple):
@@ -43,6 +61,8 @@ class DecodedSum(NamedTuple):
     # The share of the updates that a value of `total` has, on average.
     update_fraction: float
     record: SecureRecord
+    # The weighted sum of `RoundPlan.exact`, in units of its clip norm.
+    exact_total: NDArray[np.float64]
 
 
 def list_updates(
@@ -84,15 +104,19 @@ def decode_sum(
     if masked_total.size != (length := get_sum_length(descriptor)):
         raise MaskingError(f"the masked sum has {masked_total.size} values; expected {length}")
     bodies, tail = remove_masks(descriptor, masked_total, unmasking.mask_sums)
-    deviation, modulus = max(map(_compute_deviation, bodies)), 1 << parameters.bit_count
+    tail, limbs = np.split(tail, [count_tail_words(len(config.metrics))])
+    deviations = [_compute_deviation(body) for body in bodies]
+    deviation, modulus = max(deviations), 1 << parameters.bit_count
     if deviation * MIN_SPAN > modulus:
         raise MaskingError(
-            f"{UNDECODABLE_SUM_REASON}: its RMS exceeds 1/{MIN_SPAN:g} of the modulus, so the "
-            "updates have grown several times in one round, or a device has sent invalid values"
+            f"{UNDECODABLE_SUM_REASON}: its RMS exceeds 1/{MIN_SPAN:g} of the modulus, so a "
+            "device has sent invalid values, or the updates exceed a scale of format 4"
         )
     totals = split_tail(tail.tolist(), config.metrics)
     if not is_tail_possible(totals, len(entries)):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid statistics")
+    if config.rules.bounds_secure_sums:
+        _check_bounds(config, plan, parameters, entries, deviations, totals)
 
     total, factors = np.zeros(parameters.parameter_count), _compute_factors(parameters, entries)
     for index, body in enumerate(bodies):
@@ -111,13 +135,55 @@ def decode_sum(
         totals.clipped_norm_total * norm_unit,
         min(1.0, parameters.body_length / parameters.parameter_count),
         SecureRecord(descriptor, unmasking.header_digest, signatures, deviation, listed_tail),
+        decode_limbs(limbs) * parameters.max_weight,
     )
 
 
+def _check_bounds(
+    config: JobConfig,
+    plan: RoundPlan,
+    parameters: EncodingParameters,
+    entries: Collection[UpdateEntry],
+    deviations: list[float],
+    totals: TailTotals,
+) -> None:
+    """Raise `MaskingError` unless the listed weights rule out overflow and excessive rounding."""
+    assert plan.secure
+    count, errors = parameters.slice_count, []
+    slices = sum_weights_by_slice((get_slice_index(e.pseudonym, count), e.weight) for e in entries)
+    for index, item in slices.items():
+        max_deviation = item.weight * plan.clip_norm * plan.secure.norm_scale
+        if max_deviation * WORST_CASE_SPAN > 1 << parameters.bit_count:
+            raise MaskingError(
+                f"slice {index} has a weight of {item.weight:g}, with which its sum can overflow; "
+                "lower secure_aggregation.slice_count"
+            )
+        if deviations[index] > _NORM_TOLERANCE * max_deviation + item.update_count:
+            raise MaskingError(
+                f"{UNDECODABLE_SUM_REASON}: slice {index} exceeds the sum of its clipped updates, "
+                "so a device has sent invalid values"
+            )
+        errors.append(estimate_rounding_error(plan.secure, item.update_count, item.weight))
+    error, norm = math.sqrt(math.fsum(x * x for x in errors)), plan.clip_norm
+    # A zero delta is encoded without rounding.
+    if not is_clip_norm_typical(config, plan) and any(totals.norm_counts[1:]):
+        weight_ratio = parameters.max_weight / sum(entry.weight for entry in entries)
+        norm *= totals.clipped_norm_total / TAIL_UNIT * weight_ratio
+    if error > _MAX_ERROR_FRACTION * norm:
+        raise MaskingError(
+            f"the sum's rounding error of {error:.2g} exceeds {_MAX_ERROR_FRACTION:.0%} of the "
+            f"updates' norm of {norm:.2g}; lower clip_norm ({config.clip_norm:g}) or "
+            f"max_example_count ({config.max_example_count})"
+        )
+
+
 def _compute_deviation(words: IntVector) -> float:
-    """Each chunk's sum of squares is exact, because a word has at most 24 bits."""
-    chunks = np.array_split(words, 1 + words.size // 2**16)
-    return math.sqrt(sum(int(chunk @ chunk) for chunk in chunks) / words.size)
+    """The sum of squares is exact, because each half of a word has at most 16 bits."""
+    square = 0
+    for chunk in np.array_split(words, 1 + words.size // 2**16):
+        high, low = chunk >> 16, chunk & 0xFFFF
+        square += (int(high @ high) << 32) + (int(high @ low) << 17) + int(low @ low)
+    return math.sqrt(square / words.size)
 
 
 def _compute_factors(

@@ -1,6 +1,7 @@
 """The scale of a secure round's words (journal/secure-encoding.md).
 
-A larger scale makes rounding less noisy, until the sum wraps around the modulus.
+A larger scale makes rounding less noisy, until the sum wraps around the modulus. The scale
+follows from the largest possible sum. Format 4 predicts the sum from the previous round's.
 """
 
 import math
@@ -14,6 +15,11 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.records.secure import SecurePlan, SecureRecord, SecureState
+from rookfl.core.secure.encoding import MAX_WORD_RMS
+from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
+
+# The largest expected norm of the mean delta's rounding error, over the round's clip norm.
+MAX_CLIP_ERROR_FRACTION = 0.001
 
 # A span is the modulus over the RMS of a slice's sum. At this one, 0.3% of the words wrap around,
 # and add a tenth to the sum's square.
@@ -23,7 +29,7 @@ _ROUNDING_ERROR_FRACTION = 0.012
 _MIN_EXPECTED_SPAN = 24.0
 _ROUNDING_VARIANCE = 1 / 6
 # Over the RMS of equal updates from all invited devices. No round needs more.
-_WORST_CASE_SPAN = 16.0
+WORST_CASE_SPAN = 16.0
 # A wrapped word would void the guarantee. Even for equal updates, its probability is below 1e-21.
 _PRIVATE_SPAN = 20.0
 # In standard deviations of the weight that pseudonyms assign to one slice.
@@ -38,10 +44,12 @@ def plan_encoding(
         return UNSET
     state, is_private = state or SecureState(), config.privacy is not None
     slice_count, bit_count = settings.get_slice_count(config.quorum, is_private), settings.bit_count
-    worst_span = _PRIVATE_SPAN if is_private else _WORST_CASE_SPAN
+    worst_span = _PRIVATE_SPAN if is_private else WORST_CASE_SPAN
     total, square_total = _sum_invited_weights(config, plan)
     imbalance = _IMBALANCE_MARGIN * math.sqrt(square_total * (slice_count - 1)) / slice_count
     max_sum_norm = max(1.0, min(total, total / slice_count + imbalance)) * plan.clip_norm
+    if config.rules.bounds_secure_sums:
+        return _plan_bounded_encoding(config, plan, slice_count, max_sum_norm, state.rotation_seed)
     modulus_norm = worst_span * max_sum_norm
     is_predictable = (
         state.sum_norm > 0
@@ -59,6 +67,53 @@ def plan_encoding(
     return SecurePlan(slice_count, bit_count, norm_scale, state.rotation_seed, is_normalized)
 
 
+def _plan_bounded_encoding(
+    config: JobConfig, plan: RoundPlan, slice_count: int, max_sum_norm: float, rotation_seed: int
+) -> SecurePlan:
+    max_weight = _list_corrections(plan)[-1] * config.max_example_count
+    # A device would shorten an update whose words are larger.
+    max_scale = MAX_WORD_RMS / (max_weight * plan.clip_norm)
+
+    def create_encoding(bit_count: int) -> SecurePlan:
+        norm_scale = min(max_scale, (1 << bit_count) / (_PRIVATE_SPAN * max_sum_norm))
+        return SecurePlan(slice_count, bit_count, norm_scale, rotation_seed, plan.is_normalized)
+
+    narrow = create_encoding(MIN_BIT_COUNT)
+    is_precise = (
+        is_clip_norm_typical(config, plan)
+        # Statistics can account for nearly all of the norm.
+        and not any(plan.tensor_scales.values())
+        and estimate_worst_error(config, plan, narrow) <= MAX_CLIP_ERROR_FRACTION
+    )
+    return narrow if is_precise else create_encoding(MAX_BIT_COUNT)
+
+
+def is_clip_norm_typical(config: JobConfig, plan: RoundPlan) -> bool:
+    """Return False if `plan.clip_norm` is only a limit, which may be far above every norm."""
+    return plan.is_normalized or plan.clip_norm < config.clip_norm or config.privacy is not None
+
+
+def estimate_rounding_error(secure: SecurePlan, update_count: float, weight: float) -> float:
+    """Bound the RMS norm of the error in the mean of a slice that has this total `weight`.
+
+    A rounding has a variance of at most 1/4, and a slice has under twice its window's values.
+    """
+    return math.sqrt(update_count / 2) / (secure.norm_scale * weight)
+
+
+def estimate_worst_error(config: JobConfig, plan: RoundPlan, secure: SecurePlan) -> float:
+    """Return the error over `plan.clip_norm` for the lightest quorum, with one example each."""
+    weights, count = _list_corrections(plan)[: config.quorum], secure.slice_count
+    error = estimate_rounding_error(secure, len(weights) / count, sum(weights) / count)
+    return math.sqrt(count) * error / plan.clip_norm
+
+
+def _list_corrections(plan: RoundPlan) -> list[int]:
+    """Return the correction weight of each invited device, in ascending order."""
+    cells = [item for stratum in plan.strata.values() for item in stratum.get_classes().values()]
+    return sorted(c.correction_weight for c in cells for _ in range(c.invited_count)) or [1]
+
+
 def advance_encoding(
     config: JobConfig,
     plan: RoundPlan,
@@ -69,7 +124,7 @@ def advance_encoding(
     if not (plan.secure and record):
         return UNSET
     # Devices receive the scale, so in a private job it must not depend on their data.
-    if config.privacy:
+    if config.privacy or config.rules.bounds_secure_sums:
         return SecureState(plan.secure.rotation_seed + 1)
     # The next round may clip less, and a normalized round has changed the norms.
     clip_norm = config.clip_norm

@@ -4,22 +4,29 @@ The variances of a trained ResNet-18 change by a norm of 8,000, and its weights 
 unscaled norm would either clip both a hundredfold, or leave the weights unbounded.
 """
 
+import functools
 import math
 
 import numpy as np
-from msgspec import UNSET, structs
+from msgspec import UNSET, UnsetType, structs
 
 from rookfl import tensors
+from rookfl.core.aggregation.kernels import LIMB_COUNT
 from rookfl.core.config import JobConfig
-from rookfl.core.records.manifest import RoundPlan
+from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.tensor_roles import select_tensors
-from rookfl.tensors import FloatVector, Schema, Tensors
+from rookfl.tensors import FloatVector, IntVector, Schema, Tensors
 from rookfl.tensors.control_variates import is_control
 from rookfl.tensors.role_inference import Roles
 
 _MIN_INTEGER_SCALE = 2.0**-10
 # A smaller factor would round a statistic too coarsely if its initial values are far too large.
 _MIN_STATISTIC_SCALE = 2.0**-24
+# A float32 delta holds every count up to 2**24, which then adds at most 1 to the norm.
+_EXACT_INTEGER_SCALE = 2.0**-24
+_MIN_EXACT_STATISTIC_SCALE = 2.0**-40
+# An exact value adds 24 bytes to a plain sum, or 16 to a masked upload. ResNet-152 has 152,000.
+MAX_EXACT_VALUE_COUNT = 2**18
 
 
 def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: Roles) -> RoundPlan:
@@ -31,6 +38,7 @@ def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: R
         plan,
         tensor_scales=compute_tensor_scales(config, summed, roles),
         frozen_tensors=select_tensors(roles, "frozen") or UNSET,
+        exact=_plan_exact_values(plan, config, summed, roles),
     )
 
 
@@ -38,12 +46,49 @@ def remove_tensor_rules(plan: RoundPlan, config: JobConfig) -> RoundPlan:
     """Return the plan that an invitation stores."""
     if not config.rules.has_tensor_roles:
         return plan
-    return structs.replace(plan, tensor_scales={}, frozen_tensors=UNSET)
+    return structs.replace(plan, tensor_scales={}, frozen_tensors=UNSET, exact=UNSET)
 
 
 def get_sum_schema(plan: RoundPlan, schema: Schema) -> Schema:
     """Return the tensors of `schema` that the round's sum holds."""
     return {name: schema[name] for name in sorted(schema.keys() - set(plan.frozen_tensors or ()))}
+
+
+def count_sum_values(plan: RoundPlan, schema: Schema) -> int:
+    """Return the length of a plain sum, which ends with the limbs of the exact values."""
+    limb_count = LIMB_COUNT * plan.exact.value_count if plan.exact else 0
+    return tensors.count_parameters(get_sum_schema(plan, schema)) + limb_count
+
+
+@functools.lru_cache(16)
+def list_exact_indices(exact: ExactValues) -> IntVector:
+    return np.concatenate([np.arange(*span) for span in exact.spans])
+
+
+def _select_exact_tensors(config: JobConfig, model: Tensors, roles: Roles) -> set[str]:
+    """Return the smallest averaged tensors that fit in `MAX_EXACT_VALUE_COUNT` values."""
+    # The installed apps of an upgraded secure job would refuse a plan with exact values.
+    rules = config.initial_rules if config.secure_aggregation else config.rules
+    if not rules.has_exact_sums:
+        return set()
+    names = [n for n in model if roles[n] == "averaged" and model[n].size and not is_control(n)]
+    names.sort(key=lambda name: (model[name].size, name))
+    counts = np.cumsum([model[name].size for name in names])
+    return set(names[: np.count_nonzero(counts <= MAX_EXACT_VALUE_COUNT)])
+
+
+def _plan_exact_values(
+    plan: RoundPlan, config: JobConfig, summed: Tensors, roles: Roles
+) -> ExactValues | UnsetType:
+    names = _select_exact_tensors(config, summed, roles)
+    spans: list[tuple[int, int]] = []
+    for name, span in tensors.iterate_slices(tensors.get_schema(summed)):
+        if name in names:
+            start = spans.pop()[0] if spans and spans[-1][1] == span.start else span.start
+            spans.append((start, span.stop))
+    # The clip norm of a normalized round is only a unit, and may be far below the updates' norms.
+    clip_norm = config.clip_norm if plan.is_normalized else plan.clip_norm
+    return ExactValues(tuple(spans), clip_norm) if spans else UNSET
 
 
 def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> dict[str, float]:
@@ -57,6 +102,8 @@ def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> di
     step = math.ldexp(config.clip_norm, -config.fixed_point_bits)
     integer_scale = max(_MIN_INTEGER_SCALE, _round_up_to_power_of_two(16 * step))
     scales = {name: integer_scale for name in model if not tensors.is_float_tensor(model[name])}
+    exact_names = _select_exact_tensors(config, model, roles)
+    scales |= {name: _EXACT_INTEGER_SCALE for name in scales if name in exact_names}
     names = [
         name
         for name in model.keys() - scales.keys()
@@ -66,7 +113,8 @@ def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> di
         # A new mean is 0, and will change by about 1 per value.
         magnitude = float(np.abs(model[name]).max(initial=1))
         bound = magnitude * math.sqrt(len(names) * max(1, model[name].size))
-        scales[name] = max(_MIN_STATISTIC_SCALE, 1 / _round_up_to_power_of_two(bound))
+        min_scale = _MIN_EXACT_STATISTIC_SCALE if name in exact_names else _MIN_STATISTIC_SCALE
+        scales[name] = max(min_scale, 1 / _round_up_to_power_of_two(bound))
     return {name: scales[name] for name in sorted(scales) if scales[name] < 1}
 
 

@@ -64,7 +64,7 @@ class Descriptor(Struct, frozen=True, dict=True):
     slice_count: Annotated[int, Meta(ge=1, lt=2**16)]
     value_count: Annotated[int, Meta(ge=1, lt=2**31, multiple_of=CHECKSUM_LENGTH)]
     bits: int
-    tail_count: Annotated[int, Meta(ge=0, lt=2**16)]
+    tail_count: Annotated[int, Meta(ge=0, lt=2**20)]
     # How a device encodes its values. It is JSON text, so that every language hashes equal bytes.
     plan: str
 

@@ -72,6 +72,19 @@ class StratumPlan(Struct, frozen=True):
         return self.classes or {0: ClassPlan(self.invited_count, self.correction_weight)}
 
 
+class ExactValues(Struct, frozen=True, forbid_unknown_fields=True):
+    """Values that a round sums a second time, with at least 60 bits and without normalization."""
+
+    # Ascending ranges of indices in the flat delta.
+    spans: tuple[tuple[int, int], ...]
+    # Each value is divided by the larger of this and the norm of the whole delta.
+    clip_norm: float
+
+    @property
+    def value_count(self) -> int:
+        return sum(stop - start for start, stop in self.spans)
+
+
 class RoundPlan(Struct, frozen=True):
     """What is fixed before the first ticket is issued. `unit_scale` is the unclipped scale."""
 
@@ -93,6 +106,7 @@ class RoundPlan(Struct, frozen=True):
     outlier_rule: OutlierRule | None = None
     directions: DirectionPlan | UnsetType = UNSET
     secure: SecurePlan | UnsetType = UNSET
+    exact: ExactValues | UnsetType = UNSET
 
     @property
     def invited_counts(self) -> dict[str, int]:

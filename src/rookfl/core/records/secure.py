@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from rookfl.core.masking.descriptor import Descriptor
 
-# Starts the `abandon_reason` of an attempt whose retry needs the worst-case scale.
+# Starts the `abandon_reason` of an attempt whose retry assumes nothing of the updates' norms.
 UNDECODABLE_SUM_REASON = "the unmasked sum is not usable"
 
 
@@ -14,7 +14,7 @@ class SecurePlan(Struct, frozen=True):
     # About the RMS of the words of a weighted slice whose norm is 1.
     norm_scale: float
     rotation_seed: int
-    # No earlier sum predicts this one, so every update is scaled to the clip norm.
+    # Every update is scaled to the clip norm.
     is_normalized: bool = False
 
 
@@ -22,7 +22,7 @@ class SecureState(Struct, frozen=True):
     """What a published round's sum implies for the next round's scale."""
 
     rotation_seed: int = 0
-    # The expected norm of a slice's sum, over the invited weight per slice. 0 if it is unknown.
+    # In format 4: the expected norm of a slice's sum over its invited weight, or 0 if unknown.
     sum_norm: float = 0.0
     # Identifies the `training` table and the tensor roles with which that norm holds.
     training_digest: str = ""

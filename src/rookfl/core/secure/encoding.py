@@ -14,7 +14,7 @@ from rookfl.core.records.outliers import OutlierCause
 from rookfl.core.secure.parameters import EncodingParameters, decode_parameters
 from rookfl.core.secure.rotation import rotate_values
 from rookfl.core.secure.slices import iterate_spans
-from rookfl.core.secure.tail import create_tail
+from rookfl.core.secure.tail import create_tail, encode_limbs
 from rookfl.tensors import FloatVector, IntVector, Tensors
 
 _CHUNK_LENGTH = 4096
@@ -25,7 +25,7 @@ _MIN_FLOAT32_SQUARE, _MAX_FLOAT32_SQUARE = 1e-20, 1e30
 # Covers the floating-point error of the norm and of the rotation.
 _NORM_TOLERANCE = 1 + 2**-12
 # The low bits of larger float32 values are 0, so a sum would show the device with the least weight.
-_MAX_WORD_RMS = 2**22
+MAX_WORD_RMS = 2**22
 
 
 class UnusableUpdateError(ValueError):
@@ -115,6 +115,7 @@ def _encode_parts(
         message = outlier_verdicts.format_outlier(parameters.outlier_rule, cause, measurement)
         raise UnusableUpdateError(message, cause)
     values = _select_slice(parameters, delta, slice_index)
+    limbs = _encode_exact_values(parameters, delta, measurement.norm, weight)
     delta.clear()
 
     norm, clip_norm = measurement.norm, parameters.clip_norm
@@ -122,7 +123,7 @@ def _encode_parts(
         norm = _compute_norm(values)
     clipped_norm = clip_norm if parameters.is_normalized and norm else min(norm, clip_norm)
     if norm:
-        max_norm = _MAX_WORD_RMS * math.sqrt(values.size)
+        max_norm = MAX_WORD_RMS * math.sqrt(values.size)
         factor = min(weight * parameters.scale * clipped_norm, max_norm) / norm
         np.multiply(values, factor, out=values, dtype=np.float64, casting="same_kind")
     rotate_values(values, parameters.rotation_seed)
@@ -134,6 +135,7 @@ def _encode_parts(
         parameters.metric_ranges,
         generator,
     )
+    tail = np.concatenate([tail, limbs])
     return EncodedUpdate(weight, _round_values(parameters, values, generator), tail)
 
 
@@ -172,6 +174,19 @@ def _select_slice(
             values[offset : offset + part.size] = part
             index, offset = index + part.size * source.step, offset + part.size
     return values
+
+
+def _encode_exact_values(
+    parameters: EncodingParameters, delta: list[FloatVector], norm: float, weight: int
+) -> IntVector:
+    """A span may cover several parts of `delta`."""
+    if not (exact := parameters.exact):
+        return np.zeros(0, np.int64)
+    indices = np.concatenate([np.arange(*span) for span in exact.spans])
+    starts = np.cumsum([0, *(part.size for part in delta[:-1])])
+    groups = zip(delta, starts, np.split(indices, indices.searchsorted(starts[1:])), strict=True)
+    values = np.concatenate([part[group - start] for part, start, group in groups], dtype=float)
+    return encode_limbs(values * (weight / parameters.max_weight / max(norm, exact.clip_norm)))
 
 
 def _measure_delta(delta: list[FloatVector], base: list[FloatVector]) -> Measurement:

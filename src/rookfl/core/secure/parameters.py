@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from rookfl.core.config import JobConfig, PositiveInt, TrainingSettings
 from rookfl.core.masking.descriptor import (
@@ -14,11 +14,12 @@ from rookfl.core.masking.descriptor import (
     Descriptor,
     MaskingError,
 )
-from rookfl.core.records.manifest import RoundPlan
+from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.records.outliers import OutlierRule
 from rookfl.core.secure.rotation import get_window_length
 from rookfl.core.secure.slices import Segment, get_body_length, plan_segments
 from rookfl.core.secure.tail import count_tail_words
+from rookfl.core.settings.secure import MIN_BIT_COUNT
 from rookfl.tensors import Schema
 
 PositiveFloat = Annotated[float, Meta(gt=0)]
@@ -50,6 +51,7 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
     metric_ranges: dict[str, tuple[float, float]]
     # A device refuses an assignment with other settings, so that no server can single it out.
     training: TrainingSettings
+    exact: ExactValues | UnsetType = UNSET
 
     @property
     def parameter_count(self) -> int:
@@ -61,7 +63,8 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     @property
     def tail_length(self) -> int:
-        return count_tail_words(len(self.metric_ranges))
+        limb_count = 2 * self.exact.value_count if self.exact else 0
+        return count_tail_words(len(self.metric_ranges)) + limb_count
 
 
 def create_encoding_parameters(
@@ -90,6 +93,7 @@ def create_encoding_parameters(
         frozen_tensors=frozen_tensors,
         metric_ranges=config.metrics,
         training=config.assigned_training,
+        exact=plan.exact,
     )
 
 
@@ -129,11 +133,12 @@ def decode_parameters(descriptor: Descriptor) -> EncodingParameters:
 
 
 def estimate_upload_size(config: JobConfig, lengths: Sequence[int]) -> int:
-    """Return the bytes of a report for tensors of these lengths, without 2 kB of envelopes."""
+    """Return a usual report's bytes for these tensor lengths, without envelopes and limbs."""
     assert config.secure_aggregation
     settings, is_private = config.secure_aggregation, config.privacy is not None
     segments = plan_segments(
         lengths, settings.get_slice_count(config.quorum, is_private), is_private
     )
     tail_size = _TAIL_WORD_SIZE * count_tail_words(len(config.metrics))
-    return get_body_length(segments) * settings.bit_count // 8 + tail_size
+    bit_count = MIN_BIT_COUNT if config.rules.bounds_secure_sums else settings.bit_count
+    return get_body_length(segments) * bit_count // 8 + tail_size

@@ -4,6 +4,7 @@
     1 if the update contains the base model, which only a relaxed round accepts
     a one-hot bin of the norm, and one of the density
     per metric: 1 if it is valid, 1 if it is invalid, the weight, the weighted value, a one-hot bin
+    per value of `RoundPlan.exact`: its high and its low limb, weighted
 
 Servers know each device's weight, so a weighted bin would name the devices in it. Bins only count.
 """
@@ -13,12 +14,15 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from rookfl.core.outlier_verdicts import Measurement, contains_base
 from rookfl.tensors import IntVector
 
 # The word for 1 at the largest weight.
 TAIL_UNIT = 2**30
+# The limbs of 2**16 devices add up to at most 2**62.
+_LIMB_RADIX = 2.0**46
 
 _BINS_PER_OCTAVE = 4
 
@@ -108,6 +112,16 @@ def create_tail(
         index += generator.random() * (upper - lower) < fraction - lower
         row[_METRIC_SCALAR_COUNT + index] = 1
     return words
+
+
+def encode_limbs(fractions: NDArray[np.float64]) -> IntVector:
+    """Return two words for each value of `fractions`, which are between -1 and 1."""
+    remainders, high = np.modf(fractions * _LIMB_RADIX)
+    return np.stack([high, remainders * _LIMB_RADIX], axis=1).astype(np.int64).ravel()
+
+
+def decode_limbs(words: IntVector) -> NDArray[np.float64]:
+    return (words[::2] + words[1::2] / _LIMB_RADIX) / _LIMB_RADIX
 
 
 def suppress_small_metrics(words: list[int], min_count: int) -> list[int]:

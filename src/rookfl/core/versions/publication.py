@@ -11,11 +11,16 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl import tensors
 from rookfl.core.aggregation.accumulator import is_checksum_valid
 from rookfl.core.aggregation.clipping import compute_unit_scale
+from rookfl.core.aggregation.exact_sums import has_unchecked_outlier, split_exact_sum
 from rookfl.core.aggregation.outliers import advance_model_age, restore_model_age
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements, decode_sum
 from rookfl.core.aggregation.secure_statistics import get_metric_sums, list_measured_updates
-from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, get_sum_schema
+from rookfl.core.aggregation.tensor_scales import (
+    expand_tensor_scales,
+    get_sum_schema,
+    list_exact_indices,
+)
 from rookfl.core.config import JobConfig
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.optimizer_interface import OptimizerError, ReleaseInfo, Vector
@@ -180,7 +185,7 @@ def derive_version(
         attempt = Attempt(parent_manifest.job_id, round_id, parent.version, parent.model_digest)
         try:
             check_endorsements(attempt, updates, unmasking)
-            values, norm_total, update_fraction, secure = decode_sum(
+            values, norm_total, update_fraction, secure, exact_total = decode_sum(
                 config, plan, tensors.get_schema(model), total, updates, unmasking
             )
         except MaskingError as error:
@@ -189,12 +194,18 @@ def derive_version(
         sums, summary = get_metric_sums(config, secure), None
         evaluation = summarize_metrics(config, sums)
         invalid_metric_counts = count_invalid_values(sums)
+    elif plan.exact:
+        values, exact_total = split_exact_sum(config, plan.exact, total)
     account, blobs, release_info = parent.privacy, {}, None
     if account is None:
         weights = [entry.weight for entry in updates]
         measured = list_measured_updates(config, updates, secure)
         divisor = sum(weights) * compute_unit_scale(config, plan, measured)
         mean_delta, norm = values / divisor, norm_total / divisor
+        if plan.exact:
+            is_omitted = has_unchecked_outlier(config, plan, measured)
+            exact_mean = 0 if is_omitted else exact_total / sum(weights) * plan.exact.clip_norm
+            mean_delta[list_exact_indices(plan.exact)] = exact_mean
         if plan.tensor_scales:
             mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
         count = dispatch.compute_effective_update_count(weights)

@@ -25,7 +25,7 @@ private const val MAX_WORD_RMS = 1 shl 22
 private val PLAN_FIELDS =
     ("segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private " +
             "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges " +
-            "training")
+            "training exact")
         .split(" ")
 
 /** Sorts by code points, as the servers do. `sorted` would compare UTF-16 units. */
@@ -99,7 +99,8 @@ internal class SliceEncoder(
         val weight = correction * min(result.exampleCount, plan.getLong("max_example_count"))
         checkSafety(weight in 1..maxWeight) { "weight is $weight; expected 1 to $maxWeight" }
         val values = FloatArray(descriptor.valueCount)
-        val measurement = selectSlice(result.model, values)
+        val exact = plan.optJSONObject("exact")?.let(::ExactValues)
+        val measurement = selectSlice(result.model, values, exact)
         measurement.checkOutlierRule(plan.optJSONObject("outlier_rule"))
         val isPrivate = plan.getBoolean("is_private")
         val norm = if (isPrivate) sqrt(values.sumOf { it.toDouble() * it }) else measurement.norm
@@ -113,10 +114,11 @@ internal class SliceEncoder(
         val weightFraction = weight.toDouble() / maxWeight
         val tail =
             createTail(measurement, clippedNorm / clipNorm, weightFraction, result.metrics, metricRanges)
+        val limbs = exact?.encodeLimbs(measurement.norm, weightFraction) ?: LongArray(0)
         val maxNorm = if (isPrivate) computeMaxNorm() else Double.POSITIVE_INFINITY
         // Devices with equal seeds would add up their rounding errors.
         val random = Random(SecureRandom().nextLong())
-        return EncodedUpdate(weight, tail, maxNorm) { words, start, count ->
+        return EncodedUpdate(weight, tail + limbs, maxNorm) { words, start, count ->
             for (index in 0 until count) {
                 val value = values[start + index].toDouble()
                 words[index] = floor(value + random.nextFloat()).toLong().toInt()
@@ -125,7 +127,11 @@ internal class SliceEncoder(
     }
 
     /** Fills [values] in the same pass that measures the whole delta. */
-    private fun selectSlice(trained: Map<String, Tensor>, values: FloatArray): DeltaMeasurement {
+    private fun selectSlice(
+        trained: Map<String, Tensor>,
+        values: FloatArray,
+        exact: ExactValues?,
+    ): DeltaMeasurement {
         val measurement = DeltaMeasurement()
         var valueCount = 0
         var blockStart = 0L
@@ -134,6 +140,7 @@ internal class SliceEncoder(
             val scale = plan.getJSONObject("tensor_scales").optDouble(name, 1.0).toFloat()
             base.readDelta(name, trained) { delta, baseBlock, count ->
                 measurement.addBlock(delta, baseBlock, count, scale)
+                exact?.addBlock(delta, blockStart, count, scale)
                 while (cursor.index < blockStart + count) {
                     values[valueCount++] = delta[(cursor.index - blockStart).toInt()] * scale
                     cursor.advanceIndex()

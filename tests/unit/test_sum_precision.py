@@ -1,0 +1,175 @@
+"""Published steps against a float64 weighted mean, in plain and secure rounds."""
+
+import numpy as np
+import pytest
+from msgspec import structs
+from safetensors.numpy import load, save
+
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.secure.encoding import flatten_update
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.versions import publication
+from rookfl.protocol.job_config import convert_job_config
+from rookfl.tensors import get_schema
+from testkit.virtual_masking import VirtualMaskedSum
+
+STRATUM = "en/0"
+SECURE = {"secure_aggregation": {}}
+AVERAGED_NAMES = "bn.running_mean", "bn.running_var", "rotary.inv_freq", "token_count"
+
+
+class InProcessJob:
+    def __init__(self, model, device_count, **settings):
+        table = {"cohort_size": device_count, "optimizer": {"kind": "average"}, **settings}
+        self.config = convert_job_config(table)
+        self.set_latest(publication.create_initial_version("job", self.config, model))
+
+    def set_latest(self, latest):
+        self.latest, self.content = latest, latest.blobs[latest.record.model_digest]
+        self.manifest = decode_manifest(latest.blobs[latest.record.manifest_digest])
+        self.model = load(self.content)
+
+    def roll_back(self):
+        record = self.latest.record
+        arguments = record, self.manifest, self.config, record.version, self.content
+        self.set_latest(publication.derive_rollback(*arguments))
+
+    def publish_round(self, deltas, example_counts):
+        config, round_id = self.config, self.manifest.round_id + 1
+        plan = create_plan(config, self.manifest.learning_state, {STRATUM: config.cohort_size})
+        model, roles = decode_model(config, self.content)
+        plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
+        total = Accumulator(count_sum_values(plan, schema))
+        if plan.secure:
+            generator = np.random.default_rng(round_id)
+            total = VirtualMaskedSum(config, plan, self.manifest, model, round_id, generator)
+        parser = UpdateParser(schema, plan.tensor_scales, plan.frozen_tensors or ())
+        for index, (delta, count) in enumerate(zip(deltas, example_counts, strict=True)):
+            key = f"{index:032x}"
+            if plan.secure:
+                flat_delta = flatten_update(total.parameters, delta)
+                total.add_delta(key, key, flat_delta, STRATUM, count, {})
+            else:
+                fields = {"pseudonym": key, "update_id": key, "stratum": STRATUM}
+                update = parser.parse_update(memoryview(save(delta)))
+                total.queue_update(update, config, plan, example_count=count, **fields)
+        total.flush_updates()
+        unmasking = total.create_unmasking() if plan.secure else None
+        inputs = {"round_id": round_id, "config": config, "plan": plan, "unmasking": unmasking}
+        inputs |= {"total": total.total, "entries": total.entries.values()}
+        self.set_latest(publication.derive_version(self.latest.record, self.latest.blobs, **inputs))
+        assert len(self.manifest.updates) == len(deltas)
+        return plan
+
+
+def compute_clipped_mean(deltas, weights, scales, clip_norm):
+    deltas = [{name: values.astype(float) for name, values in d.items()} for d in deltas]
+    norms = [np.sqrt(sum(((d[n] * scales.get(n, 1)) ** 2).sum() for n in d)) for d in deltas]
+    factors = np.minimum(1, clip_norm / np.array(norms)) * weights / np.sum(weights)
+    return {n: sum(f * d[n] for f, d in zip(factors, deltas, strict=True)) for n in deltas[0]}
+
+
+def create_model(generator):
+    shape = [(4, 300), (300, 4), (40, 40), (2,)][generator.integers(4)]
+    variances = 10.0 ** generator.uniform(*sorted(generator.uniform(-6, 10, 2)), 32)
+    model = {
+        "weight": generator.normal(0, 10.0 ** generator.uniform(-4, 0), shape),
+        "bn.running_mean": generator.normal(0, np.sqrt(variances)),
+        "bn.running_var": variances,
+        "rotary.inv_freq": np.geomspace(1, 1e-5, 16),
+    }
+    model = {name: values.astype(np.float32) for name, values in model.items()}
+    return model | {"token_count": np.zeros(1, np.int64)}
+
+
+def create_delta(generator, model, deviation):
+    variances = model["bn.running_var"]
+    delta = {
+        "weight": generator.laplace(0, deviation * generator.uniform(1, 9), model["weight"].shape),
+        "bn.running_mean": generator.normal(0, 0.1 * np.sqrt(variances)),
+        "bn.running_var": variances * generator.uniform(-0.1, 0.1, variances.shape),
+        "rotary.inv_freq": np.zeros(16),
+        "token_count": generator.integers(1, 10**6, 1),
+    }
+    return {name: values.astype(np.float32) for name, values in delta.items()}
+
+
+@pytest.mark.parametrize("settings", [{}, SECURE], ids=["plain", "secure"])
+@pytest.mark.parametrize("seed", range(25))
+def test_each_tensor_gets_the_weighted_mean(settings, seed):
+    generator = np.random.default_rng(seed)
+    device_count, deviation = int(generator.choice([6, 24, 60])), 10.0 ** generator.uniform(-3, -1)
+    limit = int(generator.choice([1, 4, 50]))
+    job = InProcessJob(create_model(generator), device_count, max_example_count=limit, **settings)
+    for event in ["create", "none", "rollback", "none", "update", "none"]:
+        if event == "rollback":
+            job.roll_back()
+        elif event == "update":
+            job.config = structs.replace(job.config, max_example_count=2, training={"rate": 2})
+        base, count = job.model, generator.integers(job.config.quorum, device_count + 1)
+        deltas = [create_delta(generator, base, deviation) for _ in range(count)]
+        example_counts = generator.integers(1, 30, count).tolist()
+        plan = job.publish_round(deltas, example_counts)
+
+        weights = np.minimum(example_counts, job.config.max_example_count)
+        clip_norm = job.config.clip_norm if plan.is_normalized else plan.clip_norm
+        mean = compute_clipped_mean(deltas, weights, plan.tensor_scales, clip_norm)
+        for name in AVERAGED_NAMES:
+            tolerance = {"atol": 0.501, "rtol": 0} if name == "token_count" else {"rtol": 1e-5}
+            np.testing.assert_allclose(job.model[name], base[name] + mean[name], **tolerance)
+        assert plan.is_normalized == (event != "none" and device_count >= 20)
+        if not plan.is_normalized:
+            expected = base["weight"] + mean["weight"]
+            error = np.linalg.norm(job.model["weight"] - expected)
+            assert error < 0.01 * np.linalg.norm(mean["weight"]) + 1e-7 * np.linalg.norm(expected)
+
+
+def test_large_counter_does_not_clip_the_update():
+    job = InProcessJob({"w": np.zeros(2, np.float32), "count": np.zeros(1, np.int64)}, 2)
+    job.publish_round([{"w": np.float32([1, 2]), "count": np.float32([5e6])}] * 2, [1, 3])
+    assert (job.model["w"].tolist(), job.model["count"].tolist()) == ([1, 2], [5_000_000])
+
+
+def test_outlier_of_a_normalized_round_does_not_corrupt_statistics():
+    job = InProcessJob({"w": np.zeros(1, np.float32), "bn.running_var": np.float32([1])}, 24)
+    sizes = [0.01] * 23 + [1e4]
+    job.publish_round([dict.fromkeys(job.model, np.float32([x])) for x in sizes], [1] * 24)
+    assert job.model["bn.running_var"] == 1
+
+
+@pytest.mark.parametrize("residual", [2e-4, 1e-4, 5e-5])
+def test_dropout_after_cancelling_deltas_does_not_overflow_a_secure_sum(residual):
+    job = InProcessJob({"w": np.zeros(2, np.float32)}, 8, **SECURE)
+    for mean in [*(max(8.0**-index, residual) for index in range(8))]:
+        deltas = [{"w": np.float32([0.1 * ((-1) ** index + mean), 0])} for index in range(8)]
+        job.publish_round(deltas, [4] * 8)
+    base = job.model["w"]
+    job.publish_round(deltas[:7], [4] * 7)
+    assert job.model["w"] - base == pytest.approx([0.1 * (1 / 7 + residual), 0], abs=1e-5)
+
+
+@pytest.mark.parametrize("settings", [{"clip_norm": 0.002}, {"max_example_count": 1000}])
+def test_changed_setting_does_not_overflow_a_secure_sum(settings):
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE, **settings)
+    delta = np.random.default_rng(0).laplace(0, 0.01, 1024).astype(np.float32)
+    for _ in range(3):
+        job.publish_round([{"w": delta}] * 24, [5] * 24)
+    job.config = structs.replace(job.config, clip_norm=100.0, max_example_count=4)
+    base = job.model["w"]
+    job.publish_round([{"w": delta}] * 24, [5] * 24)
+    assert np.linalg.norm(job.model["w"] - base - delta) < 1e-3 * np.linalg.norm(delta)
+
+
+def test_secure_round_publishes_only_within_its_error_bound():
+    settings = {"adaptive_clipping": False, "max_example_count": 1000, **SECURE}
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **settings)
+    delta = np.random.default_rng(0).laplace(0, 0.01, 1024).astype(np.float32)
+    with pytest.raises(publication.InvalidRoundError, match="lower clip_norm"):
+        job.publish_round([{"w": delta / 1000}] * 24, [20] * 24)
+    job.publish_round([{"w": 0 * delta}] * 24, [20] * 24)
+    job.publish_round([{"w": delta}] * 24, [20] * 24)
+    assert np.linalg.norm(job.model["w"] - delta) < 0.01 * np.linalg.norm(delta)
