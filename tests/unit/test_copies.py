@@ -20,6 +20,7 @@ from rookfl.core.rounds.downloads import (
     estimate_difference_size,
     is_catch_up_useful,
 )
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.differences import apply_difference
 from rookfl.protocol.encodings import decode_quantized, encode_model_copy
 from rookfl.tensors import compute_digest, encode_tensors
@@ -121,3 +122,7 @@ def test_only_a_slow_device_with_enough_time_catches_up():
     assert is_catch_up_useful(MODEL_SIZE, 125e3, round_seconds=8, remaining_seconds=4)
     assert not is_catch_up_useful(MODEL_SIZE, 125e3, round_seconds=8, remaining_seconds=1)
     assert not is_catch_up_useful(MODEL_SIZE, 125e4, round_seconds=8, remaining_seconds=4)
+
+
+def test_private_job_has_plain_copies():
+    assert choose_spacing(privacy=PrivacyConfig(epsilon=5.0, delta=1e-6)) == 0.0

@@ -138,10 +138,13 @@ def test_each_norm_is_within_its_bin():
     assert NORM_BINS.find_bin(1e38) == NORM_BINS.bin_count - 1
 
 
-@pytest.mark.parametrize("bit_count", [12, 16, 20, 24])
+@pytest.mark.parametrize("bit_count", [12, 16, 20, 24, 32])
 def test_masks_of_any_value_cancel(bit_count):
-    job = SecureJob({"slice_count": 3, "bit_count": bit_count})
+    job = SecureJob({"slice_count": 3, "bit_count": min(bit_count, 24)}, adaptive_clipping=False)
+    if bit_count < 32:
+        job.config = structs.replace(job.config, format_version=4)
     masked = job.sum_deltas(job.draw_deltas())
+    assert masked.descriptor.bits == bit_count
     zeros = masked.create_unmasking().mask_sums
     expected = sums.remove_masks(masked.descriptor, masked.total, zeros)
     words = job.generator.integers(2**32, size=zeros.words.shape, dtype=np.uint32)
@@ -158,6 +161,10 @@ def test_masks_of_any_value_cancel(bit_count):
 )
 def test_step_is_the_weighted_mean_for_any_magnitude(norm, table):
     job = SecureJob(**table)
+    if table and norm < 1:
+        with pytest.raises(publication.InvalidRoundError, match="lower clip_norm"):
+            job.run_round(job.draw_deltas(norm))
+        job = SecureJob(clip_norm=1.0, **table)
     # The first round restores the magnitude from a bin of a quarter of an octave.
     for max_error in 0.13, 0.02, 0.02:
         deltas = job.draw_deltas(norm)
@@ -240,6 +247,7 @@ def test_device_refuses_a_faulty_delta():
 
 def test_wrapped_sum_is_refused_and_the_retry_succeeds():
     job = SecureJob(adaptive_clipping=False, reject_outliers=False)
+    job.config = structs.replace(job.config, format_version=4)
     job.run_round(job.draw_deltas(0.01))
     deltas = job.draw_deltas(1)
     with pytest.raises(publication.InvalidRoundError, match="RMS exceeds 1/6 of the modulus"):
@@ -332,7 +340,7 @@ def test_inconsistent_descriptor_is_refused():
 def test_budget_knows_the_masked_size_and_samples_no_rows():
     config = convert_job_config({"secure_aggregation": {}})
     content = tensors.encode_tensors({"w": np.zeros(2**21, np.float32)})
-    assert estimate_transfer_sizes(config, content)[1] == pytest.approx(2**21, rel=0.01)
+    assert estimate_transfer_sizes(config, content)[1] == pytest.approx(3 * 2**20, rel=0.01)
     assert config.row_fraction_limit == 1
 
 
@@ -358,5 +366,5 @@ def test_unequal_weights_do_not_isolate_a_device(monkeypatch):
         return np.corrcoef(rotation.unrotate_words(words, 1), deltas[0])[0, 1]
 
     assert abs(compute_correlation()) < 0.06
-    monkeypatch.setattr(encoding, "_MAX_WORD_RMS", math.inf)
+    monkeypatch.setattr(encoding, "MAX_WORD_RMS", math.inf)
     assert compute_correlation() > 0.999

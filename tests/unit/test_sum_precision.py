@@ -8,6 +8,7 @@ from safetensors.numpy import load, save
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.secure.encoding import flatten_update
@@ -15,6 +16,7 @@ from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import get_schema
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.virtual_masking import VirtualMaskedSum
 
 STRATUM = "en/0"
@@ -173,3 +175,26 @@ def test_secure_round_publishes_only_within_its_error_bound():
     job.publish_round([{"w": 0 * delta}] * 24, [20] * 24)
     job.publish_round([{"w": delta}] * 24, [20] * 24)
     assert np.linalg.norm(job.model["w"] - delta) < 0.01 * np.linalg.norm(delta)
+
+
+@pytest.mark.parametrize("settings", [{}, {"adaptive_clipping": False}, SECURE], ids=str)
+def test_example_count_limit_that_erases_deltas_is_a_violation(settings):
+    config = convert_job_config({"correct_dropout": False, "max_example_count": 500, **settings})
+    assert find_precision_violation(config) is None
+    reason = find_precision_violation(structs.replace(config, max_example_count=10**8))
+    assert "max_example_count" in reason
+
+
+def test_trained_tensor_that_resembles_a_mask_stays_trained():
+    job = InProcessJob({"weight": np.zeros((1, 2), np.float32)}, 2, clip_norm=2.0**20)
+    for _ in range(3):
+        job.publish_round([{"weight": np.float32([[8, -16_384]])}] * 2, [1, 3])
+    assert job.model["weight"].tolist() == [[3 * 8, 3 * -16_384]]
+
+
+@mark_known_bug("normalized-secure-step-length")
+def test_normalized_secure_round_restores_the_step_length():
+    job = InProcessJob({"w": np.zeros(1, np.float32)}, 24, **SECURE)
+    job.publish_round([{"w": np.float32([1])}] * 24, [4] * 24)
+    with expect_bug():
+        assert job.model["w"][0] == pytest.approx(1, rel=0.01)

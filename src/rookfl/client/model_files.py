@@ -18,6 +18,7 @@ from rookfl.tensors import (
     get_metadata,
     model_import,
 )
+from rookfl.tensors.role_inference import Roles, decode_roles, encode_roles
 
 # A float64 model is twice the size of its float32 copy.
 _MAX_FILE_SIZE = 2 * MAX_MODEL_BYTES + model_import.MAX_HEADER_SIZE
@@ -108,14 +109,19 @@ def _merge_shards(index_path: Path) -> bytes:
     model_import.check_limits({name: schemas[file_name][name] for name, file_name in stored})
     model: Tensors = {}
     metadata: dict[str, str] = {}
+    roles: Roles = {}
     for file_name in schemas:
         content = (index_path.parent / file_name).read_bytes()
         try:
             model |= model_import.import_model(content)
+            for name, role in decode_roles(get_metadata(content)).items():
+                if roles.setdefault(name, role) != role:
+                    message = f"tensor {name!r} is {role}, but {roles[name]} in an earlier shard"
+                    raise InvalidModelError(message)
         except InvalidModelError as error:
             raise InvalidModelError(f"shard {file_name!r}: {error}") from error
         metadata |= get_metadata(content)
-    return encode_tensors(model, metadata)
+    return encode_tensors(model, metadata | (encode_roles(roles) if roles else {}))
 
 
 def _convert_archive(path: Path) -> bytes:

@@ -27,6 +27,7 @@ from rookfl.tensors.role_inference import (
     Roles,
     TensorRole,
     decode_roles,
+    encode_roles,
     infer_role,
 )
 
@@ -49,6 +50,15 @@ def resolve_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> Role
         is_used = roles[name.removeprefix(CONTROL_PREFIX)] == "trained"
         roles[name] = "averaged" if is_used else "frozen"
     return dict(sorted(roles.items()))
+
+
+def preserve_roles(config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles) -> Metadata:
+    """Record each of `roles` that the new values of `model` would change, as a mask's fill does."""
+    if not config.rules.has_stable_roles:
+        return metadata
+    inferred = resolve_roles(config, model, metadata)
+    changed = {n: role for n, role in roles.items() if inferred[n] != role and not is_control(n)}
+    return {**metadata, **encode_roles(decode_roles(metadata) | changed)} if changed else metadata
 
 
 def decode_model(config: JobConfig, content: bytes) -> tuple[Tensors, Roles]:

@@ -22,6 +22,7 @@ from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.flags import find_flagged_original
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers.plugins import check_plugin
@@ -205,6 +206,10 @@ class JobCommands:
                 check_job_capacity(self._view.snapshot)
             if reason := find_forbidden_change(job.config, config):
                 raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+            # An earlier release may have accepted the job with such settings.
+            for find_violation in (find_undeclared_start, find_precision_violation):
+                if (reason := find_violation(config)) and not find_violation(job.config):
+                    raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
             if config.source != job.config.source:
                 message = "source is fixed at creation, because it describes version 0"
                 raise RefusalError(ErrorCode.INVALID_CONFIG, message)
@@ -218,7 +223,15 @@ class JobCommands:
             await self._check_plugin(change(job).next_config or job.config)
             if changes.keys() & ROLE_SETTINGS:
                 await self._check_roles(change(job))
-        await self.commit_change(job_id, command, "configuration updated", change)
+
+        def apply_checked_change(current: Job) -> Job:
+            if changes.keys() & ROLE_SETTINGS and _get_role_inputs(current) != _get_role_inputs(
+                job
+            ):
+                raise UnavailableError("another command has changed the tensor roles meanwhile")
+            return change(current)
+
+        await self.commit_change(job_id, command, "configuration updated", apply_checked_change)
 
     async def roll_back(self, job_id: str, key: str, version: int) -> None:
         """Publish the model of `version` as the next version, and abandon the active round."""
@@ -359,13 +372,17 @@ def _check_new_job(
     requested: JobConfig, config: JobConfig, model: Tensors, metadata: Metadata
 ) -> None:
     """These checks omit a repeated request, whose job an earlier release may have accepted."""
-    if reason := find_undeclared_start(requested):
+    if reason := find_undeclared_start(requested) or find_precision_violation(requested):
         raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
     if config is not requested:
         try:
             check_downgraded_roles(requested, config, model, metadata)
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
+
+
+def _get_role_inputs(job: Job) -> list[object]:
+    return [job.salt, *(getattr(job.next_config or job.config, key) for key in ROLE_SETTINGS)]
 
 
 def _get_config_size(config: JobConfig) -> int:

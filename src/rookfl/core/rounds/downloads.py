@@ -89,6 +89,8 @@ def add_copy_spacing(
 ) -> RoundBudget:
     if not has_differences(config):
         return budget
+    if config.privacy:
+        return structs.replace(budget, copy_spacing=0.0)
     spacing = _choose_copy_spacing(budget, members, work_level, model_size)
     return structs.replace(budget, copy_spacing=spacing)
 

@@ -41,7 +41,7 @@ from rookfl.core.records.manifest import (
 from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.settings.optimizer import WhitenedConfig
-from rookfl.core.tensor_roles import check_roles, resolve_roles, select_tensors
+from rookfl.core.tensor_roles import check_roles, preserve_roles, resolve_roles, select_tensors
 from rookfl.core.versions.model_step import (
     apply_mean_delta,
     convert_state,
@@ -254,6 +254,7 @@ def derive_version(
         except OptimizerError as error:
             raise InvalidRoundError(str(error)) from error
         state_blob = executor.submit(_encode_blob, state)
+        metadata = preserve_roles(config, model, metadata, roles)
         encoded = [_encode_blob(model, metadata), sum_blob.result(), state_blob.result()]
     model_digest, sum_digest, optimizer_digest = (digest for digest, _ in encoded)
     summary = summary or summarize_updates(

@@ -1,0 +1,13 @@
+# Averaged tensors did not get the weighted mean delta
+
+An independent tester (a model) found secure batch-norm variances up to 360 times too large, small variances that never changed in
+a plain job, and a counter of 10 instead of 4 after a normalized round. A large counter also dominated the norm.
+
+These tensors shared the rounding and normalization of the trained ones, with one factor per tensor. They now have a second sum:
+three limbs in a plain sum, and two tail words in a masked report. A factor per value was rejected, because it would give honest
+updates heavy-tailed norms.
+
+A masked upload grows by 16 bytes per averaged value, and needs a current client. Secure jobs that 0.5.0 created, and values
+beyond the first 262,144, therefore keep the shared sum.
+
+The test is `test_each_tensor_gets_the_weighted_mean` in `tests/unit/test_sum_precision.py`.
