@@ -150,7 +150,7 @@ def test_masks_of_any_value_cancel(bit_count):
     words = job.generator.integers(2**32, size=zeros.words.shape, dtype=np.uint32)
     tails = job.generator.integers(2**64, size=zeros.tails.shape, dtype=np.uint64)
     for index in range(3):
-        masked.add_words(index, words[index] % 2**bit_count, tails[index])
+        masked.add_words(index, words[index] & 2**bit_count - 1, tails[index])
     actual = sums.remove_masks(masked.descriptor, masked.total, sums.MaskSums(words, tails))
     assert all(map(np.array_equal, actual, expected))
 
