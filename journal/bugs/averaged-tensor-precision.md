@@ -1,5 +1,7 @@
 # Averaged tensors did not get the weighted mean delta
 
+Status: fixed
+
 An independent tester (a model) found secure batch-norm variances up to 360 times too large, small variances that never changed in
 a plain job, and a counter of 10 instead of 4 after a normalized round. A large counter also dominated the norm.
 

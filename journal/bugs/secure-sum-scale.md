@@ -1,5 +1,7 @@
 # A secure sum wrapped around its modulus, or was mostly rounding noise
 
+Status: fixed
+
 An independent tester (a model) found a published step with the wrong sign, and a first step that was 280% off. One dropout, or a
 change of `clip_norm` or `max_example_count`, also blocked a job.
 

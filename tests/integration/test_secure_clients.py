@@ -57,8 +57,7 @@ async def test_cut_upload_resumes_and_counts_once(create_job, tmp_path):
     offset = int(second.request.headers["Rookfl-Upload-Offset"])
     assert offset > 0
     assert second.body == first.body[offset:]
-    # A first round knows the norm of the delta only to its histogram bin, from 48 to 56.
-    assert (await job.wait_for_values(1))["w"] == pytest.approx([0.52] * 10_000, abs=0.01)
+    assert (await job.wait_for_values(1))["w"] == pytest.approx([0.5] * 10_000, abs=1e-4)
     assert await job.get_update_ids(1) == [result.receipt.update_id]
 
 

@@ -9,9 +9,10 @@ import pytest
 from msgspec import json
 
 from rookfl.cli.job.status import print_job
-from rookfl.client import RefusalError, TrainingResult
+from rookfl.client import AsyncDeviceClient, Outcome, RefusalError, TrainingResult
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.core.config import SecureAggregationConfig
+from rookfl.core.records.outliers import OutlierCount
 from rookfl.core.records.rounds import Phase
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.targeting import TargetingConfig
@@ -178,6 +179,33 @@ async def test_outlier_is_counted_by_its_cause_alone(create_job):
     await job.wait_for_values(1)
     (outlier,) = (await job.operator.get_manifest(job.job_id, 1)).outliers
     assert (outlier.cause, outlier.norm, outlier.base_projection) == ("weights", 0, None)
+
+
+@pytest.mark.parametrize(("app_version", "is_published"), [("1.0", True), ("2.0", False)])
+async def test_only_the_app_version_that_set_the_limits_lifts_them(
+    create_job, app_version, is_published
+):
+    job = await create_job(20, 20)
+
+    async def run_round(version, delta):
+        result = TrainingResult({"w": delta}, 1, True)
+        for device in job.devices:
+            arguments = job.cluster.device_urls, job.job_id, device.token, job.transport
+            device.client = AsyncDeviceClient(*arguments, app_version=version, secure=device.secure)
+        results = await asyncio.gather(
+            *(
+                device.client.complete_assignment(device.assignment, lambda *_: result)
+                for device in await job.open_round()
+            )
+        )
+        return {item.outcome for item in results}, (await job.wait_for_round_end())[1]
+
+    assert (await run_round("1.0", np.pad(np.ones(16), (0, SIZE - 16))))[0] == {Outcome.ACCEPTED}
+    noise = np.random.default_rng(0).normal(0, 0.1, SIZE)
+    _, ended = await run_round(app_version, noise)
+    assert ended.outlier_counts == (OutlierCount(app_version, "density", 20),)
+    _, ended = await run_round(app_version, noise)
+    assert (ended.phase is Phase.PUBLISHED) == is_published
 
 
 async def test_regression_guard_acts_on_the_masked_metrics(create_job):

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from functools import lru_cache
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from rookfl.auth import jws
 from rookfl.auth.key_rings import compute_key_id
@@ -25,6 +25,8 @@ class Ticket(Struct, frozen=True):
     correction_weight: int
     # A `TimingClass`, under which aggregators record the update's arrival.
     timing_class: int = 0
+    # In a secure round: that of the check-in, because the abort of an outlier has no app version.
+    app_version: str | UnsetType = UNSET
 
 
 _TICKET_DECODER = msgspec.json.Decoder(Ticket)

@@ -71,6 +71,8 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     has_exact_sums: bool
     # No role depends on values that training has changed.
     has_stable_roles: bool
+    # The entries of a secure round have app versions.
+    lists_secure_app_versions: bool
 
 
 _FORMAT_2_RULES = FormatRules(
@@ -103,6 +105,7 @@ _FORMAT_2_RULES = FormatRules(
     bounds_secure_sums=False,
     has_exact_sums=False,
     has_stable_roles=False,
+    lists_secure_app_versions=False,
 )
 _FORMAT_3_RULES = structs.replace(
     _FORMAT_2_RULES,
@@ -143,6 +146,7 @@ _FORMAT_5_RULES = structs.replace(
     bounds_secure_sums=True,
     has_exact_sums=True,
     has_stable_roles=True,
+    lists_secure_app_versions=True,
 )
 
 # A record of format 1 is converted to format 2 when it is read.

@@ -1,7 +1,10 @@
 """The replies to the members of a cohort: invitations and assignments."""
 
 import logging
+import re
 from typing import NamedTuple
+
+from msgspec import UNSET, UnsetType
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.downloads import (
@@ -13,13 +16,22 @@ from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.urls import format_update_url
 from rookfl.auth.tickets import Ticket, sign_ticket
+from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.devices.work_plan import ALL_ROWS
 from rookfl.core.records.budgets import RoundBudget
+from rookfl.core.records.outliers import UNKNOWN_APP_VERSION
 from rookfl.core.records.rounds import Round, is_accepting_updates
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
-from rookfl.protocol.device import Assignment, CheckIn, Invitation, ModelVersion, RetryWindow
+from rookfl.protocol.device import (
+    APP_VERSION_PATTERN,
+    Assignment,
+    CheckIn,
+    Invitation,
+    ModelVersion,
+    RetryWindow,
+)
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -125,6 +137,7 @@ class MemberReplies:
             stratum=stratum,
             correction_weight=context.plan.strata[stratum].correction_weight,
             timing_class=budget.classify_device(context.config, member),
+            app_version=_get_ticket_app_version(context.config, request),
         )
         self._arrivals.record_assignment(ticket)
         age_seconds = self._view.clock.get_time() - round_.opened_at
@@ -176,6 +189,13 @@ class MemberReplies:
     def _is_open(self, job: Job, round_: Round) -> bool:
         now = self._view.clock.get_time()
         return job.active_round == round_ and is_accepting_updates(round_, now)
+
+
+def _get_ticket_app_version(config: JobConfig, request: CheckIn) -> str | UnsetType:
+    if not (config.secure_aggregation and config.rules.lists_secure_app_versions):
+        return UNSET
+    text = request.app_version.strip()
+    return text if re.fullmatch(APP_VERSION_PATTERN, text) else UNKNOWN_APP_VERSION
 
 
 def _get_waiting_window(job: Job, round_: Round, request: CheckIn) -> RetryWindow:

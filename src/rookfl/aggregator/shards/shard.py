@@ -150,6 +150,12 @@ class Shard:
         device_class = self.context.device_classes[bytes.fromhex(ticket.pseudonym)]
         fields = ticket.pseudonym, ticket.stratum, example_count, self._get_round_age()
         entry = update.create_entry(self.context.config, *fields, device_class)
+        if (
+            ticket.app_version
+            and self.context.plan.outlier_rule
+            and not self.context.config.privacy
+        ):
+            entry = structs.replace(entry, app_version=ticket.app_version)
         self._accumulator.queue_masked_update(entry, update)
         self._uploaded_size += update.words.nbytes
         self._mark_uncommitted(ticket.pseudonym)
@@ -191,6 +197,7 @@ class Shard:
     def add_abort(self, ticket: Ticket, cause: OutlierCause | None, app_version: str) -> None:
         """Only the device of a secure round judges its own update, and gives a `cause`."""
         if cause and self.context.descriptor and self.context.plan.outlier_rule:
+            app_version = ticket.app_version or app_version
             fields = ticket.pseudonym, "", ticket.stratum, app_version, cause, 0.0, 0.0, None
             self._accumulator.add_outlier(OutlierEntry(*fields))
         else:

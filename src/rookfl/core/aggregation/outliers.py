@@ -166,15 +166,19 @@ def compute_outlier_limits(
     density_margin = max(_MIN_DENSITY_MARGIN, _DENSITY_SPREAD_FACTOR * (high_density - low_density))
     # Unlike `**`, a product has the same bits on every machine.
     norm_ratio = max(config.rules.max_norm_ratio, norm_spread * norm_spread * norm_spread)
-    counts = Counter(entry.app_version for entry in nonzero)
-    app_versions = sorted(key for key in counts if counts[key] >= MIN_GROUP_SHARE * len(nonzero))
     return OutlierLimits(
         max_norm=high_norm * norm_ratio,
         max_density=max(_MIN_NOISE_DENSITY, high_density + density_margin),
         min_weights_norm=MIN_WEIGHTS_NORM_RATIO * high_norm,
         training_digest=digest_training(config),
-        app_versions=tuple(app_versions) if config.rules.isolates_changed_devices else (),
+        app_versions=list_app_versions(nonzero) if config.rules.isolates_changed_devices else (),
     )
+
+
+def list_app_versions(entries: Collection[UpdateEntry]) -> tuple[str, ...]:
+    """Return the app versions that each have at least `MIN_GROUP_SHARE` of `entries`."""
+    counts = Counter(entry.app_version for entry in entries)
+    return tuple(sorted(key for key in counts if counts[key] >= MIN_GROUP_SHARE * len(entries)))
 
 
 def choose_relaxation(config: JobConfig, latest: Manifest, previous: Round | None) -> Relaxation:

@@ -14,6 +14,7 @@ from rookfl.core.aggregation.convergence import advance_convergence
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
     create_outlier_rule,
+    list_app_versions,
     select_reference_updates,
 )
 from rookfl.core.aggregation.secure_scales import advance_encoding, plan_encoding
@@ -160,10 +161,16 @@ def advance_learning_state(
     references, outliers = select_reference_updates(
         config, state.outlier_limits, measured, outliers
     )
+    limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
+    if limits and secure and config.rules.lists_secure_app_versions:
+        # The norms are anonymous, so if some have changed, any new app version may be the cause.
+        previous = state.outlier_limits if len(references) < len(measured) else None
+        app_versions = previous.app_versions if previous else list_app_versions(entries)
+        limits = structs.replace(limits, app_versions=app_versions)
     state = structs.replace(
         state,
         clip_norm=compute_next_clip_norm(plan, references),
-        outlier_limits=compute_outlier_limits(config, plan.outlier_rule, references, outliers),
+        outlier_limits=limits,
         secure=advance_encoding(config, plan, measured, secure),
         convergence=advance_convergence(config, state.convergence, evaluation or {}),
     )
