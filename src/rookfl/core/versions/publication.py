@@ -169,7 +169,7 @@ def derive_version(
         else decode_manifest(parent_blobs[parent.manifest_digest])
     )
     model = base = tensors.decode_tensors(parent_blobs[parent.model_digest])
-    metadata = get_metadata(parent_blobs[parent.model_digest])
+    metadata: Metadata = get_metadata(parent_blobs[parent.model_digest])
     roles = resolve_roles(config, model, metadata)
     state = _load_optimizer_state(config, parent_manifest, parent_blobs, model, roles)
     step_number = 1 if state is None else parent_manifest.optimizer_step_count + 1
