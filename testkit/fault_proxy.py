@@ -118,6 +118,20 @@ class FaultProxy:
                 return None
             case "bad_gateway":
                 return web.Response(status=502, text="<h1>Bad Gateway</h1>")
+            case "forbidden_page":
+                return web.Response(status=403, text="<h1>Forbidden</h1>")
+            case "pending":
+                await asyncio.sleep(1)
+                return web.json_response({"status": "pending"})
+            case "foreign_json":
+                return web.json_response({"status": "ok"})
+            case "broken_chunks":
+                response = web.StreamResponse()
+                await response.prepare(request)
+                await response.write(b" ")
+                # The client must have parsed the headers before the framing breaks.
+                await asyncio.sleep(0.2)
+                return request.transport.write(b"HTTP/1.1 502 Bad Gateway\r\n\r\n")
             case "not_found":
                 reply = {"code": "not_found", "message": "no such file", "retryable": False}
                 return web.json_response(reply, status=404)

@@ -5,7 +5,13 @@ import { ENCODINGS, decodeModel, encodeUpdate } from "./encodings.mjs";
 import { Prefetcher } from "./prefetch.mjs";
 import { DeviceRefusal, checkSafety } from "./secure/descriptor.mjs";
 import { encodeSlice } from "./secure/slices.mjs";
-import { RequestError, Transport, getMonotonicSeconds, sleepSeconds } from "./transport.mjs";
+import {
+  RequestError,
+  Transport,
+  checkStatus,
+  getMonotonicSeconds,
+  sleepSeconds,
+} from "./transport.mjs";
 import { overrideSettings, planFullWork, planWork } from "./work_plan.mjs";
 
 // fetch reports no upload progress. A slow upload is interrupted after this time, and resumes.
@@ -23,7 +29,30 @@ const ROUND_ERROR_CODES = [
   "already_submitted",
   "update_aborted",
   "not_found",
+  "invalid_ticket",
+  "outcome_expired",
 ];
+// After a refusal with one of these, no earlier request with the update ID is counted.
+const CONCLUSIVE_STATUSES = [409, 422];
+const CHECK_IN_STATUSES = ["rejected", "pending", "invited", "assigned"];
+const UPDATE_STATUSES = ["accepted", "aborted", "missing"];
+const MAX_MODEL_READ_COUNT = 3;
+
+function checkMinimum(name, value, minimum) {
+  if (value >= minimum) return;
+  const message = `the reply has ${name} ${value}; expected at least ${minimum}`;
+  throw new RequestError({ code: "version_behind", message, retryable: true });
+}
+
+/** Returns `status` if it is the receipt of `updateId`, and otherwise throws the refusal. */
+function matchReceipt(status, updateId) {
+  if (status.status === "accepted" && status.update_id === updateId) return status;
+  const refusal =
+    status.status === "accepted"
+      ? { code: "already_submitted", message: `the round counts update ${status.update_id}` }
+      : (status.refusal ?? { code: "update_aborted", message: "the assignment was aborted" });
+  throw new RequestError({ ...refusal, retryable: false }, 0, 409);
+}
 
 function drawRetryTime({ min_seconds: min, max_seconds: max }) {
   return getMonotonicSeconds() + min + Math.random() * (max - min);
@@ -122,11 +151,11 @@ export class DeviceClient {
    */
   async waitForAssignment() {
     for (;;) {
-      const { last_training: _, other_last_training: __, ...progress } = this.state;
+      const { highest_version, completed_round_id, routed_round_ids } = this.state;
       const body = JSON.stringify({
         ...this.#profile,
         app_version: this.#appVersion,
-        ...progress,
+        ...{ highest_version, completed_round_id, routed_round_ids },
         ...this.#prefetcher.getCheckInFields((invitation) => this.#getTrainingReport(invitation)),
       });
       const request = { method: "POST", headers: { "Content-Type": "application/json" }, body };
@@ -139,7 +168,6 @@ export class DeviceClient {
         return null;
       }
       if (reply.status === "assigned") {
-        if (reply.job_id === this.#jobId) this.#recordVersion(reply.model.version);
         this.#linkSpeeds = this.#prefetcher.endInvitation();
         return { ...reply, deadline: getMonotonicSeconds() + reply.remaining_seconds };
       }
@@ -150,38 +178,44 @@ export class DeviceClient {
   }
 
   async runRound(assignment, train) {
+    // Gets the `updateId` once the upload starts, and whether it `mayBeCounted`.
+    const upload = {};
     try {
       const secure = await this.#secureDevice?.checkAssignment(assignment);
       checkSafety(
         secure || !assignment.secure,
         "the job uses secure aggregation, and secureDevice is not set",
       );
-      if (assignment.evaluated_models?.length) return await this.#scoreModels(assignment, train);
+      if (assignment.evaluated_models?.length)
+        return await this.#scoreModels(assignment, train, upload);
       const file = assignment.quantized_model ?? assignment.model;
       const download = this.#prefetcher.takeDownload(file);
       const bytes = await download.fetchFile(assignment.deadline);
       const plan = this.#planWork(assignment, download);
       // `train` gets its own copy, which it may modify in place.
       const result = await this.#trainWithinBudget(train, decodeModel(bytes), assignment, plan);
-      if (!result) return await this.#abortAssignment(assignment);
+      if (!result) return await this.#declineAssignment(assignment);
       const frozenNames = new Set(assignment.frozen_tensors);
       const base = decodeModel(bytes);
       const delta = computeDelta(base, result.model, frozenNames);
       if (secure) {
         const update = await encodeSlice(secure, base, delta, result);
-        return await this.#uploadReport(assignment, secure, update, result.exampleCount);
+        return await this.#uploadReport(assignment, secure, update, result.exampleCount, upload);
       }
       const { upload_encoding: encoding, exact_tensors: exactNames } = assignment;
       const body = encodeUpdate(delta, encoding, exactNames, plan.rowFraction);
-      return await this.#uploadUpdate(assignment, body, result);
+      return await this.#uploadUpdate(assignment, body, result, upload);
     } catch (error) {
       // Without the abort, the round would wait for this device until its deadline.
       const reply = await this.#abortAssignment(assignment, error?.abortCause).catch(() => null);
-      if (reply?.status === "accepted") return reply;
+      if (reply?.status === "accepted" && reply.update_id === upload.updateId) return reply;
       if (error instanceof DeviceRefusal)
         return { status: "failed", code: error.code, message: error.message };
+      if (!(error instanceof RequestError)) throw error;
       if (!error.retryable && !ROUND_ERROR_CODES.includes(error.code)) throw error;
-      return { status: error.retryable && !reply ? "unknown" : "failed", code: error.code };
+      const isRefused = !error.retryable && CONCLUSIVE_STATUSES.includes(error.status);
+      const isUnknown = upload.mayBeCounted && !reply && !isRefused;
+      return { status: isUnknown ? "unknown" : "failed", code: error.code };
     } finally {
       if (assignment.job_id === this.#jobId) this.state.completed_round_id = assignment.round_id;
       else this.#recordRoutedRound(assignment);
@@ -191,30 +225,29 @@ export class DeviceClient {
   /** Returns `{version, model}` for the job's latest version, in full precision. */
   async fetchLatestModel(timeoutSeconds = 300) {
     const deadline = getMonotonicSeconds() + timeoutSeconds;
-    const path = `${this.#jobPath}/latest?highest_version=${this.state.highest_version}`;
-    const file = await this.#retryJsonRequest(path, deadline, {});
-    this.#recordVersion(file.version);
-    const model = await this.downloadModel(file, deadline - getMonotonicSeconds());
-    return { version: file.version, model };
+    for (let readCount = 1; ; readCount++) {
+      const path = `${this.#jobPath}/latest?highest_version=${this.state.highest_version}`;
+      const file = await this.#retryJsonRequest(path, deadline, {}, (reply) =>
+        this.#recordVersion(reply?.version),
+      );
+      try {
+        const model = await this.downloadModel(file, deadline - getMonotonicSeconds());
+        return { version: file.version, model };
+      } catch (error) {
+        // Later versions can replace the file during its download.
+        if (error.code !== "not_found" || readCount === MAX_MODEL_READ_COUNT) throw error;
+      }
+    }
   }
 
   /** Returns `{release, model}`. `model` is null, or the argument for `downloadModel`. */
   async getRelease(timeoutSeconds = 300) {
     const path = `${this.#jobPath}/released?highest_release=${this.state.highest_release}`;
     const deadline = getMonotonicSeconds() + timeoutSeconds;
-    return this.#transport.retryRequest(
-      this.#transport.getEntryUrl(path),
-      deadline,
-      async (url) => {
-        const reply = await this.#transport.sendRequest(url, {});
-        if (reply.release < this.state.highest_release) {
-          const message = `release ${reply.release} is below highest_release`;
-          throw new RequestError({ code: "version_behind", message, retryable: true });
-        }
-        this.state.highest_release = reply.release;
-        return reply;
-      },
-    );
+    return this.#retryJsonRequest(path, deadline, {}, (reply) => {
+      checkMinimum("release", reply?.release, this.state.highest_release);
+      this.state.highest_release = reply.release;
+    });
   }
 
   /** Returns the tensors of a released or published model. */
@@ -225,12 +258,18 @@ export class DeviceClient {
   }
 
   /** Keeps at most one entry of `routed_round_ids` per named job. */
-  #recordRoutedRound({ job_id: jobId, round_id: roundId }) {
-    const otherIds = this.#profile.other_job_ids;
-    let entries = Object.entries(this.state.routed_round_ids).filter(([key]) => key !== jobId);
-    if (entries.length > otherIds.length)
-      entries = entries.filter(([key]) => otherIds.includes(key));
-    this.state.routed_round_ids = Object.fromEntries([...entries, [jobId, roundId]]);
+  #recordRoutedRound({ job_id: jobId, round_id: roundId, entry_job_id: entryJobId }) {
+    const namedIds = [this.#jobId, ...this.#profile.other_job_ids];
+    const roundIds = { ...this.state.routed_round_ids, [jobId]: roundId };
+    // By key of `routed_round_ids`: the named job through which that round was assigned.
+    const entryIds = { ...this.state.entry_job_ids, [jobId]: entryJobId ?? this.#jobId };
+    let entries = Object.keys(roundIds)
+      .map((key) => [key, entryIds[key] ?? key])
+      .filter(([key, entryId]) => key === jobId || entryId !== entryIds[jobId]);
+    if (entries.length > namedIds.length)
+      entries = entries.filter(([, entryId]) => namedIds.includes(entryId));
+    this.state.entry_job_ids = Object.fromEntries(entries);
+    this.state.routed_round_ids = Object.fromEntries(entries.map(([key]) => [key, roundIds[key]]));
   }
 
   #isOtherJob({ entry_job_id: jobId }) {
@@ -280,7 +319,7 @@ export class DeviceClient {
     return result;
   }
 
-  async #scoreModels(assignment, train) {
+  async #scoreModels(assignment, train, upload) {
     const metrics = [];
     let exampleCount = 0;
     for (const file of assignment.evaluated_models) {
@@ -297,20 +336,23 @@ export class DeviceClient {
       exampleCount = Math.max(exampleCount, result?.exampleCount ?? 0);
     }
     // An abort after one declined model would hide that the device can use only the other.
-    if (!exampleCount) return this.#abortAssignment(assignment);
+    if (!exampleCount) return this.#declineAssignment(assignment);
     const body = new TextEncoder().encode(JSON.stringify({ metrics }));
-    return this.#uploadUpdate(assignment, body, { exampleCount }, SCORES_UPDATE_ID);
+    return this.#uploadUpdate(assignment, body, { exampleCount }, upload, SCORES_UPDATE_ID);
   }
 
   #recordVersion(version) {
-    this.state.highest_version = Math.max(this.state.highest_version, version);
+    checkMinimum("version", version, this.state.highest_version);
+    this.state.highest_version = version;
   }
 
   #sendCheckIn(request) {
     const transport = this.#transport;
     const entryUrl = transport.getEntryUrl(`${this.#jobPath}/check-in`);
     return transport.retryRequest(entryUrl, Infinity, async (url) => {
-      const reply = await transport.sendRequest(url, request);
+      const reply = checkStatus(await transport.sendRequest(url, request), CHECK_IN_STATUSES);
+      if (reply.status === "assigned" && reply.job_id === this.#jobId)
+        this.#recordVersion(reply.model.version);
       transport.preferredOrigin = reply.status === "rejected" ? null : new URL(url).origin;
       const isAwaited = reply.status !== "rejected";
       transport.awaitedEndTime = isAwaited ? getMonotonicSeconds() + AWAITED_SECONDS : -Infinity;
@@ -318,22 +360,26 @@ export class DeviceClient {
     });
   }
 
-  #retryJsonRequest(pathOrUrl, deadline, request) {
-    return this.#transport.retryRequest(this.#transport.getEntryUrl(pathOrUrl), deadline, (url) =>
-      this.#transport.sendRequest(url, request),
-    );
+  /** A retryable error of `checkReply(reply)` repeats the request. */
+  #retryJsonRequest(pathOrUrl, deadline, request, checkReply) {
+    const transport = this.#transport;
+    return transport.retryRequest(transport.getEntryUrl(pathOrUrl), deadline, async (url) => {
+      const reply = await transport.sendRequest(url, request);
+      checkReply(reply);
+      return reply;
+    });
   }
 
-  async #uploadReport(assignment, secure, update, exampleCount) {
+  async #uploadReport(assignment, secure, update, exampleCount, upload) {
     const { body, updateId } = await this.#secureDevice.maskUpdate(
       secure,
       update,
       this.#transport.token,
     );
-    return this.#uploadUpdate(assignment, body, { exampleCount }, updateId);
+    return this.#uploadUpdate(assignment, body, { exampleCount }, upload, updateId);
   }
 
-  #uploadUpdate(assignment, body, { exampleCount, metrics }, updateId) {
+  #uploadUpdate(assignment, body, { exampleCount, metrics }, upload, updateId) {
     updateId ??= formatHex(crypto.getRandomValues(new Uint8Array(16)));
     const ticketHeaders = { "Rookfl-Ticket": assignment.ticket };
     const headers = {
@@ -345,28 +391,37 @@ export class DeviceClient {
       "Rookfl-Example-Count": exampleCount,
     };
     if (metrics) headers["Rookfl-Metrics"] = JSON.stringify(selectMetrics(metrics, assignment));
-    let isOutcomeUnknown = false;
+    upload.updateId = updateId;
     const deadline = assignment.deadline + STATUS_GRACE_SECONDS;
     return this.#transport.retryRequest(assignment.update_url, deadline, async (url) => {
       let offset = 0;
-      if (isOutcomeUnknown) {
+      if (upload.mayBeCounted) {
         const status = await this.#transport.sendRequest(url, { headers: ticketHeaders });
-        if (status.status !== "missing") return status;
+        checkStatus(status, UPDATE_STATUSES);
+        if (status.status !== "missing") return matchReceipt(status, updateId);
         if (status.update_id === updateId) offset = status.received_size;
       }
-      isOutcomeUnknown = true;
-      return this.#transport.sendRequest(url, {
+      upload.mayBeCounted = true;
+      const receipt = await this.#transport.sendRequest(url, {
         method: "PUT",
         headers: offset > 0 ? { ...headers, "Rookfl-Upload-Offset": offset } : headers,
         body: body.subarray(offset),
         timeoutSeconds: UPLOAD_TIMEOUT_SECONDS,
       });
+      return checkStatus(receipt, ["accepted"]);
     });
+  }
+
+  /** The abort's reply may be the receipt of an earlier call, which is not this call's outcome. */
+  async #declineAssignment(assignment) {
+    await this.#abortAssignment(assignment);
+    return { status: "aborted" };
   }
 
   #abortAssignment({ update_url: url, ticket, deadline }, cause) {
     const request = { method: "DELETE", headers: { "Rookfl-Ticket": ticket } };
     if (cause) request.headers["Rookfl-Abort-Cause"] = cause;
-    return this.#retryJsonRequest(url, deadline, request);
+    const checkReply = (reply) => checkStatus(reply, UPDATE_STATUSES);
+    return this.#retryJsonRequest(url, deadline, request, checkReply);
   }
 }

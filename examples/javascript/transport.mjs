@@ -7,6 +7,7 @@ const MIN_OVERLOAD_BACKOFF_SECONDS = 5;
 const MAX_OVERLOAD_BACKOFF_SECONDS = 300;
 const REFUSED_BACKOFF_SECONDS = 120;
 const MAX_AWAITED_BACKOFF_SECONDS = 10;
+const MAX_RETRY_AFTER_SECONDS = 3600;
 const OVERLOAD_CODES = ["timeout", "overloaded"];
 
 /** An error reply, or a failure without one. If `retryable`, the request may have taken effect. */
@@ -14,9 +15,10 @@ export class RequestError extends Error {
   constructor(
     { code, message, retryable, url, check_in_seconds: checkInSeconds },
     retryAfterSeconds = 0,
+    status = 0,
   ) {
     super(`${code}: ${message}`);
-    Object.assign(this, { code, retryable, url, retryAfterSeconds, checkInSeconds });
+    Object.assign(this, { code, retryable, url, retryAfterSeconds, checkInSeconds, status });
   }
 }
 
@@ -27,13 +29,20 @@ export function sleepSeconds(seconds) {
 }
 
 async function readError(response) {
-  const retryAfterSeconds = Number(response.headers.get("Retry-After")) || 0;
+  const { headers, status } = response;
+  const delaySeconds = Math.min(Number(headers.get("Retry-After")) || 0, MAX_RETRY_AFTER_SECONDS);
   const reply = await response.json().catch(() => null);
-  if (typeof reply?.retryable === "boolean") return new RequestError(reply, retryAfterSeconds);
-  // A proxy answered in place of the aggregator.
-  const retryable = response.status >= 500 || [408, 429].includes(response.status);
-  const message = `status ${response.status} without an error body`;
-  return new RequestError({ code: "http_error", message, retryable }, retryAfterSeconds);
+  if (typeof reply?.retryable === "boolean") return new RequestError(reply, delaySeconds, status);
+  // Only an aggregator's refusal is final. Another entry URL may have a working proxy.
+  const message = `status ${status} without an error body`;
+  return new RequestError({ code: "http_error", message, retryable: true }, delaySeconds, status);
+}
+
+/** A proxy can answer with status 200 and JSON of its own. */
+export function checkStatus(reply, statuses) {
+  if (statuses.includes(reply?.status)) return reply;
+  const message = `the reply has the status ${reply?.status}; expected one of ${statuses}`;
+  throw new RequestError({ code: "http_error", message, retryable: true });
 }
 
 function classifyFailure(url, error, isAborted, elapsedSeconds) {
@@ -105,7 +114,8 @@ export class Transport {
       try {
         return await attempt(url);
       } catch (error) {
-        if (!error.retryable || getMonotonicSeconds() > deadline) throw error;
+        if (!error.retryable || getMonotonicSeconds() + error.retryAfterSeconds > deadline)
+          throw error;
         timeoutCount = OVERLOAD_CODES.includes(error.code) ? timeoutCount + 1 : 0;
         // One dead aggregator explains the first timeout. Only a check-in has no deadline.
         const isOverload =

@@ -3,14 +3,23 @@
 import asyncio
 import contextlib
 import math
+import os
+import signal
 import sys
 import threading
 import time
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
-from rookfl.client import JobFinishedError, RefusalError, TrainingResult, issue_device_token
+from rookfl.client import (
+    JobFinishedError,
+    RefusalError,
+    TrainingResult,
+    issue_device_token,
+    stored_state,
+)
 from rookfl.client.persistent import PersistentDevice
 from rookfl.client.stored_state import DAY_SECONDS, StoredState, open_state
 from rookfl.client.training import compute_update
@@ -210,9 +219,86 @@ async def test_device_completes_an_evaluation_round(create_job, create_device):
     assert max(len(result.assignment.evaluated_models) for result in results) == 2
 
 
-def test_setting_the_clock_back_keeps_the_delays():
+def test_setting_the_clock_back_keeps_the_delays(monkeypatch):
     state = StoredState(save_time=1000, check_in_time=1010, day_end_time=1020, round_count=1)
     state.awaited_end_time = 1060
-    state.advance_time(100)
-    assert state.awaited_end_time == 160
-    assert (state.check_in_time, state.day_end_time, state.round_count) == (110, 120, 1)
+    for wall_time, delays, round_count in [
+        (100, [10, 20, 60], 1),
+        (121, [-11, DAY_SECONDS, 39], 0),
+    ]:
+        monkeypatch.setattr(stored_state, "time", SimpleNamespace(time=lambda t=wall_time: t))
+        state.advance_day()
+        times = state.check_in_time, state.day_end_time, state.awaited_end_time
+        assert [item - state.read_time() for item in times] == delays
+        assert state.round_count == round_count
+
+
+async def test_clock_correction_during_training_does_not_delay_the_next_call(
+    create_job, create_device, monkeypatch
+):
+    device, get_unix_time = create_device(await create_job(1, 1)), time.time
+
+    def correct_clock(model, settings):
+        monkeypatch.undo()
+        return train_model(model, settings)
+
+    monkeypatch.setattr(time, "time", lambda: get_unix_time() + 30 * DAY_SECONDS)
+    result = await device.run_round(correct_clock)
+    assert (result.round_result.outcome, result.next_call_delay_seconds) == ("accepted", 0)
+    assert (await device.run_round(train_model)).round_result.outcome == "accepted"
+
+
+async def test_punctual_call_stays_for_its_round(create_job, create_device, tmp_path):
+    job, wait_seconds = await create_job(1, 1), 6
+    async with open_state(tmp_path / job.job_id) as state:
+        state.check_in_time = state.read_time() + wait_seconds
+    async with FaultProxy(job.cluster, [("check_in", "pending")]) as proxy:
+        await create_device(job, proxy.urls, max_wait_seconds=wait_seconds).run_round(train_model)
+    assert len(proxy.list_exchanges("check_in")) > 1
+
+
+FORKING_PROGRAM = """
+import os, time
+from tests.integration import conformance_device
+
+def fork_worker(model, settings):
+    if os.fork() == 0:
+        time.sleep(600)
+        os._exit(0)
+    {statement}
+
+conformance_device.train_model = fork_worker
+"""
+
+
+@pytest.mark.parametrize("statement", ["return None", "os._exit(0)"])
+async def test_forked_worker_does_not_keep_the_lock(
+    create_job, create_device, tmp_path, monkeypatch, pytestconfig, statement
+):
+    monkeypatch.chdir(pytestconfig.rootpath)
+    job = await create_job(1, 1)
+    source = FORKING_PROGRAM.format(statement=statement) + PROGRAM.format(can_prefetch=False)
+    arguments = job.job_id, job.cluster.device_urls, job.devices[0].token, tmp_path
+    async with start_device_process([sys.executable, "-c", source], *arguments) as process:
+        try:
+            await wait_until(lambda: process.returncode is not None)
+            async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+                result = await create_device(job).run_round(train_model)
+        finally:
+            os.killpg(process.pid, signal.SIGKILL)
+    assert result.round_result.outcome == "accepted"
+
+
+@pytest.mark.parametrize(("fault", "outcome"), [("stall", "refused"), ("stall_reply", "accepted")])
+async def test_stored_update_is_not_sent_for_a_job_that_is_no_longer_named(
+    create_job, create_device, fault, outcome
+):
+    main, other = await create_job(1, 1), await create_job(1, 1)
+    await main.operator.stop_job(main.job_id)
+    async with FaultProxy(main.cluster, [("upload", fault)]) as proxy:
+        device = create_device(main, proxy.urls)
+        task = asyncio.create_task(device.run_round(fail_training, {other.job_id: train_model}))
+        await wait_until(proxy.stalled.is_set)
+        task.cancel()
+        assert (await device.run_round(fail_training)).round_result.outcome == outcome
+    assert len(proxy.list_exchanges("upload")) == 1

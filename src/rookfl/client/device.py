@@ -111,6 +111,8 @@ class AsyncDeviceClient:
         self._prefetcher = Prefetcher(self._client)
         self.files = FileStore()
         self.accepts_differences = True
+        # The ticket and the update ID of the last upload that may be counted.
+        self._sent_upload: tuple[str, str] | None = None
         # Both are on the monotonic clock.
         self._assigned_at = self.next_check_in_time = time.monotonic()
 
@@ -380,10 +382,21 @@ class AsyncDeviceClient:
         update = Update(delta_content, example_count, metrics or {})
         headers = create_upload_headers(assignment, update, update_id, self._app_version)
         deadline = self._assigned_at + assignment.remaining_seconds
+        previous_upload, self._sent_upload = self._sent_upload, (assignment.ticket, update_id)
+        may_be_counted = previous_upload == self._sent_upload
         try:
             return await send_upload(
-                self._client, assignment, headers, delta_content, deadline, is_repeat
+                self._client,
+                assignment,
+                headers,
+                delta_content,
+                deadline,
+                is_repeat,
+                may_be_counted,
             )
+        except RefusalError:
+            self._sent_upload = previous_upload
+            raise
         finally:
             self._record_completion(assignment)
 
@@ -421,8 +434,9 @@ class AsyncDeviceClient:
         if job_id == self.job_id:
             self.completed_round_id = max(self.completed_round_id, round_id)
         else:
-            round_ids = self.routed_round_ids
-            self.routed_round_ids = self.other_jobs.add_round_id(round_ids, job_id, round_id)
+            self.routed_round_ids = self.other_jobs.add_round_id(
+                self.routed_round_ids, job_id, round_id, assignment.entry_job_id
+            )
 
     def _get_profile(self, work: Assignment | Invitation | PrefetchState) -> TrainingProfile:
         return self.other_jobs.get_profile(work.entry_job_id, self.profile)

@@ -15,13 +15,15 @@ def decline_round(*_: object) -> None:
 class OtherJobs:
     """An `entry_job_id` argument is that of an invitation or an assignment."""
 
-    __slots__ = ("_main_job_id", "functions", "profiles")
+    __slots__ = ("_main_job_id", "entry_job_ids", "functions", "profiles")
 
     def __init__(self, main_job_id: str) -> None:
         self._main_job_id = main_job_id
         # Both are by job ID. Each job has its own data, and so its own example count and speed.
         self.functions: dict[str, TrainingFunction] = {}
         self.profiles: dict[str, TrainingProfile] = {}
+        # By key of `routed_round_ids`: the named job through which that round was assigned.
+        self.entry_job_ids: dict[str, str] = {}
 
     def set_functions(self, functions: Mapping[str, TrainingFunction]) -> None:
         if len(functions) > MAX_OTHER_JOB_COUNT or self._main_job_id in functions:
@@ -34,6 +36,9 @@ class OtherJobs:
     def is_other_job(self, entry_job_id: str | None) -> TypeGuard[str]:
         return entry_job_id is not None and entry_job_id != self._main_job_id
 
+    def is_named(self, entry_job_id: str | None) -> bool:
+        return not self.is_other_job(entry_job_id) or entry_job_id in self.functions
+
     def get_function(self, entry_job_id: str | None, main: TrainingFunction) -> TrainingFunction:
         if not self.is_other_job(entry_job_id):
             return main
@@ -44,7 +49,15 @@ class OtherJobs:
             return main
         return self.profiles.get(entry_job_id) or TrainingProfile()
 
-    def add_round_id(self, round_ids: dict[str, int], job_id: str, round_id: int) -> dict[str, int]:
+    def add_round_id(
+        self, round_ids: dict[str, int], job_id: str, round_id: int, entry_job_id: str | None = None
+    ) -> dict[str, int]:
         """Return the new `routed_round_ids`, which has at most one entry per named job."""
-        items = [item for item in round_ids.items() if item[0] != job_id]
-        return dict([*items[max(0, len(items) - len(self.functions)) :], (job_id, round_id)])
+        entry_ids = {key: self.entry_job_ids.get(key, key) for key in round_ids}
+        entry_ids[job_id] = entry_job_id or self._main_job_id
+        keys = [key for key in round_ids if entry_ids[key] != entry_ids[job_id]]
+        # The oldest entries of jobs that are no longer named are evicted first.
+        keys.sort(key=lambda key: self.is_named(entry_ids[key]))
+        keys = keys[max(0, len(keys) - len(self.functions)) :]
+        self.entry_job_ids = {key: entry_ids[key] for key in (*keys, job_id)}
+        return {**{key: round_ids[key] for key in keys}, job_id: round_id}

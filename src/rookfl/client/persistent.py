@@ -22,8 +22,22 @@ from rookfl.client.stored_state import StoredState, StoredUpdate, open_state, sa
 from rookfl.client.training import TrainingFunction, Update, select_metrics
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.client.uploads import predict_upload_size, select_update_id
-from rookfl.protocol.device import SPEED_TEST_PATH, Assignment, Invitation, Missing, ModelVersion
-from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
+from rookfl.protocol.device import (
+    SPEED_TEST_PATH,
+    Assignment,
+    Invitation,
+    Missing,
+    ModelVersion,
+    Receipt,
+    Rejection,
+)
+from rookfl.protocol.errors import (
+    CONCLUSIVE_CODES,
+    ErrorCode,
+    ProtocolError,
+    RefusalError,
+    RetryableError,
+)
 from rookfl.system.durable_files import replace_file
 
 
@@ -52,7 +66,7 @@ class PersistentDevice:
     app_version: str | None = None
     max_bytes_per_day: float = math.inf
     max_rounds_per_day: float = math.inf
-    # How long a call waits for an assignment, and so how late a scheduler may start it.
+    # How long a call waits for its slot and then for an assignment, and so how late it may start.
     max_wait_seconds: float = 120.0
     can_prefetch: bool = True
     # The stored values of the last round fill in those that it lacks.
@@ -95,9 +109,11 @@ class _Session(AsyncDeviceClient):
         self.prefetch_state = state.prefetch_state
         self.completed_round_id = state.completed_round_id
         self.routed_round_ids = state.routed_round_ids
+        self.other_jobs.entry_job_ids = state.entry_job_ids
         self.other_jobs.profiles = state.other_profiles
         self.check_in_sender.backoff_seconds = state.overload_backoff_seconds
-        self.check_in_sender.awaited_until = time.monotonic() + state.awaited_end_time - time.time()
+        awaited_seconds = state.awaited_end_time - state.read_time()
+        self.check_in_sender.awaited_until = time.monotonic() + awaited_seconds
         self._device, self._directory, self._state = device, directory, state
         self._update_file = directory / "update.body"
         self.files = StoredFiles(directory, state, self._check_byte_limit)
@@ -150,19 +166,24 @@ class _Session(AsyncDeviceClient):
 
     async def _request_assignment(self, train: TrainingFunction) -> Assignment | None:
         state = self._state
-        end_time = time.time() + self._device.max_wait_seconds
+        end_time, is_selected = state.read_time() + self._device.max_wait_seconds, False
         while not state.assignment and self._can_start_round() and state.check_in_time <= end_time:
-            await asyncio.sleep(max(0, state.check_in_time - time.time()))
+            await asyncio.sleep(max(0, state.check_in_time - state.read_time()))
+            sent_at = state.read_time()
             try:
                 reply = await self.check_in(can_evaluate=True, can_prefetch=self._allows_prefetch())
+                # A punctual call reaches its slot at `end_time`, and must stay for the round.
+                if not (is_selected or isinstance(reply, Rejection)):
+                    end_time, is_selected = sent_at + self._device.max_wait_seconds, True
                 if isinstance(reply, Invitation):
                     await self.prepare_round(reply, train)
                 elif isinstance(reply, Assignment):
-                    state.assignment, state.deadline = reply, time.time() + reply.remaining_seconds
+                    state.assignment = reply
+                    state.deadline = state.read_time() + reply.remaining_seconds
                     state.highest_version = self.highest_version
                     state.round_count += 1
             finally:
-                clock_offset = time.time() - time.monotonic()
+                clock_offset = state.read_time() - time.monotonic()
                 state.check_in_time = self.next_check_in_time + clock_offset
                 state.awaited_end_time = self.check_in_sender.awaited_until + clock_offset
                 state.overload_backoff_seconds = self.check_in_sender.backoff_seconds
@@ -170,13 +191,15 @@ class _Session(AsyncDeviceClient):
         return state.assignment
 
     async def _resume_assignment(self, stored: Assignment, train: TrainingFunction) -> RoundResult:
-        remaining_seconds = max(0, self._state.deadline - time.time())
+        remaining_seconds = max(0, self._state.deadline - self._state.read_time())
         elapsed_seconds = stored.remaining_seconds - remaining_seconds
         budget_seconds = stored.budget_seconds and stored.budget_seconds - elapsed_seconds
         assignment = msgspec.structs.replace(
             stored, remaining_seconds=remaining_seconds, budget_seconds=budget_seconds
         )
         if record := self._state.update:
+            if not self.other_jobs.is_named(assignment.entry_job_id):
+                return await self._withdraw_update(assignment, record.update_id)
             update = Update(self._update_file.read_bytes(), record.example_count, record.metrics)
             return await self._send_update(assignment, update, record.update_id, is_repeat=True)
         # The round may have ended meanwhile, and training for it would waste the battery.
@@ -187,6 +210,19 @@ class _Session(AsyncDeviceClient):
         if not isinstance(status, Missing):
             return RoundResult(Outcome.DECLINED, assignment)
         return await self.complete_assignment(assignment, train)
+
+    async def _withdraw_update(self, assignment: Assignment, update_id: str) -> RoundResult:
+        """Abort instead of sending the stored update, which may be counted already."""
+        try:
+            status = await self.abort_update(assignment)
+        except ProtocolError as error:
+            outcome = Outcome.REFUSED if error.code in CONCLUSIVE_CODES else Outcome.UNKNOWN
+            return RoundResult(outcome, assignment, error=error)
+        if isinstance(status, Receipt) and status.update_id == update_id:
+            return RoundResult(Outcome.ACCEPTED, assignment, status)
+        message = f"other_jobs no longer names job {assignment.entry_job_id!r}"
+        refusal = RefusalError(ErrorCode.UPDATE_ABORTED, message)
+        return RoundResult(Outcome.REFUSED, assignment, error=refusal)
 
     async def _train_model(
         self, train: TrainingFunction, content: bytes, assignment: Assignment
@@ -210,6 +246,7 @@ class _Session(AsyncDeviceClient):
         self._record_completion(assignment)
         self._state.completed_round_id = self.completed_round_id
         self._state.routed_round_ids = self.routed_round_ids
+        self._state.entry_job_ids = self.other_jobs.entry_job_ids
         self._state.assignment = self._state.update = None
         self._save_state()
         self._delete_unused_update()
@@ -251,4 +288,4 @@ class _Session(AsyncDeviceClient):
         call_time = self._state.check_in_time - self._device.max_wait_seconds
         if not self._can_start_round():
             call_time = self._state.day_end_time
-        return max(0, call_time - time.time())
+        return max(0, call_time - self._state.read_time())

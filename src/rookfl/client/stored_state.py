@@ -1,8 +1,9 @@
-"""What a `PersistentDevice` keeps on disk for one job. Times are Unix times."""
+"""What a `PersistentDevice` keeps on disk for one job. Times are those of `read_time`."""
 
 import asyncio
 import contextlib
 import fcntl
+import os
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -19,6 +20,9 @@ DAY_SECONDS = 86_400
 _STATE_FILE = "state.msgpack"
 _LOCK_POLL_SECONDS = 0.05
 
+# By process ID and lock file. A forked child inherits this dictionary, but no record lock.
+_lock_owners: dict[tuple[int, Path], object] = {}
+
 
 class StoredUpdate(msgspec.Struct, frozen=True):
     update_id: str
@@ -30,9 +34,12 @@ class StoredState(msgspec.Struct):
     highest_version: int = 0
     completed_round_id: int = 0
     routed_round_ids: dict[str, int] = {}
+    entry_job_ids: dict[str, str] = {}
     overload_backoff_seconds: float = 0.0
     awaited_end_time: float = 0.0
+    # The last result of `read_time`, and the sum of the wall clock's backward steps.
     save_time: float = 0.0
+    clock_offset: float = 0.0
     check_in_time: float = 0.0
     day_end_time: float = 0.0
     byte_count: int = 0
@@ -52,46 +59,63 @@ class StoredState(msgspec.Struct):
     has_read_plan: bool = False
     other_profiles: dict[str, TrainingProfile] = {}
 
-    def advance_time(self, now: float) -> None:
-        # Without this, setting the clock back by a year would delay the next check-in by a year.
-        clock_change = min(0, now - self.save_time)
-        self.check_in_time += clock_change
-        self.awaited_end_time += clock_change
-        self.day_end_time += clock_change
-        self.deadline += clock_change
-        if now >= self.day_end_time:
+    def read_time(self) -> float:
+        """Return the Unix time without its backward steps, which would delay the next check-in."""
+        wall_time = time.time()
+        self.clock_offset = max(self.clock_offset, self.save_time - wall_time)
+        self.save_time = wall_time + self.clock_offset
+        return self.save_time
+
+    def advance_day(self) -> None:
+        if (now := self.read_time()) >= self.day_end_time:
             self.day_end_time, self.byte_count, self.round_count = now + DAY_SECONDS, 0, 0
 
 
 def save_state(directory: Path, state: StoredState) -> None:
-    state.save_time, state.file_sizes = time.time(), _read_file_sizes(directory)
+    state.save_time, state.file_sizes = state.read_time(), _read_file_sizes(directory)
     replace_file(directory / _STATE_FILE, msgspec.msgpack.encode(state), directory / "state.tmp")
 
 
 @contextlib.asynccontextmanager
 async def open_state(directory: Path) -> AsyncIterator[StoredState]:
     """Exclude other tasks and processes, which could store two bodies under one update ID."""
-    with _create_lock_file(directory).open() as lock:
-        while True:
-            with contextlib.suppress(BlockingIOError):
-                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                break
-            await asyncio.sleep(_LOCK_POLL_SECONDS)
+    async with _hold_lock(_create_lock_path(directory)):
         state = _read_state(directory / _STATE_FILE)
         # A process that was killed during a download has not saved its count.
         for name, size in _read_file_sizes(directory).items():
             state.byte_count += max(0, size - state.file_sizes.get(name, 0))
-        state.advance_time(time.time())
+        state.advance_day()
         try:
             yield state
         finally:
             save_state(directory, state)
 
 
-def _create_lock_file(directory: Path) -> Path:
+@contextlib.asynccontextmanager
+async def _hold_lock(path: Path) -> AsyncIterator[None]:
+    """A worker that `train` forks would keep an `flock`, also after this process is killed.
+
+    A record lock belongs to the process, and closing any descriptor of `path` releases it. So only
+    the task that has the entry in `_lock_owners` opens the file.
+    """
+    key, owner = (os.getpid(), path), object()
+    while _lock_owners.setdefault(key, owner) is not owner:  # noqa: ASYNC110
+        await asyncio.sleep(_LOCK_POLL_SECONDS)
+    try:
+        with path.open("a") as lock:
+            while True:
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.lockf(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                await asyncio.sleep(_LOCK_POLL_SECONDS)
+            yield
+    finally:
+        del _lock_owners[key]
+
+
+def _create_lock_path(directory: Path) -> Path:
     directory.mkdir(parents=True, exist_ok=True)
-    (path := directory / "lock").touch()
-    return path
+    return directory.resolve() / "lock"
 
 
 def _read_file_sizes(directory: Path) -> dict[str, int]:

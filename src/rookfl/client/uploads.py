@@ -83,8 +83,12 @@ async def send_upload(
     content: Content,
     deadline: float,
     is_repeat: bool,
+    may_be_counted: bool = False,
 ) -> Receipt:
-    """Send `content` until its outcome is known. `deadline` is the round's, in monotonic time."""
+    """Send `content` until its outcome is known. `deadline` is the round's, in monotonic time.
+
+    With `may_be_counted`, an earlier call has sent the same update ID and was not refused.
+    """
     update_id = upload_headers[wire.UPDATE_ID_HEADER]
     ticket_headers = {wire.TICKET_HEADER: assignment.ticket}
     has_unknown_attempt = is_repeat
@@ -110,7 +114,7 @@ async def send_upload(
     try:
         return await client.retry_request(assignment.update_url, attempt_upload, timeout_seconds)
     except RefusalError as error:
-        if has_unknown_attempt and error.code not in CONCLUSIVE_CODES:
+        if (has_unknown_attempt or may_be_counted) and error.code not in CONCLUSIVE_CODES:
             raise UnavailableError(
                 f"an upload has an unknown outcome, and its retry was refused with {error}"
             ) from error

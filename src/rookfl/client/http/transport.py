@@ -6,7 +6,7 @@ import functools
 import socket
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Mapping
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Protocol, Self
@@ -14,6 +14,7 @@ from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
+from aiohttp.http import HttpProcessingError
 
 from rookfl.client.http.tls_sessions import create_resuming_context
 from rookfl.protocol.device import MAX_HOLD_SECONDS
@@ -136,7 +137,8 @@ class HttpTransport:
                 proxy=self._find_proxy(scheme, authority),
                 ssl=ssl_context,
             ) as response:
-                yield Response(response.status, response.headers, _iterate_response(response))
+                chunks = _iterate_response(response, self._read_timeout_seconds)
+                yield Response(response.status, response.headers, chunks)
         except (aiohttp.ClientError, TransportError) as error:
             if body is not None and body.source_error is not None:
                 raise body.source_error from None
@@ -232,15 +234,18 @@ async def _limit_wait(timeout_seconds: float) -> AsyncIterator[Callable[[], None
             timer.cancel()
 
 
-async def _iterate_response(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
+async def _iterate_response(
+    response: aiohttp.ClientResponse, timeout_seconds: float
+) -> AsyncIterator[bytes]:
+    content = response.content
     try:
-        async for chunk, _ in response.content.iter_chunks():
+        while not content.at_eof():
+            # After a framing error, aiohttp stops its read timeout and does not fail the reader.
+            async with nullcontext() if content.is_eof() else _limit_wait(timeout_seconds):
+                chunk, _ = await content.readchunk()
             if chunk:
                 yield chunk
-            elif response.content.at_eof():
-                # All empty bodies share one reader in aiohttp, whose iterator ends only once.
-                return
-    except aiohttp.ClientError as error:
+    except (aiohttp.ClientError, HttpProcessingError, TimeoutError) as error:
         raise _convert_error(str(response.url), error) from error
 
 

@@ -53,7 +53,7 @@ constructor(
     /** Limits the bytes of models and updates in a period of 24 hours, except for releases. */
     val maxBytesPerDay: Long = Long.MAX_VALUE,
     val maxRoundsPerDay: Int = Int.MAX_VALUE,
-    /** How long a call waits for an assignment, and so how late a scheduler may start it. */
+    /** How long a call waits for its slot and then for an assignment, and so how late it may start. */
     val maxWaitMillis: Long = 120_000,
     /** Whether to download the model and measure the link before the round opens. */
     val canPrefetch: Boolean = true,

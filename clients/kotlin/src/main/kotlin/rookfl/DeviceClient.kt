@@ -19,6 +19,8 @@ private const val MAX_CHECK_IN_BACKOFF_MILLIS = 300_000L
 // After this long without a reply, no round waits for a candidate or an invited device.
 private const val AWAITED_MILLIS = 60_000L
 private const val RELEASE_DIRECTORY_NAME = "released"
+private const val MAX_MODEL_READ_COUNT = 3
+private val CHECK_IN_STATUSES = setOf("rejected", "pending", "invited", "assigned")
 
 /**
  * One device (docs/protocol.md). All of its state is under [storageDirectory].
@@ -65,7 +67,7 @@ constructor(
                         Outcome.LIMIT_REACHED -> state.dayEndTime
                         else -> state.checkInTime - options.maxWaitMillis
                     }
-                val delayMillis = max(0, callTime - System.currentTimeMillis())
+                val delayMillis = max(0, callTime - state.readTime())
                 result.copy(nextCallDelayMillis = result.nextCallDelayMillis ?: delayMillis)
             }
         } catch (error: CancellationException) {
@@ -84,7 +86,7 @@ constructor(
         lockFile(File(directory, "release.lock"), cancellation) {
             val state = DeviceState(releaseFile, DeviceOptions())
             try {
-                Session(transport, state, cancellation).updateRelease()
+                repeatIfRemoved { Session(transport, state, cancellation).updateRelease() }
                 getStoredRelease()
             } catch (error: RookflException) {
                 if (!error.isRetryable) throw error
@@ -106,12 +108,14 @@ constructor(
     @JvmOverloads
     fun fetchLatestModel(cancellation: Cancellation = Cancellation()): PublishedModel =
         runSession(cancellation) {
-            val target = "$jobPath/latest?highest_version=${state.highestVersion}"
-            val reply = fetchMonotonic(target, "version", state.highestVersion)
-            state.highestVersion = reply.getLong("version")
-            state.saveFields()
-            val file = Download(this, reply, "latest").fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
-            PublishedModel(state.highestVersion, file)
+            repeatIfRemoved {
+                val target = "$jobPath/latest?highest_version=${state.highestVersion}"
+                val reply = fetchMonotonic(target, "version", state.highestVersion)
+                state.highestVersion = reply.getLong("version")
+                state.saveFields()
+                val file = Download(this, reply, "latest").fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
+                PublishedModel(state.highestVersion, file)
+            }
         }
 
     private fun <T> runSession(cancellation: Cancellation, action: Session.() -> T): T =
@@ -129,15 +133,22 @@ constructor(
     private fun Session.advanceRound(trainer: Trainer): RoundResult {
         val isResumed = state.assignment != null
         if (!isResumed && !state.canStartRound) return RoundResult(Outcome.LIMIT_REACHED, null)
-        val endTime = System.currentTimeMillis() + options.maxWaitMillis
+        var endTime = state.readTime() + options.maxWaitMillis
+        var isSelected = false
         val prefetcher = Prefetcher(this, options)
         while (state.assignment == null) {
             if (state.checkInTime > endTime) return RoundResult(Outcome.WAITING, null)
-            cancellation.sleepMillis(state.checkInTime - System.currentTimeMillis())
+            cancellation.sleepMillis(state.checkInTime - state.readTime())
             // A round may wait for this device, so it must not back off for long.
-            val isExpected = System.currentTimeMillis() < state.awaitedEndTime
+            val sendTime = state.readTime()
+            val isExpected = sendTime < state.awaitedEndTime
             try {
                 val reply = sendCheckIn(prefetcher, isExpected)
+                // A punctual call reaches its slot at `endTime`, and must stay for the round.
+                if (!isSelected && reply.getString("status") != "rejected") {
+                    endTime = sendTime + options.maxWaitMillis
+                    isSelected = true
+                }
                 recordCheckIn(state, reply)
                 if (reply.getString("status") == "invited") prefetcher.followInvitation(reply)
             } catch (error: RookflException) {
@@ -173,7 +184,7 @@ constructor(
         val maxTimeoutCount = if (state.checkInBackoffMillis == 0L) 2 else 1
         val path = "$jobPath/check-in"
         return retryRequest(path, REQUEST_TIMEOUT_MILLIS, maxTimeoutCount, !isExpected) { request ->
-            val reply = fetchJson(request.post(body))
+            val reply = checkStatus(fetchJson(request.post(body)), CHECK_IN_STATUSES)
             transport.preferredUrl = request.build().url().takeIf { reply.opt("status") != "rejected" }
             // The versions of a job to which the device is routed have their own numbers.
             if (reply.opt("status") == "assigned" && reply.opt("job_id") == jobId) {
@@ -202,18 +213,39 @@ constructor(
         Download(this, model, RELEASE_DIRECTORY_NAME).fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
     }
 
-    private fun findStoredRelease(): JSONObject? =
-        listOf("release", "previous_release")
-            .mapNotNull(readFields(releaseFile)::optJSONObject)
-            .find { it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false }
+    /** A concurrent download creates the new file before it deletes the previous one. */
+    private tailrec fun findStoredRelease(): JSONObject? {
+        fun readReleases() =
+            listOf("previous_release", "release").mapNotNull(readFields(releaseFile)::optJSONObject)
+        val releases = readReleases()
+        val stored =
+            releases.filter { it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false }
+        if (stored.isNotEmpty() || "$releases" == "${readReleases()}") return stored.lastOrNull()
+        return findStoredRelease()
+    }
 
     private fun getReleasedFile(model: JSONObject) =
         getModelFile(File(directory, RELEASE_DIRECTORY_NAME), model)
 }
 
+/** A model's file is not served after a withdrawal or later versions, so [fetch] reads again. */
+private fun <T> repeatIfRemoved(fetch: () -> T): T {
+    var readCount = 0
+    while (true) {
+        try {
+            return fetch()
+        } catch (error: RookflException) {
+            if (error.code != "not_found") throw error
+            if (++readCount < MAX_MODEL_READ_COUNT) continue
+            val message = "the model's file was not served in $readCount attempts"
+            throw RookflException(error.code, message, isRetryable = true, cause = error)
+        }
+    }
+}
+
 private fun checkMinimum(reply: JSONObject, key: String, minimum: Long) {
-    if (reply.getLong(key) >= minimum) return
-    val message = "the reply has $key ${reply.getLong(key)}; expected at least $minimum"
+    if (reply.optLong(key, -1) >= minimum) return
+    val message = "the reply has $key ${reply.opt(key)}; expected at least $minimum"
     throw RookflException("version_behind", message, isRetryable = true)
 }
 
@@ -223,15 +255,15 @@ private fun recordCheckIn(state: DeviceState, reply: JSONObject) {
     val minSeconds = window?.getDouble("min_seconds") ?: 0.0
     val maxSeconds = window?.getDouble("max_seconds") ?: 0.0
     val delaySeconds = minSeconds + Random.nextDouble() * (maxSeconds - minSeconds)
-    state.checkInTime = System.currentTimeMillis() + (1000 * delaySeconds).toLong()
+    state.checkInTime = state.readTime() + (1000 * delaySeconds).toLong()
     state.checkInBackoffMillis = 0
     // A member that must check in again this soon belongs to a small fleet, whose rounds need it.
     val isAwaited = reply.getString("status") != "rejected"
-    state.awaitedEndTime = if (isAwaited) System.currentTimeMillis() + AWAITED_MILLIS else 0
+    state.awaitedEndTime = if (isAwaited) state.readTime() + AWAITED_MILLIS else 0
     if (reply.getString("status") == "rejected") state.invitation = null
     if (reply.getString("status") == "assigned") {
         state.assignment = reply
-        state.deadline = computeDeadline(reply)
+        state.deadline = computeDeadline(state, reply)
         state.roundCount++
     }
     state.saveFields()
@@ -243,6 +275,6 @@ private fun delayCheckIn(state: DeviceState, error: RookflException, isExpected:
     val maxMillis = if (isExpected) MAX_INVITED_BACKOFF_MILLIS else MAX_CHECK_IN_BACKOFF_MILLIS
     state.checkInBackoffMillis = (2 * state.checkInBackoffMillis).coerceIn(minMillis, maxMillis)
     val delayMillis = error.retryAfterMillis + Random.nextLong(state.checkInBackoffMillis)
-    state.checkInTime = System.currentTimeMillis() + delayMillis
+    state.checkInTime = state.readTime() + delayMillis
     state.saveFields()
 }

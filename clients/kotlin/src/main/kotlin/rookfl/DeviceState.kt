@@ -16,13 +16,16 @@ private const val MAX_UNSAVED_BYTE_COUNT = 262_144
 private const val LOCK_POLL_MILLIS = 50L
 private val lockedFiles = CopyOnWriteArraySet<File>()
 
-/** What a device persists for one job. Times are milliseconds of the wall clock. */
+/** What a device persists for one job. Times are milliseconds of [readTime]. */
 internal class DeviceState(private val file: File, private val options: DeviceOptions) {
     val directory: File = checkNotNull(file.parentFile)
     private val jobId = directory.name
     private val fields = readFields(file)
     private var unsavedByteCount = 0L
+    private var hasUnsavedClockOffset = false
+    /** The last result of [readTime], and the sum of the wall clock's backward steps. */
     private var saveTime by LongField("save_time")
+    private var clockOffset by LongField("clock_offset")
     private var byteCount by LongField("byte_count")
     var roundCount by LongField("round_count")
     var dayEndTime by LongField("day_end_time")
@@ -33,6 +36,8 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     var previousRelease by ObjectField("previous_release")
     var completedRoundId by LongField("completed_round_id")
     var routedRoundIds by ObjectField("routed_round_ids")
+    /** By key of [routedRoundIds]: the named job through which that round was assigned. */
+    private var entryJobIds by ObjectField("entry_job_ids")
     var checkInTime by LongField("check_in_time")
     var checkInBackoffMillis by LongField("check_in_backoff_millis")
     /** Until then a round may wait for this device, which is a candidate or invited. */
@@ -59,20 +64,23 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     val updateFile = File(directory, "update.safetensors")
 
     init {
-        // Without this, setting the clock back by a year would delay the next check-in by a year.
-        val now = System.currentTimeMillis()
-        if (now < saveTime) {
-            checkInTime -= saveTime - now
-            dayEndTime -= saveTime - now
-            deadline -= saveTime - now
-            awaitedEndTime -= saveTime - now
-            saveFields()
-        }
+        val now = readTime()
         if (now >= dayEndTime) {
             dayEndTime = now + DAY_MILLIS
             byteCount = 0
             roundCount = 0
         }
+    }
+
+    /** Returns the wall time without its backward steps, which would delay the next check-in. */
+    fun readTime(): Long {
+        val wallTime = System.currentTimeMillis()
+        if (wallTime + clockOffset < saveTime) {
+            clockOffset = saveTime - wallTime
+            hasUnsavedClockOffset = true
+        }
+        saveTime = wallTime + clockOffset
+        return saveTime
     }
 
     // With `byteCount` 0 the device checks in regardless, because `roundSize` may have decreased.
@@ -91,15 +99,16 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
             .putOpt(EXAMPLE_COUNT, known?.exampleCount ?: lastTraining?.getLong(EXAMPLE_COUNT))
     }
 
+    fun isNamed(entryJobId: String) = entryJobId == jobId || entryJobId in options.otherJobIds
+
     /** Keeps at most one entry of [routedRoundIds] per named job. */
-    fun recordRoutedRound(routedJobId: String, roundId: Long) {
+    fun recordRoutedRound(routedJobId: String, roundId: Long, entryJobId: String) {
         val roundIds = routedRoundIds ?: JSONObject()
-        roundIds.remove(routedJobId)
-        if (roundIds.length() > options.otherJobIds.size) {
-            val keys = roundIds.keys().asSequence().map { "$it" }.toList()
-            for (key in keys - options.otherJobIds.toSet()) roundIds.remove(key)
-        }
-        routedRoundIds = roundIds.put(routedJobId, roundId)
+        var entryIds = roundIds.listKeys().associateWith { entryJobIds?.opt(it) as? String ?: it }
+        entryIds = entryIds.filter { it.key != routedJobId && it.value != entryJobId }
+        if (entryIds.size > options.otherJobIds.size) entryIds = entryIds.filterValues(::isNamed)
+        routedRoundIds = JSONObject(entryIds.mapValues { roundIds.get(it.key) }).put(routedJobId, roundId)
+        entryJobIds = JSONObject(entryIds).put(routedJobId, entryJobId)
     }
 
     fun hasBytesFor(size: Long) = size <= options.maxBytesPerDay - byteCount
@@ -118,12 +127,13 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     }
 
     fun saveByteCount() {
-        if (unsavedByteCount > 0) saveFields()
+        if (unsavedByteCount > 0 || hasUnsavedClockOffset) saveFields()
     }
 
     fun saveFields() {
-        saveTime = System.currentTimeMillis()
+        readTime()
         replaceFile(file, "$fields".toByteArray())
+        hasUnsavedClockOffset = false
         unsavedByteCount = 0
     }
 

@@ -53,6 +53,8 @@ internal class Download(
 
     /** Returns the verified file. */
     fun fetchFile(timeoutMillis: Long, meter: DownloadMeter = DownloadMeter()): File {
+        // The storage may have damaged a file that an earlier call verified.
+        if (file.exists() && computeDigest(file) != digest) file.delete()
         if (!file.exists()) {
             val completeFile = runWithFallback {
                 fetchSource(timeoutMillis, meter)

@@ -56,12 +56,12 @@ internal class Prefetcher(private val session: Session, private val options: Dev
         if (model == null || model.getString("digest") == invitation.opt("digest")) {
             return repeatSpeedTest(invitation)
         }
-        state.checkInTime = System.currentTimeMillis()
+        state.checkInTime = state.readTime()
         try {
             advancePrefetch(invitation, model)
         } catch (error: RookflException) {
             val delayMillis = max(FAILURE_DELAY_MILLIS, error.retryAfterMillis)
-            state.checkInTime = System.currentTimeMillis() + delayMillis
+            state.checkInTime = state.readTime() + delayMillis
         }
         state.saveFields()
     }

@@ -21,10 +21,11 @@ private const val OUTCOME_GRACE_MILLIS = 30_000L
 private const val ABORT_TIMEOUT_MILLIS = 5000L
 // After a refusal with one of these, no earlier request with the update ID is counted.
 private val CONCLUSIVE_STATUSES = setOf(409, 422)
+private val UPDATE_STATUSES = setOf("accepted", "aborted", "missing")
 private val NO_SCORES = TrainingResult(emptyMap(), 1)
 
-internal fun computeDeadline(reply: JSONObject): Long =
-    System.currentTimeMillis() + (1000 * reply.getDouble("remaining_seconds")).toLong()
+internal fun computeDeadline(state: DeviceState, reply: JSONObject): Long =
+    state.readTime() + (1000 * reply.getDouble("remaining_seconds")).toLong()
 
 /** Takes the stored assignment to its outcome, from whichever step was last persisted. */
 internal class Round(
@@ -36,6 +37,7 @@ internal class Round(
     private val cancellation = session.cancellation
     private val assignment = checkNotNull(state.assignment)
     private val jobId = assignment.getString("job_id")
+    private val namedJobId = assignment.opt("entry_job_id") as? String ?: entryJobId
     private val frozenNames = assignment.getStringSet("frozen_tensors")
     private val evaluatedModels = assignment.getObjects("evaluated_models")
     private val secure = assignment.optJSONObject("secure")
@@ -46,7 +48,7 @@ internal class Round(
         get() = state.updateHeaders?.getString(UPDATE_ID_HEADER)
 
     private val remainingMillis: Long
-        get() = max(0, state.deadline - System.currentTimeMillis())
+        get() = max(0, state.deadline - state.readTime())
 
     /** The caller sets the result's `nextCallDelayMillis`. */
     fun completeAssignment(trainer: Trainer, isResumed: Boolean): RoundResult {
@@ -72,6 +74,8 @@ internal class Round(
 
     /** Returns the ticket's final status, or null if an abort got no reply. */
     private fun runSteps(trainer: Trainer, isResumed: Boolean): JSONObject? {
+        // The app may have restarted without this job, as after a user's opt-out.
+        if (!state.isNamed(namedJobId)) return abortAssignment()
         val descriptor = options.secureDevice?.checkAssignment(assignment)
         checkSafety(secure == null || descriptor != null) {
             "job \"$jobId\" uses secure aggregation, and secureDevice is not set"
@@ -79,9 +83,9 @@ internal class Round(
         if (updateId != null) return uploadUpdate(mayBeSent = true)
         if (isResumed) {
             // The round may have ended meanwhile, and training for it would waste the battery.
-            val status = retryWithTicket(remainingMillis + OUTCOME_GRACE_MILLIS, session::fetchJson)
+            val status = retryWithTicket(remainingMillis + OUTCOME_GRACE_MILLIS, ::fetchStatus)
             if (status.getString("status") != "missing") return status
-            state.deadline = computeDeadline(status)
+            state.deadline = computeDeadline(state, status)
         }
         val headers =
             when {
@@ -206,7 +210,6 @@ internal class Round(
     private fun callTrainer(trainer: Trainer, file: ModelFile, settings: JSONObject): TrainingResult? {
         state.saveByteCount()
         val model = file.readModel()
-        val namedJobId = assignment.opt("entry_job_id") as? String ?: entryJobId
         val task =
             TrainingTask(jobId, model, settings, frozenNames, isEvaluation, cancellation, namedJobId)
         cancellation.throwIfCancelled()
@@ -241,13 +244,13 @@ internal class Round(
         return retryWithTicket(remainingMillis + OUTCOME_GRACE_MILLIS) { request ->
             var offset = 0L
             if (needsStatus) {
-                val status = session.fetchJson(request)
+                val status = fetchStatus(request)
                 if (status.getString("status") != "missing") return@retryWithTicket status
                 if (status.opt("update_id") == updateId) offset = status.getLong("received_size")
             }
             needsStatus = true
             for (name in headers.listKeys()) request.header(name, headers.getString(name))
-            session.uploadFile(request, state.updateFile, offset)
+            checkStatus(session.uploadFile(request, state.updateFile, offset), setOf("accepted"))
         }
     }
 
@@ -256,11 +259,14 @@ internal class Round(
         try {
             retryWithTicket(ABORT_TIMEOUT_MILLIS) { request ->
                 if (cause != null) request.header("Rookfl-Abort-Cause", cause)
-                session.fetchJson(request.delete())
+                fetchStatus(request.delete())
             }
         } catch (error: RookflException) {
             null
         }
+
+    private fun fetchStatus(request: Request.Builder) =
+        checkStatus(session.fetchJson(request), UPDATE_STATUSES)
 
     private fun retryWithTicket(timeoutMillis: Long, attempt: (Request.Builder) -> JSONObject) =
         session.retryRequest(assignment.getString("update_url"), timeoutMillis) { request ->
@@ -280,7 +286,7 @@ internal class Round(
         val result = RoundResult(outcome, null, updateId, error.takeUnless { isAccepted })
         val roundId = assignment.getLong("round_id")
         if (jobId == entryJobId) state.completedRoundId = roundId
-        else state.recordRoutedRound(jobId, roundId)
+        else state.recordRoutedRound(jobId, roundId, namedJobId)
         state.assignment = null
         state.invitation = null
         state.updateHeaders = null

@@ -26,6 +26,7 @@ private const val MIN_REFUSAL_NANOS = 2_000_000_000L
 internal const val IDLE_TIMEOUT_SECONDS = 12L
 private const val MIN_BACKOFF_MILLIS = 100L
 private const val MAX_BACKOFF_MILLIS = 4000L
+private const val MAX_RETRY_AFTER_SECONDS = 3600
 
 private class Attempt {
     private val startNanos = System.nanoTime()
@@ -174,6 +175,13 @@ internal class Transport(
 private fun getPathAndQuery(url: HttpUrl) =
     url.encodedPath() + url.encodedQuery()?.let { "?$it" }.orEmpty()
 
+/** A proxy can answer with status 200 and JSON of its own. */
+internal fun checkStatus(reply: JSONObject, statuses: Set<String>): JSONObject {
+    if (reply.optString("status") in statuses) return reply
+    val message = "the reply has the status ${reply.opt("status")}; expected one of $statuses"
+    throw RookflException("http_error", message, isRetryable = true)
+}
+
 private fun readJson(response: Response): JSONObject =
     parseJson(response) ?: throw IOException("the reply of ${response.request().url()} is not JSON")
 
@@ -194,7 +202,7 @@ private fun readError(response: Response): RookflException {
         reply.optBoolean("retryable", true),
         response.code(),
         reply.opt("url") as? String,
-        1000L * (response.header("Retry-After")?.toIntOrNull() ?: 0),
+        1000L * (response.header("Retry-After")?.toIntOrNull() ?: 0).coerceIn(0, MAX_RETRY_AFTER_SECONDS),
         checkInMillis = checkInSeconds?.let { (1000 * it.toDouble()).toLong() },
     )
 }

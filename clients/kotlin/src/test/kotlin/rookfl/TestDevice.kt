@@ -83,7 +83,7 @@ private fun runDevice(arguments: List<String>, token: String, index: Int, http: 
             appVersion = "1.0",
             maxBytesPerDay = settings.optLong("max_bytes", Long.MAX_VALUE),
             maxRoundsPerDay = settings.optInt("max_rounds", Int.MAX_VALUE),
-            maxWaitMillis = 1000,
+            maxWaitMillis = settings.optLong("max_wait_millis", 1000),
             canPrefetch = settings.optBoolean("can_prefetch", true),
             followsPlan = settings.has("examples_per_second"),
             exampleCount = settings.findNumber("example_count")?.toLong(),
