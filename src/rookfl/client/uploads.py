@@ -114,7 +114,9 @@ async def send_upload(
     try:
         return await client.retry_request(assignment.update_url, attempt_upload, timeout_seconds)
     except RefusalError as error:
-        if (has_unknown_attempt or may_be_counted) and error.code not in CONCLUSIVE_CODES:
+        # Another process may have sent the update ID, and no server can tell any more.
+        may_be_counted |= has_unknown_attempt or error.code == ErrorCode.OUTCOME_EXPIRED
+        if may_be_counted and error.code not in CONCLUSIVE_CODES:
             raise UnavailableError(
                 f"an upload has an unknown outcome, and its retry was refused with {error}"
             ) from error

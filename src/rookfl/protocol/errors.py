@@ -25,6 +25,7 @@ class ErrorCode(enum.StrEnum):
     WRONG_BASE = "wrong_base"
     ALREADY_SUBMITTED = "already_submitted"
     UPDATE_ABORTED = "update_aborted"
+    OUTCOME_EXPIRED = "outcome_expired"
     TRUNCATED_BODY = "truncated_body"
     OVERSIZED_BODY = "oversized_body"
     MALFORMED_UPDATE = "malformed_update"
@@ -62,6 +63,7 @@ HTTP_STATUSES: dict[ErrorCode, HTTPStatus] = {
     ErrorCode.WRONG_BASE: HTTPStatus.CONFLICT,
     ErrorCode.ALREADY_SUBMITTED: HTTPStatus.CONFLICT,
     ErrorCode.UPDATE_ABORTED: HTTPStatus.CONFLICT,
+    ErrorCode.OUTCOME_EXPIRED: HTTPStatus.GONE,
     ErrorCode.TRUNCATED_BODY: HTTPStatus.BAD_REQUEST,
     ErrorCode.OVERSIZED_BODY: HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
     ErrorCode.MALFORMED_UPDATE: HTTPStatus.BAD_REQUEST,

@@ -118,15 +118,15 @@ class DifferenceService:
 
     async def load_file(self, job_id: str, source: str, digest: str) -> bytes:
         """Return the bytes of a URL that an aggregator has issued."""
-        job = await self._view.get_job(job_id)
         name, _, tag = source.rpartition("-")
-        # Otherwise a device could make this node derive every pair of copies.
-        if hmac.compare_digest(tag.encode(), self._compute_tag(job, name).encode()):
-            file = await self._find_file(job, name)
-            if not (file and file.digest == digest):
-                file = await self._find_file(await self._view.read_job(job_id), name)
-            if file and file.digest == digest:
-                return file.content
+        # The snapshot may lack the version, or have a deleted job with this ID.
+        for load_job in (self._view.get_job, self._view.read_job):
+            job = await load_job(job_id)
+            # Otherwise a device could make this node derive every pair of copies.
+            if hmac.compare_digest(tag.encode(), self._compute_tag(job, name).encode()):
+                file = await self._find_file(job, name)
+                if file and file.digest == digest:
+                    return file.content
         message = f"no copy of a recent version of job {job_id!r} has this source and digest"
         raise RefusalError(ErrorCode.NOT_FOUND, message)
 

@@ -91,6 +91,12 @@ class UpdateService:
 
     async def verify_device_ticket(self, job_id: str, device_id: str, text: str) -> Ticket:
         job = await self._view.get_job(job_id)
+        with contextlib.suppress(RefusalError):
+            return self._verify_job_ticket(job, device_id, text)
+        # A refusal is final, and the snapshot may have a deleted job with this ID.
+        return self._verify_job_ticket(await self._view.read_job(job_id), device_id, text)
+
+    def _verify_job_ticket(self, job: Job, device_id: str, text: str) -> Ticket:
         job_key = self._caches.get_job_key(job)
         ticket = verify_ticket(self._caches.get_ticket_keys(job), text)
         pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
@@ -123,8 +129,12 @@ class UpdateService:
             if not self._view.snapshot.get_job(ticket.job_id).has_round_ended(ticket.round_id):
                 # This node may have lost the shard since its last read.
                 await self._view.read()
-            with contextlib.suppress(RefusalError):
+            try:
                 outcome = await self._resolve_ticket(ticket)
+            except RefusalError as refusal:
+                if refusal.code not in CONCLUSIVE_CODES:
+                    raise
+            else:
                 if isinstance(outcome, Receipt) and outcome.update_id == update_id:
                     return outcome
                 if isinstance(outcome, Shard) and (transfer := self._get_transfer(outcome, ticket)):
@@ -206,6 +216,9 @@ class UpdateService:
         if job.latest.version > ticket.base_version:
             record = await self._caches.versions.read_version(job, ticket.base_version + 1)
             if record.round_id == ticket.round_id:
+                if record.version < job.first_manifest_version:
+                    message = f"the manifest of round {ticket.round_id} is archived"
+                    raise RefusalError(ErrorCode.OUTCOME_EXPIRED, message)
                 entries = await self._caches.load_entries(job.job_id, record)
                 if entry := entries.get(ticket.pseudonym):
                     return _create_receipt(ticket, entry)

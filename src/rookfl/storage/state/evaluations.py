@@ -61,7 +61,10 @@ async def read_evaluation(store: MetadataStore, job: Job, evaluation_id: int) ->
 async def read_receipts(
     store: MetadataStore, job_id: str, round_id: int
 ) -> EvaluationReceipts | None:
-    """Return None unless the round has completed an evaluation."""
+    """Return None if the round completed no evaluation. Raise if that is no longer known."""
     content = await store.read_value(format_receipts_key(job_id, round_id))
     receipts = decode_record(content, EvaluationReceipts) if content else None
+    if receipts and receipts.round_id > round_id:
+        message = f"the receipts of round {receipts.round_id} have replaced any of round {round_id}"
+        raise RefusalError(ErrorCode.OUTCOME_EXPIRED, message)
     return receipts if receipts and receipts.round_id == round_id else None

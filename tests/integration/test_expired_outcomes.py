@@ -1,0 +1,75 @@
+"""A counted update is never denied, also after its round's record has been replaced."""
+
+import json
+from urllib.parse import urlsplit
+
+import pytest
+
+from rookfl.client import RetryableError
+from rookfl.cluster.archive import DirectoryArchive
+from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
+from rookfl.node.sessions import create_session
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.evaluations import format_receipts_key
+from rookfl.storage.state.records import encode_record
+from testkit.jobs import encode_values, send_request
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_targeting import refresh_aggregators
+
+SCORES = json.dumps({"metrics": [{"loss": 1}]}).encode()
+
+
+async def list_outcomes(job, assignment, method="GET", headers=None):
+    """Return the status or the error code that each aggregator gives."""
+    await refresh_aggregators(job)
+    device, path = job.devices[0], urlsplit(assignment.update_url).path
+    headers = device.create_headers(assignment) | (headers or {})
+    replies = [
+        await send_request(job.transport, method, url + path, device.token, headers)
+        for url in job.cluster.device_urls
+    ]
+    return [reply.json.get("status") or reply.json["code"] for reply in replies]
+
+
+async def complete_evaluation(job):
+    client = job.devices[0].client
+    await job.operator.start_evaluation(job.job_id, 0)
+    await refresh_aggregators(job)
+    assignment = await client.wait_for_assignment(can_evaluate=True)
+    assert (assignment.round_id, len(assignment.evaluated_models)) == (1, 1)
+    await client.upload_update(assignment, SCORES, 1)
+    await job.operator.wait_for_evaluation(job.job_id, 1, WAIT_TIMEOUT_SECONDS)
+    return assignment
+
+
+async def test_ticket_of_an_archived_round_gets_a_final_answer(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_versions(job, 1)
+    assignment = job.devices[0].assignment
+    for version in range(2, 7):
+        await job.open_round()
+        await job.report_updates(({"a": [1, 0], "b": [1]}, 1))
+        await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
+    await job.operator.archive_manifests(job.job_id, 2, DirectoryArchive(tmp_path))
+
+    # Status 409 for the wrong base would rule out the counted upload.
+    for request in [("GET",), ("DELETE",), ("PUT",), ("PUT", {"Rookfl-Base-Version": "9"})]:
+        assert set(await list_outcomes(job, assignment, *request)) == {"outcome_expired"}
+    with pytest.raises(RetryableError, match="outcome_expired"):
+        await job.devices[0].client.upload_update(assignment, encode_values({}), 1)
+
+
+async def test_replaced_receipts_are_no_proof_of_an_abandoned_round(create_job, cluster):
+    job = await create_job(1, 1)
+    assignment = await complete_evaluation(job)
+    config = cluster.read_node_config(cluster.coordinator_names[0])
+    # An evaluation in round 65 writes this.
+    puts = {format_receipts_key(job.job_id, 65): encode_record(EvaluationReceipts(65, {}))}
+    async with create_session(config.peer_tls) as session:
+        store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
+        await store.transact(Transaction("receipts/", {}, puts))
+
+    # The shard's owner may have cached the receipts.
+    assert set(await list_outcomes(job, assignment)) - {"accepted"} == {"outcome_expired"}
