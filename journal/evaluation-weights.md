@@ -99,12 +99,7 @@ of the jobs still lowers its devices' chance.
 A job's own `[targeting]` still applies, though the excluded devices can read its releases. It may
 express consent, which an evaluation must not override.
 
-## Open: steered jobs invite too few routed devices
-
-In `tests/state_machine/test_routed_evaluations.py`'s setting, 200 of 500 devices are routed, so they should get 60 ± 5 of 150
-invitations. With both jobs steered and the routed job's `round_interval_seconds` at 0, 8 and 20, they got 35, 35 and 41. After a
-warm-up of 200 s they got 54 at an interval of 20 s, and 40 at 60 s. The test covers only one setting, which passes. The cause
-is not known. `CandidateService.get_delay` decides who counts.
+The slots alone were not enough with pace steering: see [the bug](bugs/evaluation-takes-other-cohort.md).
 
 ## Small groups
 

@@ -93,6 +93,25 @@ def test_job_that_never_has_a_quorum_does_not_starve_another():
     run_fleet(check_fleet, {"first": large, "second": CONFIG})
 
 
+def test_blocked_job_leaves_its_devices_to_another_job_and_recovers():
+    async def check_fleet(fleet):
+        fleet.add_group("polite", 12)
+        await asyncio.sleep(20)
+        fleet.environment.fail_blob_writes("first")
+        await asyncio.sleep(20)
+        assert fleet.get_job_record("first").blocked_reason
+        for _ in range(5):
+            version = fleet.get_job_record("second").latest.version
+            await asyncio.sleep(25)
+            assert fleet.get_job_record("second").latest.version > version
+        version = fleet.get_job_record("first").latest.version
+        fleet.environment.fail_blob_writes(None)
+        await asyncio.sleep(120)
+        assert fleet.get_job_record("first").latest.version >= version + 5
+
+    run_fleet(check_fleet, dict.fromkeys(JOB_IDS[:2], CONFIG))
+
+
 def test_polling_devices_get_their_share_of_each_job():
     async def check_fleet(fleet):
         fleet.add_group("polite", 240, ramp_seconds=10)

@@ -20,7 +20,7 @@ from tests.state_machine.schedule import DEVICE_COUNT, create_job
 from tests.state_machine.virtual_loop import VirtualLoop
 
 
-def run_scenario(check_cluster):
+def run_scenario(check_cluster, timeout_seconds=600):
     async def run_cluster():
         environment = Environment(rng, coordinator_count=3, aggregator_count=3, anomaly_rate=0)
         for host in environment.hosts.values():
@@ -28,7 +28,7 @@ def run_scenario(check_cluster):
         try:
             await create_job(environment)
             await asyncio.sleep(1)
-            async with asyncio.timeout(600):
+            async with asyncio.timeout(timeout_seconds):
                 await check_cluster(environment)
         finally:
             await environment.shut_down()

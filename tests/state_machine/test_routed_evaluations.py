@@ -14,6 +14,7 @@ from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.test_round_survival import wait_until
 
 MODEL = {"weights": np.zeros(4, np.float32)}
 
@@ -86,8 +87,8 @@ def test_routed_devices_have_the_same_chance_whatever_their_period(entry_period,
         devices, assignments = start_devices(environment, ["en"] * 300 + ["es"] * 200)
         await asyncio.sleep(3)
         await start_evaluation(service)
-        # A paused job with a steered period gets a cohort's slots in 40 s.
-        await asyncio.sleep(50 if UNSET in (entry_period, routed_period) else 20)
+        await wait_until(lambda: assignments["entry", "en"])
+        await asyncio.sleep(10)
         devices.cancel()
         assert assignments["entry", "en"] + assignments["entry", "es"] == 150
         # The standard deviation is 5.

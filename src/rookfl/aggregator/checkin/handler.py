@@ -114,8 +114,10 @@ class CheckInService:
             return False
         return not is_finished(job, request)
 
-    def create_rejection(self, job: Job, device_id: str) -> Rejection:
+    def create_rejection(self, job: Job, device_id: str, is_excluded: bool = False) -> Rejection:
         slots = self.pacer.get_slots(job, self._caches.get_job_key(job), device_id)
+        if is_excluded:
+            return Rejection(self.pacer.reserve_excluded_window(job, slots))
         return Rejection(self.pacer.get_retry_window(job, slots))
 
     def _find_rejection(self, target: Target) -> Rejection | None:
@@ -123,7 +125,7 @@ class CheckInService:
         _, job_id, device_id, request, _ = target
         job = self._view.snapshot.jobs.get(job_id)
         if job and self.is_excluded(job, device_id, request):
-            return self.create_rejection(job, device_id)
+            return self.create_rejection(job, device_id, is_excluded=True)
         if job is None or is_finished(job, request) or request.highest_version > job.latest.version:
             return None
         job_key = self._caches.get_job_key(job)
@@ -189,6 +191,9 @@ class CheckInService:
                 return self.create_rejection(job, device_id)
             slots = self.pacer.get_slots(paced_job, paced_key, device_id)
             if has_waited:
+                if not route and is_finished(job, request):
+                    # The next check-in gets `job_finished`.
+                    return Pending()
                 # A candidate that arrived after the leader's last request still has its slot.
                 may_join = job.is_running or request.can_evaluate
                 if may_join and self.candidates.has_usable_slot(job, slots):

@@ -11,6 +11,7 @@ from rookfl.aggregator.checkin.handler import CheckInService, Target, is_finishe
 from rookfl.core.devices.job_priority import Selection, choose_job
 from rookfl.core.records.rounds import Phase, Round, is_accepting_updates
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.routed_evaluations import has_finished_slots
 from rookfl.protocol.device import (
     Assignment,
     CheckIn,
@@ -25,6 +26,10 @@ from rookfl.storage.state.view import ClusterView
 
 # For a device that has an unused slot in another job. The delay rules out a busy loop.
 _UNUSED_SLOT_WINDOW = RetryWindow(0.1, 0.3)
+# A blocked job needs a cohort to learn that it can continue. Devices that other jobs can use wait
+# for it only in the first part of each such cycle.
+_BLOCKED_CYCLE_SECONDS, _BLOCKED_SLICE_SECONDS = 40.0, 10.0
+_BLOCKED_WINDOW = RetryWindow(2.0, 4.0)
 
 
 class _DeviceState(NamedTuple):
@@ -48,11 +53,11 @@ class MultiJobService:
         self._view.check_connection()
         with self._check_ins.hold_limit:
             states = await self._list_states(job_id, device_id, request)
-            if not states:
+            if not _has_rounds(states):
                 # A refusal is final for the device, and the snapshot may lack a new job.
                 await self._view.read()
                 states = await self._list_states(job_id, device_id, request)
-            if not states:
+            if not _has_rounds(states):
                 target = Target(job_id, job_id, device_id, request)
                 return await self._check_ins.wait_for_reply(target)
             chosen = self._choose_state(states)
@@ -65,7 +70,7 @@ class MultiJobService:
                 reply = await self._check_ins.wait_for_reply(chosen.target)
             except RefusalError:
                 # The job has finished or been deleted during the hold.
-                if not others:
+                if not _has_rounds(others):
                     raise
                 reply = Rejection(_UNUSED_SLOT_WINDOW)
         has_changed = self._view.snapshot.jobs.get(chosen.job.job_id) is not chosen.job
@@ -82,7 +87,7 @@ class MultiJobService:
     async def _list_states(
         self, job_id: str, device_id: str, request: CheckIn
     ) -> list[_DeviceState]:
-        """Return those of the jobs with further rounds, from one snapshot."""
+        """Return those of the jobs that are not stopped, from one snapshot."""
         round_ids = (request.routed_round_ids or {}) | {job_id: request.completed_round_id}
         while True:
             snapshot = self._view.snapshot
@@ -111,7 +116,8 @@ class MultiJobService:
         if not route and self._check_ins.is_excluded(job, device_id, request):
             return _DeviceState(target, job, is_excluded=True)
         if is_finished(job, request):
-            return None
+            # The device must be present at its slots, in case an evaluation starts.
+            return _DeviceState(target, job) if has_finished_slots(job) else None
         job_key = self._caches.get_job_key(job)
         if membership := self._check_ins.find_membership(job, job_key, device_id):
             round_ = membership.round
@@ -128,13 +134,26 @@ class MultiJobService:
         return _DeviceState(target, job, is_candidate=is_candidate)
 
     def _choose_state(self, states: list[_DeviceState]) -> _DeviceState | None:
+        now = self._view.clock.get_time()
+        unblocked = [item for item in states if not _is_waiting_for_recovery(item)]
+        if now % _BLOCKED_CYCLE_SECONDS > _BLOCKED_SLICE_SECONDS and any(
+            item.job.has_rounds and not item.is_excluded and item.job.state != "paused"
+            for item in unblocked
+        ):
+            states = unblocked
         if members := {_get_round_order(item.round): item for item in states if item.round}:
             return members[min(members)]
         candidates = {item.job.job_id: item for item in states if item.is_candidate}
         if not candidates:
             return None
-        selections = [_describe_selection(item.job) for item in candidates.values()]
-        return candidates[choose_job(selections, self._view.clock.get_time())]
+        # An evaluation needs the same chance for all devices, and its selection has a timeout.
+        evaluating = [
+            item
+            for item in candidates.values()
+            if item.job.next_evaluation and item.target.request.can_evaluate
+        ]
+        selections = [_describe_selection(item.job) for item in evaluating or candidates.values()]
+        return candidates[choose_job(selections, now)]
 
     def _update_candidacies(self, others: list[_DeviceState], is_member: bool) -> None:
         """A slot is in a job's supply only if that job could have had the device."""
@@ -150,8 +169,21 @@ class MultiJobService:
 
     def _get_retry_window(self, state: _DeviceState) -> RetryWindow:
         if state.round or state.is_candidate:
-            return _UNUSED_SLOT_WINDOW
-        return self._check_ins.create_rejection(state.job, state.target.device_id).retry
+            return _BLOCKED_WINDOW if _is_waiting_for_recovery(state) else _UNUSED_SLOT_WINDOW
+        device_id = state.target.device_id
+        return self._check_ins.create_rejection(state.job, device_id, state.is_excluded).retry
+
+
+def _has_rounds(states: list[_DeviceState]) -> bool:
+    """A finished entry job excludes a device that a routed job may yet target."""
+    return any(
+        item.is_excluded or not is_finished(item.job, item.target.request) for item in states
+    )
+
+
+def _is_waiting_for_recovery(state: _DeviceState) -> bool:
+    has_open_round = state.round is not None and state.round.phase is not Phase.INVITED
+    return state.job.state == "blocked" and not has_open_round
 
 
 def _get_min_seconds(window: RetryWindow) -> float:

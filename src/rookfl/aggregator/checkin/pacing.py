@@ -3,20 +3,28 @@
 from rookfl.core.devices.selection import get_adjacent_slots
 from rookfl.core.devices.slots import Pacing, Slots, find_steered_slots
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import MAX_IDLE_WINDOW_COUNT
+from rookfl.core.rounds.routed_evaluations import (
+    MAX_IDLE_WINDOW_COUNT,
+    get_finished_period,
+    has_finished_slots,
+)
 from rookfl.protocol.device import RetryWindow
 from rookfl.storage.state.view import ClusterView
 
 # The width of a retry window, as a fraction of the selection window or of a shorter steered period.
 _RETRY_WINDOW_FRACTION = 0.05
-# A finished job's devices return this many times less often, within the two bounds.
-_FINISHED_PERIOD_FACTOR = 16
-_MIN_FINISHED_PERIOD_SECONDS, _MAX_FINISHED_PERIOD_SECONDS = 60.0, 86_400.0
+# Devices that a steered job cannot use return to one aggregator at this interval, in all. The
+# longest delay bounds the time until they notice a wider targeting or a new routed job.
+_EXCLUDED_INTERVAL_SECONDS = 0.1
+_MAX_EXCLUDED_DELAY_SECONDS = 900.0
 
 
 class CheckInPacer:
     def __init__(self, view: ClusterView) -> None:
         self._view = view
+        # By job ID: the cluster time at which the last excluded device returns.
+        self._excluded_return_times: dict[str, float] = {}
+        view.events.job_listeners.append(self._discard_deleted_job)
 
     def get_slots(
         self, job: Job, job_key: bytes, device_id: str, cluster_time: float | None = None
@@ -24,6 +32,8 @@ class CheckInPacer:
         """Return the device's slots before and after `cluster_time`, which defaults to now."""
         if cluster_time is None:
             cluster_time = self._view.clock.get_time()
+        if has_finished_slots(job):
+            return _find_finished_slots(job, job_key, device_id, cluster_time)
         if job.config.is_steered:
             return find_steered_slots(job_key, device_id, job.pacing, cluster_time)
         if (period_seconds := job.max_period_seconds) == 0:
@@ -46,15 +56,20 @@ class CheckInPacer:
 
     def get_finished_delay(self, job: Job, job_key: bytes, device_id: str) -> float:
         """Return the time until the device should ask a finished job for an evaluation."""
-        seconds = max(
-            _FINISHED_PERIOD_FACTOR * job.max_period_seconds, _MIN_FINISHED_PERIOD_SECONDS
+        now = self._view.clock.get_time()
+        return _find_finished_slots(job, job_key, device_id, now).next_time - now
+
+    def reserve_excluded_window(self, job: Job, slots: Slots) -> RetryWindow:
+        """Return the window of a device that the job cannot use, and that no steering counts."""
+        window, now = self.get_retry_window(job, slots), self._view.clock.get_time()
+        if not job.config.is_steered or has_finished_slots(job):
+            return window
+        last_time = max(now, self._excluded_return_times.get(job.job_id, now))
+        seconds = min(last_time + _EXCLUDED_INTERVAL_SECONDS - now, _MAX_EXCLUDED_DELAY_SECONDS)
+        self._excluded_return_times[job.job_id] = now + seconds
+        return (
+            RetryWindow(0.75 * seconds, 1.25 * seconds) if seconds > window.max_seconds else window
         )
-        pacing, now = (
-            Pacing(min(seconds, _MAX_FINISHED_PERIOD_SECONDS)),
-            self._view.clock.get_time(),
-        )
-        # A steered job's slots include those of this longer period, so the device can be selected.
-        return find_steered_slots(job_key, device_id, pacing, now).next_time - now
 
     def get_assigned_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         """Return the delay of a member's first check-in after its round."""
@@ -62,3 +77,11 @@ class CheckInPacer:
             # The next selection can end with the round, and a delay would exclude the last members.
             return RetryWindow(0.0, 0.0)
         return self.get_retry_window(job, slots)
+
+    def _discard_deleted_job(self, job_id: str, _before: Job | None, job: Job | None) -> None:
+        if job is None:
+            self._excluded_return_times.pop(job_id, None)
+
+
+def _find_finished_slots(job: Job, job_key: bytes, device_id: str, cluster_time: float) -> Slots:
+    return find_steered_slots(job_key, device_id, Pacing(get_finished_period(job)), cluster_time)

@@ -9,9 +9,13 @@ from rookfl.aggregator.checkin.routing import JobRouter
 from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Slots
 from rookfl.core.records import rounds
-from rookfl.core.rounds import steering
+from rookfl.core.rounds import pipeline, steering
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import compute_slot_delay, get_max_period
+from rookfl.core.rounds.routed_evaluations import (
+    compute_slot_delay,
+    get_max_period,
+    has_finished_slots,
+)
 from rookfl.node.peers import GetCandidates
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS, CheckIn
 from rookfl.protocol.errors import UnavailableError
@@ -80,7 +84,7 @@ class CandidateService:
         routed_ids = self._list_evaluating_routes(job)
         if route and not routed_ids:
             return None
-        if job.config.is_steered and not routed_ids:
+        if self._uses_up_slots(job):
             is_admitted = self._is_usable(job, slots) or self._is_waiting(job, job_key, device_id)
             return 0.0 if is_admitted else None
         if self._view.clock.get_time() < job.earliest_selection_time:
@@ -141,7 +145,10 @@ class CandidateService:
         stratum = format_stratum(request.locale, request.link_class, values)
         routed_job_id = route.job.job_id if route else ""
         tag = slots.tag if self.has_usable_slot(job, slots) else 0
-        profile = Candidate(stratum, request.can_prefetch, request.app_version, routed_job_id, tag)
+        has_other_jobs = any(key != job.job_id for key in request.other_job_ids)
+        profile = Candidate(
+            stratum, request.can_prefetch, request.app_version, routed_job_id, tag, has_other_jobs
+        )
         poll_count = pool.poll_count
         self._waiting_job_ids[job.job_id] = None
         if await pool.wait_for_release(
@@ -161,7 +168,8 @@ class CandidateService:
         return self._router.list_routed_job_ids(job.job_id) if job.next_evaluation else []
 
     def _uses_up_slots(self, job: Job) -> bool:
-        return job.config.is_steered and not self._list_evaluating_routes(job)
+        has_own_slots = has_finished_slots(job) or self._list_evaluating_routes(job)
+        return job.config.is_steered and not has_own_slots
 
     def _is_usable(self, job: Job, slots: Slots) -> bool:
         pool, now = self._pools.get(job.job_id), self._view.clock.get_time()
@@ -191,10 +199,7 @@ class CandidateService:
 
     def _update_pool(self, job_id: str, before: Job | None, job: Job | None) -> None:
         round_id = job.next_round_id if job else None
-        is_retargeted = bool(before and job and before.targeting != job.targeting)
-        if before and job and self._router.list_routed_job_ids(job_id):
-            # Routed devices are candidates only for an evaluation.
-            is_retargeted |= bool(before.pending_evaluations) != bool(job.pending_evaluations)
+        is_retargeted = bool(before and job and _describe_pool(before) != _describe_pool(job))
         old_pool = self._pools.get(job_id)
         if old_pool and (old_pool.round_id != round_id or is_retargeted):
             self._pools.pop(job_id).release_all()
@@ -217,3 +222,8 @@ class CandidateService:
             if job_id in self._pools and self._pools[job_id].has_candidates()
         }
         self._view.status.jobs_with_candidates = list(self._waiting_job_ids)
+
+
+def _describe_pool(job: Job) -> tuple[object, ...]:
+    """Return all that decides which devices become candidates, and in which strata."""
+    return job.targeting, job.config.stratum_attributes, pipeline.get_next_evaluation_id(job)

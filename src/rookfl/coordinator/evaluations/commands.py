@@ -1,7 +1,5 @@
 """The operator commands that start and cancel evaluations."""
 
-from msgspec import structs
-
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import identify_command
 from rookfl.coordinator.evaluations.models import read_usable_version
@@ -9,7 +7,6 @@ from rookfl.coordinator.evaluations.queue import add_evaluation, remove_evaluati
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation, describe_version
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import list_routed_jobs
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation
@@ -37,10 +34,6 @@ class EvaluationCommands:
         baseline = await self._resolve_model(job, request.baseline) if request.baseline else None
 
         def change(job: Job) -> Job:
-            jobs = self._view.snapshot.jobs.values()
-            if list_routed_jobs(jobs, job_id) and not job.pending_evaluations:
-                # The selection so far has had no routed devices.
-                job = structs.replace(job, selecting_round=None)
             return add_evaluation(job, candidate, baseline, self._view.get_unix_time(), key)
 
         description = f"evaluating {candidate}" + (f" against {baseline}" if baseline else "")

@@ -10,7 +10,7 @@ from rookfl.core.devices.selection import Candidate
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
-from rookfl.core.rounds.routed_evaluations import get_max_period, list_routed_jobs
+from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
@@ -86,18 +86,21 @@ class CandidateCollector:
         return candidates
 
     async def find_evaluator_shortage(
-        self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int
+        self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int, is_shared: bool
     ) -> str | None:
-        """Return a reason once training has waited too long for devices that can evaluate."""
+        """Return a reason once training has waited too long for devices that can evaluate.
+
+        `is_shared` is true if other jobs can use the same devices.
+        """
         config, number = job.config, job.pending_evaluations[0].evaluation_id
         since = self._training_delayed_since.pop(number, self._loop.time())
         if evaluator_count >= config.quorum:
             return None
         routed_jobs = list_routed_jobs(snapshot.jobs.values(), job.job_id)
-        if evaluator_count and any(routed.is_running for routed in routed_jobs):
-            # The waiting devices do not train. Each has had a slot after two periods.
+        if evaluator_count and (is_shared or not job.is_running):
+            # The waiting devices train no other job.
             self._training_delayed_since = {number: since}
-            seconds = config.selection_timeout_seconds + 2 * get_max_period([job, *routed_jobs])
+            seconds = config.selection_timeout_seconds + get_return_seconds(job, routed_jobs)
             reason = format_candidate_shortage(config, evaluator_count)
             return reason if self._loop.time() >= since + seconds else None
         if not job.is_running:

@@ -60,12 +60,13 @@ class CohortSelector:
             return None
         # An aggregator that gets no request turns its candidates away.
         candidates = await self._gather_candidates(snapshot, job, selecting)
-        if self._are_routed_devices_pending(snapshot, job, selecting):
+        is_shared = bool(job.next_evaluation) and _has_several_schedules(snapshot, job, candidates)
+        if is_shared and self._are_routed_devices_pending(snapshot, job, selecting):
             return None
         if (evaluation := job.next_evaluation) and (
             reason := find_evaluation_failure(snapshot, job)
             or await self._collector.find_evaluator_shortage(
-                snapshot, job, selecting, len(candidates)
+                snapshot, job, selecting, len(candidates), is_shared
             )
         ):
             await self._writer.fail_evaluation(snapshot, job, evaluation, reason)
@@ -89,10 +90,11 @@ class CohortSelector:
             return math.inf
         if (delay_seconds := _get_selection_end(job, selecting) - self._view.clock.get_time()) > 0:
             return delay_seconds
-        if self._are_routed_devices_pending(snapshot, job, selecting):
-            return job.config.selection_window_seconds
         if not (job.next_evaluation and find_evaluation_failure(snapshot, job)):
             candidates = await self._gather_candidates(snapshot, job, selecting)
+            if job.next_evaluation and _has_several_schedules(snapshot, job, candidates):
+                # The members of the live rounds are no candidates, unlike other jobs' devices.
+                return math.inf
             if len(candidates) >= job.cohort_size:
                 await self.invite_cohort(snapshot, job, selecting, _create_cohort(job, candidates))
         return math.inf
@@ -120,8 +122,6 @@ class CohortSelector:
             await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
 
     def _are_routed_devices_pending(self, snapshot: Snapshot, job: Job, selecting: Round) -> bool:
-        if job.next_evaluation is None:
-            return False
         routed_jobs = list_routed_jobs(snapshot.jobs.values(), job.job_id)
         now = self._view.clock.get_time()
         return are_devices_pending(job, routed_jobs, selecting, now, CANDIDATE_HOLD_SECONDS)
@@ -157,6 +157,13 @@ class CohortSelector:
         self._offered_slots = selecting.round_id, tags
         used_tags = self._used_slots.intersect_tags(tags)
         return {key: item for key, item in candidates.items() if item.slot_tag not in used_tags}
+
+
+def _has_several_schedules(
+    snapshot: Snapshot, job: Job, candidates: Mapping[bytes, Candidate]
+) -> bool:
+    routed_jobs = list_routed_jobs(snapshot.jobs.values(), job.job_id)
+    return bool(routed_jobs) or any(item.has_other_jobs for item in candidates.values())
 
 
 def _get_selection_end(job: Job, selecting: Round) -> float:

@@ -13,6 +13,7 @@ from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.devices.slots import Pacing, SlotSet
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.routed_evaluations import has_finished_slots
 from rookfl.core.rounds.steering import PeriodController
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
@@ -60,7 +61,9 @@ class PaceSteering:
             job = snapshot.jobs.get(job_id)
             if snapshot.leader.instance != self._view.node.instance:
                 return
-            if job is None or not (job.config.is_steered and job.has_rounds):
+            is_steered = job and job.config.is_steered and job.has_rounds
+            # Sleeping devices would miss the additional slots of a finished job's shorter period.
+            if job is None or not is_steered or has_finished_slots(job):
                 self.discard_job(job_id)
             elif job_id not in self._states:
                 # It is unknown since when the aggregators have gathered these slots.

@@ -52,6 +52,10 @@ _SELECTION_SETTINGS = (
 )
 
 
+def get_next_evaluation_id(job: Job) -> int | None:
+    return job.next_evaluation.evaluation_id if job.next_evaluation else None
+
+
 def needs_cohort(job: Job) -> bool:
     """Return whether a job with further rounds selects a cohort before its live rounds advance."""
     if not job.live_rounds or not job.config.rules.invites_ahead:

@@ -12,6 +12,12 @@ from rookfl.core.rounds.jobs import Job
 
 # Without slots, an idle job's retry window ends after at most this many selection windows more.
 MAX_IDLE_WINDOW_COUNT = 10
+# A finished job's devices return this many times less often, within the two bounds.
+_FINISHED_PERIOD_FACTOR = 16
+_MIN_FINISHED_PERIOD_SECONDS, _MAX_FINISHED_PERIOD_SECONDS = 60.0, 86_400.0
+# A selection waits at most this long for every device to check in. With a longer period, cohorts
+# are a small part of the fleet, and the slots alone give equal chances.
+_MAX_RETURN_SECONDS = 150.0
 
 
 def list_routed_jobs(jobs: Iterable[Job], entry_job_id: str) -> list[Job]:
@@ -23,8 +29,37 @@ def list_routed_jobs(jobs: Iterable[Job], entry_job_id: str) -> list[Job]:
     ]
 
 
+def get_finished_period(job: Job) -> float:
+    """Return the mean time between the check-ins of a device that has got `job_finished`."""
+    seconds = max(_FINISHED_PERIOD_FACTOR * job.max_period_seconds, _MIN_FINISHED_PERIOD_SECONDS)
+    return min(seconds, _MAX_FINISHED_PERIOD_SECONDS)
+
+
+def has_finished_slots(job: Job) -> bool:
+    """Return whether only the slots of the finished period count, so that sleeping costs no chance.
+
+    The devices of a finished routed job do not sleep, because their entry job answers them.
+    """
+    is_routed = bool(job.targeting and job.targeting.entry_job)
+    return job.state == "finished" and job.max_period_seconds > 0 and not is_routed
+
+
 def get_max_period(jobs: Iterable[Job]) -> float:
-    return max(job.max_period_seconds for job in jobs)
+    return max(
+        get_finished_period(job) if has_finished_slots(job) else job.max_period_seconds
+        for job in jobs
+    )
+
+
+def get_return_seconds(entry: Job, routed_jobs: Sequence[Job]) -> float:
+    """Return the time in which every idle device checks in."""
+    if (
+        entry.is_finished
+        and not routed_jobs
+        and not (entry.targeting and entry.targeting.entry_job)
+    ):
+        return 2 * get_finished_period(entry)
+    return 2 * get_max_period([entry, *routed_jobs])
 
 
 def compute_slot_delay(pseudonym: bytes, period_seconds: float, max_period_seconds: float) -> float:
@@ -40,18 +75,25 @@ def compute_slot_delay(pseudonym: bytes, period_seconds: float, max_period_secon
 def are_devices_pending(
     entry: Job, routed_jobs: Sequence[Job], selecting: Round, now: float, hold_seconds: float
 ) -> bool:
-    """Return whether a job without slots has devices that cannot have checked in yet."""
+    """Return whether devices cannot have checked in yet, in a fleet that has several schedules."""
     age_seconds = now - selecting.phase_started_at
-    for job in [entry, *routed_jobs] if routed_jobs else []:
-        config, active = job.config, job.active_round
-        window_count = 1 + MAX_IDLE_WINDOW_COUNT * bool(config.round_interval_seconds)
-        return_seconds = hold_seconds + window_count * config.selection_window_seconds
-        is_busy = (
-            active is not None
-            and active.phase is Phase.OPEN
-            and active.opened_at < selecting.phase_started_at + return_seconds
-            and age_seconds < entry.config.selection_timeout_seconds
-        )
-        if config.check_in_period_seconds == 0 and (age_seconds < return_seconds or is_busy):
+    if age_seconds < min(get_return_seconds(entry, routed_jobs), _MAX_RETURN_SECONDS):
+        return True
+    for job in [entry, *routed_jobs]:
+        config = job.config
+        return_seconds = min(2 * job.max_period_seconds, _MAX_RETURN_SECONDS)
+        if config.check_in_period_seconds == 0:
+            window_count = 1 + MAX_IDLE_WINDOW_COUNT * bool(config.round_interval_seconds)
+            return_seconds = hold_seconds + window_count * config.selection_window_seconds
+        if age_seconds < return_seconds:
             return True
+        # The members of a later round had the chance to become candidates before it opened.
+        last_opening_time = selecting.phase_started_at + return_seconds
+        for round_ in filter(None, [job.active_round, *job.ended_rounds]):
+            end_time = min(now, round_.deadline)
+            if round_.phase is not Phase.OPEN:
+                end_time = min(end_time, round_.closed_at or round_.phase_started_at)
+            has_returned = end_time < selecting.phase_started_at or now > end_time + return_seconds
+            if round_.opened_at < last_opening_time and not has_returned:
+                return True
     return False

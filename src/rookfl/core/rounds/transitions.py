@@ -53,9 +53,17 @@ def update_selection(job: Job, now: float) -> Job:
     if job.next_round_id is None or not pipeline.needs_cohort(job):
         return structs.replace(job, selecting_round=None)
     selecting, earliest_time = job.selecting_round, job.earliest_selection_time
-    if selecting is None or max(selecting.phase_started_at, earliest_time) > now:
+    evaluation_id = pipeline.get_next_evaluation_id(job)
+    if (
+        selecting is None
+        or max(selecting.phase_started_at, earliest_time) > now
+        # Training and each attempt of an evaluation draw their candidates from different devices.
+        or selecting.evaluation_id != evaluation_id
+    ):
         start_time = max(now, earliest_time, pipeline.get_selection_time(job, now))
-        selecting = Round(job.next_round_id, Phase.SELECTING, start_time)
+        selecting = Round(
+            job.next_round_id, Phase.SELECTING, start_time, evaluation_id=evaluation_id
+        )
     return structs.replace(job, selecting_round=selecting)
 
 
@@ -251,14 +259,13 @@ def reassign_shard(
 def _end_selection(
     job: Job, selecting: Round, phase: Phase, invited_count: int, now: float
 ) -> Round:
-    evaluation = job.next_evaluation
     return advance_round(
         selecting,
         phase,
         now,
         wait_reason=None,
         invited_count=invited_count,
-        evaluation_id=evaluation.evaluation_id if evaluation else None,
+        evaluation_id=pipeline.get_next_evaluation_id(job),
         selection_seconds=0.0 if job.live_rounds else _get_idle_seconds(job, selecting, now),
     )
 

@@ -1,0 +1,29 @@
+# An evaluation took a cohort that was gathered for something else
+
+Status: fixed
+
+An independent tester (a model) showed five triggers on a real cluster. In each, a gate released a model that was much worse on a part of the fleet.
+
+| Trigger | Cause |
+|---|---|
+| The evaluation is queued behind another, or its attempt is repeated | It inherited candidates that were gathered for training, which has no routed devices |
+| The routed devices are in an open round | The selection waited for such a round only with `check_in_period_seconds = 0` |
+| `stratum_attributes` has changed | Waiting candidates kept their old strata |
+| The job has finished, and some devices name another job | The others slept 16 times longer, and every short slot counted |
+| Both jobs are steered | 35 to 41 routed devices were invited instead of 60. The rule for equal chances assumes constant periods and idle devices |
+
+## Fix
+
+- A selecting round stores its evaluation. The leader restarts it, and aggregators empty their pools, whenever the purpose, the targeting or the attributes change.
+- In a finished job, only the slots of the long period count, for every device. Its period is no longer steered.
+- If devices follow several schedules, the selection lasts until all have checked in: two periods, and the end of the rounds that were open.
+  The lowest pseudonyms are then a uniform sample, whatever the periods did. The wait for a period is limited to 150 s, beyond which the slots decide as before.
+
+## Cost
+
+Such an evaluation starts up to 150 s later, plus the rest of another job's open round and up to 150 s for its devices' return. Its job does not train meanwhile.
+A finished job's evaluation fills at the pace of the long period.
+
+## Tests
+
+`tests/state_machine/test_evaluation_cohorts.py` draws states, periods, intervals, work times and warm-ups, and checks the shares of four successive attempts.

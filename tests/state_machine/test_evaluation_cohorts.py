@@ -1,0 +1,186 @@
+"""Every attempt of an evaluation samples a fleet with known groups, on the virtual clock."""
+
+import asyncio
+import contextlib
+import math
+import random
+from collections import Counter, defaultdict
+
+import pytest
+from msgspec import UNSET, structs
+
+from rookfl.core.config import TargetingConfig
+from rookfl.core.quality.groups import decode_dimensions
+from rookfl.protocol.device import Assignment, CheckIn, Pending
+from rookfl.protocol.errors import JobFinishedError, ProtocolError
+from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
+from rookfl.storage.state.evaluations import read_evaluation
+from rookfl.storage.state.rounds import read_cohort
+from tests.state_machine.schedule import create_job
+from tests.state_machine.test_invited_rounds import Fleet
+from tests.state_machine.test_pace_steering import CONFIG
+from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.test_round_survival import wait_until
+
+ENTRY_ID, OTHER_ID = "entry", "other"
+SPANISH_TARGETING = TargetingConfig(entry_job=ENTRY_ID, locales=("es",))
+
+
+class EvaluatingFleet(Fleet):
+    """Devices that obey every retry window. They abort evaluations, which are then repeated."""
+
+    def __init__(self, environment):
+        super().__init__(environment)
+        self.commands = environment.get_hosts("coordinator")[0].service.commands
+        # By the ID of an evaluation's round, and then by locale.
+        self.evaluator_counts = defaultdict(Counter)
+        self.work_seconds = defaultdict(lambda: 2.0)
+        self.check_in_count = 0
+
+    def add_group(self, count, locale, **fields):
+        for index in range(count):
+            request = CheckIn(locale, can_evaluate=True, routed_round_ids={}, **fields)
+            device_id = f"{locale}/{index}"
+            self.tasks[device_id] = asyncio.create_task(self._run_device(device_id, request))
+
+    async def _run_device(self, device_id, request):
+        rng = self.environment.rng
+        service = rng.choice(self.environment.get_hosts("aggregator")).service
+        check_in = (service.multi_job if request.other_job_ids else service.check_ins).check_in
+        delay_seconds = rng.uniform(0, 2)
+        while True:
+            await asyncio.sleep(delay_seconds + 0.05)
+            reply, delay_seconds = Pending(), 0.0
+            self.check_in_count += 1
+            try:
+                reply = await check_in(ENTRY_ID, device_id, request)
+            except JobFinishedError as error:
+                delay_seconds = error.check_in_seconds
+            if not isinstance(reply, Pending):
+                delay_seconds = rng.uniform(reply.retry.min_seconds, reply.retry.max_seconds)
+            if isinstance(reply, Assignment):
+                if reply.evaluated_models:
+                    self.evaluator_counts[reply.round_id][request.locale] += 1
+                seconds = self.work_seconds[reply.job_id] * rng.uniform(0.7, 1)
+                await asyncio.sleep(seconds)
+                with contextlib.suppress(ProtocolError):
+                    await self._report_update(device_id, reply)
+                request.routed_round_ids[reply.job_id] = reply.round_id
+                if reply.job_id == ENTRY_ID:
+                    request = structs.replace(request, completed_round_id=reply.round_id)
+                delay_seconds = max(0.0, delay_seconds - seconds)
+
+    def get_job(self, job_id):
+        return self.environment.get_hosts("aggregator")[0].view.snapshot.jobs[job_id]
+
+    async def create_job(self, job_id, cohort_size, **changes):
+        sizes = {"cohort_size": cohort_size, "max_cohort_size": cohort_size}
+        changes = sizes | {"quorum": cohort_size // 2} | changes
+        await create_job(self.environment, job_id, structs.replace(CONFIG, **changes))
+        await asyncio.sleep(1)
+
+    async def start_evaluation(self, job_id, key):
+        service = self.environment.get_hosts("coordinator")[0].service
+        await service.evaluations.start_evaluation(
+            job_id, key, EvaluationRequest(VersionReference(0))
+        )
+
+
+def run_fleet(check_fleet, timeout_seconds=3000):
+    run_scenario(lambda environment: check_fleet(EvaluatingFleet(environment)), timeout_seconds)
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_queued_and_repeated_evaluations_invite_each_group_by_its_share(seed):
+    rng = random.Random(seed)
+    is_routed, state = seed % 2 == 0, ("running", "paused", "finished")[seed // 2 % 3]
+    cohort_size, device_count, share = 60, 200, 0.4
+
+    def draw_settings():
+        return {
+            "check_in_period_seconds": rng.choice([UNSET, UNSET, UNSET, 0, 6, 30]),
+            "round_interval_seconds": rng.choice([0, 0, 8, 20, 60]),
+        }
+
+    async def check_fleet(fleet):
+        max_version = 1 if state == "finished" else None
+        await fleet.create_job(ENTRY_ID, cohort_size, max_version=max_version, **draw_settings())
+        targeting = SPANISH_TARGETING if is_routed else None
+        await fleet.create_job(
+            OTHER_ID, rng.choice([10, 80]), targeting=targeting, **draw_settings()
+        )
+        if state == "paused":
+            await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
+        fleet.work_seconds[OTHER_ID] = rng.choice([2, 25])
+        fleet.add_group(round((1 - share) * device_count), "en")
+        fleet.add_group(
+            round(share * device_count), "es", other_job_ids=() if is_routed else (OTHER_ID,)
+        )
+        await asyncio.sleep(rng.choice([3, 40, 150]))
+        await wait_until(lambda: fleet.get_job(ENTRY_ID).state == state)
+        for key in ("first", "second"):
+            await fleet.start_evaluation(ENTRY_ID, key)
+        await wait_until(lambda: len(fleet.evaluator_counts) >= 4)
+        await asyncio.sleep(10)
+        cohorts = list(fleet.evaluator_counts.values())[:4]
+        # That of a hypergeometric distribution.
+        deviation = math.sqrt(share * (1 - share) * (1 / cohort_size - 1 / device_count))
+        shares = [counts["es"] / counts.total() for counts in cohorts]
+        assert shares == pytest.approx([share] * 4, abs=3.5 * deviation)
+        assert sum(shares) / 4 == pytest.approx(share, abs=3.5 * deviation / 2)
+
+    run_fleet(check_fleet)
+
+
+def test_evaluation_has_the_groups_of_a_new_stratum_attribute():
+    async def check_fleet(fleet):
+        await fleet.create_job(ENTRY_ID, 20, selection_window_seconds=20, check_in_period_seconds=0)
+        fleet.add_group(30, "en", attributes={"tier": "low"})
+        await asyncio.sleep(5)
+        await fleet.commands.update_config(ENTRY_ID, "update", {"stratum_attributes": ["tier"]})
+        await fleet.start_evaluation(ENTRY_ID, "evaluate")
+        await wait_until(lambda: fleet.evaluator_counts)
+        store = fleet.environment.get_hosts("coordinator")[0].view.store
+        cohort = await read_cohort(store, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
+        assert decode_dimensions(cohort.dimensions)["attributes.tier"].values == ["low"]
+
+    run_fleet(check_fleet)
+
+
+def test_finished_routed_job_without_a_quorum_returns_its_devices():
+    async def check_fleet(fleet):
+        await fleet.create_job(ENTRY_ID, 10)
+        await fleet.create_job("trial", 20, quorum=20, max_version=1, targeting=SPANISH_TARGETING)
+        fleet.add_group(20, "es")
+        await wait_until(lambda: fleet.get_job("trial").is_finished)
+        for index in range(10):
+            fleet.tasks[f"es/{index}"].cancel()
+        await fleet.create_job(OTHER_ID, 10, targeting=SPANISH_TARGETING)
+        await fleet.start_evaluation("trial", "evaluate")
+        await asyncio.sleep(120)
+        view = fleet.environment.get_hosts("coordinator")[0].view
+        evaluation = await read_evaluation(view.store, await view.read_job("trial"), 1)
+        assert evaluation.state == "failed"
+        assert fleet.get_job(OTHER_ID).latest.version >= 3
+
+    run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("cause", ["targeting", "stopped", "finished"])
+def test_devices_that_no_job_can_use_return_rarely(cause):
+    async def check_fleet(fleet):
+        if cause == "targeting":
+            await fleet.create_job(ENTRY_ID, 10, targeting=TargetingConfig(locales=("es",)))
+        else:
+            await fleet.create_job(ENTRY_ID, 10, max_version=1)
+            await fleet.create_job(OTHER_ID, 10, targeting=SPANISH_TARGETING)
+        if cause == "stopped":
+            await fleet.commands.set_state(ENTRY_ID, "stop", "stopped")
+        fleet.add_group(600, "en")
+        await asyncio.sleep(40)
+        fleet.check_in_count = 0
+        await asyncio.sleep(20)
+        # Each of 3 aggregators gets 10 per second, and the shortest period would give 2,000.
+        assert 0 < fleet.check_in_count / 20 < 40
+
+    run_fleet(check_fleet)
