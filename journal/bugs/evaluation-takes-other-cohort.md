@@ -15,6 +15,7 @@ An independent tester (a model) showed five triggers on a real cluster. In each,
 ## Fix
 
 - A selecting round stores its evaluation. The leader restarts it, and aggregators empty their pools, whenever the purpose, the targeting or the attributes change.
+  That alone still failed on a real cluster: the leader asked 23 ms after the change, before the aggregators had read it. Its request now names the purpose.
 - In a finished job, only the slots of the long period count, for every device. Its period is no longer steered.
 - If devices follow several schedules, the selection lasts until all have checked in: two periods, and the end of the rounds that were open.
   The lowest pseudonyms are then a uniform sample, whatever the periods did. The wait for a period is limited to 150 s, beyond which the slots decide as before.

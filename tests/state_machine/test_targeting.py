@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from rookfl.core.config import JobConfig, TargetingConfig
+from rookfl.core.rounds.pipeline import SelectionPurpose
 from rookfl.node.peers import GetCandidates
 from rookfl.protocol.device import Assignment, CheckIn, Pending, Rejection
 from tests.state_machine.schedule import CONFIG
@@ -46,6 +47,9 @@ def test_changed_targeting_releases_the_waiting_candidates():
         task = asyncio.create_task(check_ins.check_in(JOB_ID, "a", CheckIn("en")))
         await asyncio.sleep(0.1)
         assert len(check_ins.candidates.report_candidates(GetCandidates(JOB_ID, 1))) == 1
+        # The leader has read a change that the aggregator has not.
+        request = GetCandidates(JOB_ID, 1, purpose=SelectionPurpose(None, ("tier",), None))
+        assert check_ins.candidates.report_candidates(request) == {}
         await commands.update_config(JOB_ID, "key", {"targeting": {"locales": ["hi"]}})
         assert isinstance(await task, Rejection)
         assert check_ins.candidates.report_candidates(GetCandidates(JOB_ID, 1)) == {}

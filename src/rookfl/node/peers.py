@@ -14,6 +14,7 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node
+from rookfl.core.rounds.pipeline import SelectionPurpose
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.system.serialization.messagepack import encode_parts
@@ -150,6 +151,9 @@ class GetCandidates(Struct, frozen=True, tag=True):
     is_evaluation: bool = False
     # Leaves out the members of this round, and of later ones that have opened meanwhile.
     active_round_id: int = 0
+    # An aggregator that has not yet read these values of the job has candidates for other ones.
+    # A leader of release 0.5.0 omits it.
+    purpose: SelectionPurpose | None = None
 
 
 class TakeSlots(Struct, frozen=True, tag=True):

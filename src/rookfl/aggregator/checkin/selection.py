@@ -9,8 +9,9 @@ from rookfl.aggregator.checkin.routing import JobRouter
 from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Slots
 from rookfl.core.records import rounds
-from rookfl.core.rounds import pipeline, steering
+from rookfl.core.rounds import steering
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.pipeline import get_selection_purpose
 from rookfl.core.rounds.routed_evaluations import (
     compute_slot_delay,
     get_max_period,
@@ -54,8 +55,11 @@ class CandidateService:
         pool = self._pools.get(request.job_id)
         if pool is None or pool.round_id != request.round_id:
             return {}
+        job = self._view.snapshot.get_job(request.job_id)
+        if request.purpose and request.purpose != get_selection_purpose(job):
+            return {}
         candidates = pool.report_candidates(request.is_evaluation, request.active_round_id)
-        if self._view.snapshot.get_job(request.job_id).config.rules.invites_ahead:
+        if job.config.rules.invites_ahead:
             return candidates
         return {pseudonym: candidate.stratum for pseudonym, candidate in candidates.items()}
 
@@ -199,7 +203,9 @@ class CandidateService:
 
     def _update_pool(self, job_id: str, before: Job | None, job: Job | None) -> None:
         round_id = job.next_round_id if job else None
-        is_retargeted = bool(before and job and _describe_pool(before) != _describe_pool(job))
+        is_retargeted = bool(
+            before and job and get_selection_purpose(before) != get_selection_purpose(job)
+        )
         old_pool = self._pools.get(job_id)
         if old_pool and (old_pool.round_id != round_id or is_retargeted):
             self._pools.pop(job_id).release_all()
@@ -222,8 +228,3 @@ class CandidateService:
             if job_id in self._pools and self._pools[job_id].has_candidates()
         }
         self._view.status.jobs_with_candidates = list(self._waiting_job_ids)
-
-
-def _describe_pool(job: Job) -> tuple[object, ...]:
-    """Return all that decides which devices become candidates, and in which strata."""
-    return job.targeting, job.config.stratum_attributes, pipeline.get_next_evaluation_id(job)

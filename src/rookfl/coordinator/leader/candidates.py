@@ -10,6 +10,7 @@ from rookfl.core.devices.selection import Candidate
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
+from rookfl.core.rounds.pipeline import get_selection_purpose
 from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
@@ -76,7 +77,8 @@ class CandidateCollector:
         if self.expects_candidates(snapshot, job):
             # Asking all of them keeps the delay of a heartbeat from excluding any device.
             active_id = job.live_rounds[0].round_id if job.live_rounds else 0
-            request = peers.GetCandidates(self._job_id, round_id, is_evaluation, active_id)
+            purpose = get_selection_purpose(job)
+            request = peers.GetCandidates(self._job_id, round_id, is_evaluation, active_id, purpose)
             for reply in (await call_aggregators(self._view, self._transport, request)).values():
                 for pseudonym, item in _CANDIDATE_DECODER.decode(reply).items():
                     candidates[pseudonym] = Candidate(item) if isinstance(item, str) else item

@@ -6,7 +6,9 @@ A cohort does not depend on the model, so an abandoned round or a rollback cance
 import math
 from collections.abc import Sequence
 
-from rookfl.core.config import JobConfig
+from msgspec import Struct
+
+from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import SERVED_VERSION_COUNT
@@ -52,8 +54,22 @@ _SELECTION_SETTINGS = (
 )
 
 
+class SelectionPurpose(Struct, frozen=True):
+    """All that decides which devices become candidates, and in which strata."""
+
+    evaluation_id: int | None
+    stratum_attributes: tuple[str, ...]
+    targeting: TargetingConfig | None
+
+
 def get_next_evaluation_id(job: Job) -> int | None:
     return job.next_evaluation.evaluation_id if job.next_evaluation else None
+
+
+def get_selection_purpose(job: Job) -> SelectionPurpose:
+    return SelectionPurpose(
+        get_next_evaluation_id(job), job.config.stratum_attributes, job.targeting
+    )
 
 
 def needs_cohort(job: Job) -> bool:
