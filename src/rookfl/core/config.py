@@ -187,9 +187,9 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             self._check_privacy(self.privacy)
 
     def _resolve_defaults(self) -> None:
-        privacy, is_small = self.privacy, self.cohort_size < _DEFAULT_QUORUM
+        privacy = self.privacy
         defaults = {
-            "quorum": (self.cohort_size + 1) // 2 if is_small else _DEFAULT_QUORUM,
+            "quorum": compute_default_quorum(self.cohort_size),
             "check_in_period_seconds": self.rules.default_check_in_period_seconds or UNSET,
             "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
             "adaptive_clipping": privacy is None,
@@ -300,6 +300,10 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
         """
         max_total_weight = self.invitation_limit * self.max_weight
         return min(MAX_FIXED_POINT_BITS, 63 - max_total_weight.bit_length())
+
+
+def compute_default_quorum(cohort_size: int) -> int:
+    return (cohort_size + 1) // 2 if cohort_size < _DEFAULT_QUORUM else _DEFAULT_QUORUM
 
 
 def merge_config(config: JobConfig, changes: Mapping[str, Any]) -> dict[str, Any]:

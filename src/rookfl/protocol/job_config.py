@@ -5,7 +5,8 @@ from typing import Any
 
 import msgspec
 
-from rookfl.core.config import MANAGED_KEYS, JobConfig, merge_config
+from rookfl.core.config import MANAGED_KEYS, JobConfig, compute_default_quorum, merge_config
+from rookfl.core.devices.locales import normalize_locale
 from rookfl.system.serialization.config_files import ConfigError, convert_config
 
 
@@ -23,10 +24,31 @@ def change_job_config(
     config: JobConfig, changes: Mapping[str, Any], source: str = "config"
 ) -> JobConfig:
     """Return `config` after the JSON merge patch `changes`. Raises `ConfigError`."""
+    changes = _raise_default_quorum(config, _normalize_share_keys(changes, source))
     if key := next(_find_absent_removals(msgspec.to_builtins(config), changes), None):
         raise ConfigError(f"{source}: {key!r} cannot be unset, because the job has no such key")
     changed = convert_job_config(merge_config(config, changes), source)
     return msgspec.structs.replace(changed, **{key: getattr(config, key) for key in MANAGED_KEYS})
+
+
+def _normalize_share_keys(changes: Mapping[str, Any], source: str) -> Mapping[str, Any]:
+    """The stored shares have normalized locales as their keys."""
+    shares = changes.get("population_shares")
+    if not (isinstance(shares, dict) and isinstance(locales := shares.get("locale"), dict)):
+        return changes
+    normalized = {normalize_locale(key): share for key, share in locales.items()}
+    if len(normalized) < len(locales):
+        raise ConfigError(f"{source}: population_shares.locale has two spellings of one locale")
+    return {**changes, "population_shares": shares | {"locale": normalized}}
+
+
+def _raise_default_quorum(config: JobConfig, changes: Mapping[str, Any]) -> Mapping[str, Any]:
+    """A stored quorum that equals its default grows with the cohort."""
+    size = changes.get("cohort_size", config.cohort_size)
+    is_larger = size is None or (isinstance(size, int) and size > config.cohort_size)
+    if is_larger and config.quorum == compute_default_quorum(config.cohort_size):
+        return {"quorum": None, **changes}
+    return changes
 
 
 def _find_absent_removals(table: dict[str, Any], changes: Mapping[str, Any]) -> Iterator[str]:

@@ -90,7 +90,7 @@ async def wait_for_version(
     """Wait until a version is published. Fails if the job ends first."""
     job = await client.get_job(await resolve_job_id(client, job_id))
     if version is None:
-        version = job.config.max_version or job.latest.version + 1
+        version = (job.next_config or job.config).max_version or job.latest.version + 1
     with create_progress(has_own_estimate=True) as progress:
         task = progress.add_task("", total=version, completed=job.latest.version, estimate="")
 
@@ -150,7 +150,7 @@ def print_job(job: JobStatus, as_json: bool) -> None:
         print(f"Updates  masked by secure aggregation ({description})")
     if job.next_config:
         present, changed = map(msgspec.to_builtins, (job.config, job.next_config))
-        keys = [key for key in changed if changed[key] != present[key]]
+        keys = [key for key in changed | present if changed.get(key) != present.get(key)]
         print(f"Changes  {', '.join(keys)} (from the next round on)")
     _print_storage(job)
     for round_ in job.ended_rounds[-_PRINTED_ROUND_COUNT:]:

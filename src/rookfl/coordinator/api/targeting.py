@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Mapping
 
+from msgspec import structs
+
 from rookfl.core.rounds.dependencies import Dependency, list_dependencies
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import TargetingConfig, describe_targeting, find_conflict
@@ -60,5 +62,9 @@ def _get_scopes(job: Job) -> set[tuple[str, str]]:
 
 
 def get_reservation(job: Job | None) -> TargetingConfig | None:
-    targeting = job.targeting if job and not job.is_finished else None
+    if job is None:
+        return None
+    # Pending settings can continue a finished job, and nothing checks them when they apply.
+    continued = structs.replace(job, config=job.next_config or job.config)
+    targeting = None if job.is_finished and continued.is_finished else job.targeting
     return targeting if targeting and (targeting.experiment or targeting.entry_job) else None
