@@ -134,7 +134,10 @@ async def test_verify_reports_pruned_versions(create_job, run_command):
     with pytest.raises(RefusalError, match="not_found"):
         await job.operator.get_blob(job.job_id, 1, record.sum_digest)
     output = run_command("verify", job.job_id)
-    assert "Version 1: only chain-checked (its sum or optimizer state is pruned)" in output
+    assert (
+        "Version 1: only chain-checked (its sum or optimizer state is pruned or forbidden)"
+        in output
+    )
     assert "Version 3: re-derived from 1 updates" in output
 
 

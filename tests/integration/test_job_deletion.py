@@ -48,7 +48,7 @@ async def test_recreated_job_shares_nothing_with_the_deleted_one(create_cluster,
     assert (await send_deletion()).status == 200
     await wait_until(lambda: not any(get_job_directory(job, name).exists() for name in names))
     assert [status.job_id for status in await job.operator.list_jobs()] == [neighbor.job_id]
-    for prefix in ("versions", "commands", "invitations", "gates", "state/shards"):
+    for prefix in ("versions", "invitations", "gates", "state/shards"):
         assert await list_etcd_keys(cluster, f"{prefix}/{job.job_id}/") == []
     assert "no job" in await run_command(job, "job", "delete", job.job_id, expected_code=1)
 

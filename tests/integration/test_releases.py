@@ -169,7 +169,7 @@ async def test_restore_serves_the_release_above_every_lost_number(create_job, tm
     assert f"version 1 of job {source.job_id}), whose model the cluster lacks" in output
     await run_restore(source)
     await run_restore(job, *options)
-    assert (await operator.update_config(source.job_id, RETENTION)).kept_versions == (1,)
+    assert (await operator.update_config(source.job_id, RETENTION)).kept_versions == (0, 1)
     assert await fetch_release(job) == (11, 1)
 
     # Another job with the source's ID has other models under the same version numbers.

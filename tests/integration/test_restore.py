@@ -65,7 +65,7 @@ async def test_restore_uploads_only_retained_and_pinned_models(create_job, tmp_p
     restore = "backup", "restore", tmp_path, job.job_id, "--last-version=7", "--last-round=99"
     assert "no model of version 8" in await run_command(job, *restore, "--pin=8", expected_code=1)
     await run_command(job, *restore, "--pin=2")
-    assert (await job.operator.resume_job(job.job_id)).kept_versions == (2,)
+    assert (await job.operator.resume_job(job.job_id)).kept_versions == (0, 2)
     assert decode_values(await job.operator.get_model(job.job_id, 2))["b"] == [12]
     await delete_job(job)
 
@@ -77,7 +77,8 @@ async def test_restore_uploads_only_retained_and_pinned_models(create_job, tmp_p
 
     monkeypatch.setattr(job.operator, "restore_blob", record_upload)
     await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
-    assert [record.version for record in records if record.model_digest in digests] == [4, 5, 6, 7]
+    uploaded_versions = [record.version for record in records if record.model_digest in digests]
+    assert uploaded_versions == [0, 4, 5, 6, 7]
 
 
 async def test_expiry_keeps_the_archive_of_another_job_with_the_same_id(create_job, tmp_path):

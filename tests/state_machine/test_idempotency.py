@@ -12,7 +12,8 @@ from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state import records
 from tests.state_machine.devices import JOB_ID
-from tests.state_machine.test_deletion_schedules import run_command
+from tests.state_machine.schedule import CONFIG
+from tests.state_machine.test_deletion_schedules import MODEL, run_command
 from tests.state_machine.test_regressions import run_scenario
 
 # Each succeeds after those before it. The last item is the argument.
@@ -60,6 +61,34 @@ def test_key_repeats_its_own_command_and_refuses_every_other():
     run_scenario(check_cluster)
 
 
+def test_repeated_command_does_not_change_a_later_job_with_the_same_id():
+    async def delete_and_create_job(environment, key):
+        await send_command(environment, ("commands", "set_state", "stopped"), f"stop {key}")
+        await run_command(environment, "retention", "delete_job", JOB_ID, key)
+        await run_command(environment, "commands", "create_job", JOB_ID, CONFIG, MODEL)
+
+    async def check_cluster(environment):
+        for index, command in enumerate(COMMANDS):
+            await send_command(environment, command, str(index))
+        # The tombstone lists fewer deletions.
+        for index in range(65):
+            await delete_and_create_job(environment, f"delete {index}")
+        await send_command(environment, ("commands", "set_state", "paused"), "pause")
+        record = environment.values[records.JOB_PREFIX + JOB_ID]
+        for index, command in enumerate(COMMANDS):
+            if command[1] == "start_evaluation":
+                with pytest.raises(RefusalError, match="idempotency key"):
+                    await send_command(environment, command, str(index))
+            else:
+                await send_command(environment, command, str(index))
+        assert environment.values[records.JOB_PREFIX + JOB_ID] == record
+        await send_command(environment, ("commands", "set_state", "stopped"), "stop")
+        await run_command(environment, "retention", "delete_job", JOB_ID, "delete 0")
+        assert records.JOB_PREFIX + JOB_ID in environment.values
+
+    run_scenario(check_cluster)
+
+
 def test_key_without_a_digest_still_repeats_its_command():
     async def check_cluster(environment):
         key = records.format_command_key(JOB_ID, "stored by 0.4.0")
@@ -87,7 +116,7 @@ def test_every_coordinator_has_the_effect_when_a_repeated_command_returns():
     run_scenario(check_cluster)
 
 
-def test_only_the_oldest_keys_expire(monkeypatch):
+def test_only_the_oldest_keys_expire_and_are_then_refused(monkeypatch):
     monkeypatch.setattr(maintenance, "_COMMAND_KEY_COUNT", 20)
 
     async def check_cluster(environment):
@@ -99,6 +128,11 @@ def test_only_the_oldest_keys_expire(monkeypatch):
         prefix = records.format_command_prefix(JOB_ID)
         expected = {records.format_command_key(JOB_ID, key) for key in keys[-20:]}
         assert {key for key in environment.values if key.startswith(prefix)} == expected
+
+        for key in keys[:-20]:
+            with pytest.raises(RefusalError, match="has already taken effect"):
+                await send_command(environment, ("commands", "set_state", "paused"), key)
+        await send_command(environment, ("commands", "set_state", "running"), "new")
 
     run_scenario(check_cluster)
 

@@ -72,6 +72,21 @@ def test_each_node_gets_only_its_own_secrets(tmp_path):
     assert {stat.S_IMODE(path.parent.stat().st_mode) for path in private_files} == {0o700}
 
 
+def test_generation_is_repeatable_after_a_failure(tmp_path):
+    cluster, changes = generate_files(tmp_path), {"coordinators": {"c4": {"host": "192.0.2.4"}}}
+    key_file = (cluster.directory / "authority/ca.key").rename(tmp_path / "ca.key")
+    files = read_files(cluster.directory)
+    with pytest.raises(ClusterError, match="put the CA's key back"):
+        generate_files(tmp_path, changes)
+    assert read_files(cluster.directory) == files
+
+    key_file.rename(cluster.directory / "authority/ca.key")
+    generate_files(tmp_path, changes)
+    # This file is written last, so an interrupted run leaves the earlier one.
+    (cluster.directory / "cluster.toml").write_bytes(files[cluster.directory / "cluster.toml"])
+    assert generate_files(tmp_path, changes).coordinator_names == ["c1", "c2", "c3", "c4"]
+
+
 def test_every_listener_uses_tls(tmp_path):
     cluster = generate_files(tmp_path)
     for name in cluster.node_names:

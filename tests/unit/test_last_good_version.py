@@ -35,7 +35,7 @@ def test_last_good_version_keeps_its_model_until_the_guard_is_reset(growth_facto
         job = publish_version(job, 50)
         assert job.retained.has_model(job.regression.last_good_version)
     assert 0 < job.regression.last_good_version < job.first_model_version
-    assert transitions.apply_requests(transitions.reset_guard(job), 0).kept_versions == ()
+    assert transitions.apply_requests(transitions.reset_guard(job), 0).kept_versions == (0,)
 
 
 def create_alerting_job():

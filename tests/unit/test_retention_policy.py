@@ -59,6 +59,10 @@ def test_any_sequence_of_changes_only_deletes_and_reports_each_deletion(steps):
         assert before - after <= set().union(*retained.list_changed_ranges(earlier, latest_version))
 
 
+def test_version_0_is_kept_without_a_thinned_series():
+    assert apply_policy(RetainedBlobs(), RetentionConfig(4, 0), [], 100).kept_versions == (0,)
+
+
 @pytest.mark.parametrize("policy", [None, RetentionConfig(), RetentionConfig(20, 0)])
 @pytest.mark.parametrize("version_count", [10, 150, 3000, 500_000])
 def test_forecast_matches_what_the_policy_retains(policy, version_count):

@@ -99,11 +99,13 @@ async def archive_entries(
     ] = None,
 ) -> None:
     """Copy the audit log to a directory, then delete the copied entries from the cluster."""
-    from rookfl.cluster.audit import save_audit_log
+    from rookfl.cluster.audit import check_saved_entries, save_audit_log
 
     log = await save_audit_log(client.get_audit_page, directory)
     before = before or log.last_sequence + 1
     if before > log.last_sequence + 1:
         raise CommandError(f"--before is {before}, but the last entry is {log.last_sequence}")
+    log_directory = directory / "audit" / log.log_id
+    check_saved_entries(log_directory, await client.list_audit_entries(count=None))
     await client.prune_audit_log(log.log_id, before)
-    typer.echo(f"The entries before {before} are archived in {directory / 'audit' / log.log_id}")
+    typer.echo(f"The entries before {before} are archived in {log_directory}")

@@ -31,18 +31,21 @@ ExistingDirectoryArgument = Annotated[
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
     """Copy every job and the audit log. A later run copies only what is new."""
     from rookfl.cluster.audit import save_audit_log
-    from rookfl.cluster.backup import back_up_job
+    from rookfl.cluster.backup import back_up_job, expire_absent_jobs
     from rookfl.system.errors import ClusterError
 
     backup_files, errors = [], []
-    for job in await client.list_jobs():
+    jobs = await client.list_jobs()
+    for job in jobs:
         # One job that cannot be saved, or that is being deleted, must not cost the others' backups.
         try:
             backup_files.append(await back_up_job(client, job.job_id, directory))
         except (ClusterError, ProtocolError, OSError) as error:
             errors.append(f"job {job.job_id!r} is not saved: {error}")
-    for job_id, reason in (await client.get_cluster()).unreadable_jobs.items():
+    unreadable_jobs = (await client.get_cluster()).unreadable_jobs
+    for job_id, reason in unreadable_jobs.items():
         errors.append(f"job {job_id!r} is not saved: {reason}")
+    errors += expire_absent_jobs(directory, {*unreadable_jobs, *(job.job_id for job in jobs)})
     try:
         await save_audit_log(client.get_audit_page, directory)
     except (ClusterError, ProtocolError, OSError) as error:
@@ -73,10 +76,10 @@ def expire_backup(
         freed_bytes = expire_blobs(directory, job_id, before_version, keep_models)
         typer.echo(f"Job {job_id}: freed {format_size(freed_bytes)}")
         job = read_backup(directory, job_id).job
-        if job.is_private and job.last_erased_version < job.latest.version:
+        if job.is_private and not job.is_privacy_state_erased:
             typer.echo(
-                "The backup keeps the unnoised sums and noise keys that the job had when it was "
-                "last backed up. If the job has been deleted since, --all deletes them"
+                "The backup keeps the noise keys and unnoised sums with which the job can still be "
+                "audited or continued. --all deletes them with the job"
             )
     elif before_version is not None or keep_models:
         raise typer.BadParameter("--all excludes --before and --keep-models")

@@ -104,7 +104,7 @@ async def _verify_versions(
 ) -> VerificationReport:
     from rookfl.client.http.transport import TransportError
     from rookfl.core.versions.verification import VerificationError
-    from rookfl.protocol.errors import ProtocolError
+    from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
 
     report = VerificationReport(job_id)
     blob_cache: dict[str, bytes] = {}
@@ -115,6 +115,10 @@ async def _verify_versions(
             # An unreachable cluster says nothing about the version.
             raise
         except (VerificationError, ProtocolError) as error:
+            # Nor does the operator's token.
+            codes = ErrorCode.FORBIDDEN, ErrorCode.UNAUTHENTICATED
+            if isinstance(error, RefusalError) and error.code in codes:
+                raise
             report.failed_versions[version] = str(error)
             summary = f"FAILED: {error}"
         else:
@@ -137,4 +141,4 @@ def _format_result(result: "VerificationResult") -> str:
         return f"identical to version {result.rollback_version}, which it restores"
     if result.is_rederived:
         return f"re-derived from {result.update_count} updates"
-    return "only chain-checked (its sum or optimizer state is pruned)"
+    return "only chain-checked (its sum or optimizer state is pruned or forbidden)"

@@ -1,7 +1,7 @@
 """Copies of the audit log in a backup directory, as `audit/<log ID>/<first>-<last>.jsonl`."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -34,12 +34,25 @@ async def save_audit_log(
     return log
 
 
+def check_saved_entries(log_directory: Path, entries: Iterable[AuditEntry]) -> None:
+    """Raises `ClusterError` if a saved entry differs from the cluster's, which are `entries`."""
+    by_sequence = {entry.sequence: entry for entry in entries}
+    for path, entry in _read_saved_entries(log_directory):
+        if by_sequence.get(entry.sequence, entry) != entry:
+            raise ClusterError(
+                f"entry {entry.sequence} in {path} differs from the cluster's; move that file to "
+                "another directory, and repeat the command"
+            )
+
+
 def _read_saved_sequences(log_directory: Path) -> set[int]:
-    """Decode every file, because the caller may delete the cluster's copy next."""
-    decoder, sequences = msgspec.json.Decoder(AuditEntry), set[int]()
+    return {entry.sequence for _, entry in _read_saved_entries(log_directory)}
+
+
+def _read_saved_entries(log_directory: Path) -> Iterator[tuple[Path, AuditEntry]]:
+    decoder = msgspec.json.Decoder(AuditEntry)
     for path in log_directory.glob("[0-9]*.jsonl"):
         try:
-            sequences.update(entry.sequence for entry in decoder.decode_lines(path.read_bytes()))
+            yield from ((path, entry) for entry in decoder.decode_lines(path.read_bytes()))
         except ValueError as error:
             raise ClusterError(f"{path} is not a list of audit entries: {error}") from error
-    return sequences

@@ -29,6 +29,7 @@ from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import ReleaseError, get_last_release, restore_releases
 from rookfl.core.rounds.dependencies import get_protected_versions
+from rookfl.core.rounds.erasure import erase_sums
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, apply_policy
 from rookfl.core.versions.publication import derive_rollback
@@ -228,6 +229,31 @@ def read_backup(directory: Path, job_id: str) -> BackupFile:
     except ValueError as error:
         raise ClusterError(f"{path} is not a backup of job {job_id!r}: {error}") from error
     return backup_file
+
+
+def expire_absent_jobs(directory: Path, job_ids: Collection[str]) -> list[str]:
+    """Let `expire_blobs` delete the private sums of the saved jobs other than `job_ids`.
+
+    Such a job may await its restore, so this waits for the end of its audit period, and keeps the
+    privacy state with which it could continue. Return the errors.
+    """
+    errors = []
+    with _lock_directory(directory):
+        for path in sorted(directory.glob("*.json")):
+            if path.stem in job_ids or not (directory / "blobs" / path.stem).is_dir():
+                continue
+            try:
+                backup_file = read_backup(directory, path.stem)
+            except (ClusterError, OSError) as error:
+                errors.append(str(error))
+                continue
+            job, version = backup_file.job, backup_file.backup.versions[-1].version
+            published_at = job.latest.published_unix_time or path.stat().st_mtime
+            if job.is_private and time.time() >= published_at + job.config.privacy_audit_seconds:
+                job = erase_sums(job, version)
+                backup = structs.replace(backup_file.backup, job_record=encode_record(job))
+                _write_backup_file(directory, structs.replace(backup_file, backup=backup))
+    return errors
 
 
 def expire_blobs(
@@ -446,7 +472,11 @@ async def restore_job(
         structs.replace(item, state="cancelled") if item.state == "pending" else item
         for item in backup_file.evaluations
     ]
-    await _upload_items(partial(client.restore_evaluation, job_id), evaluations)
+    salt = secrets.token_hex(16)
+    restore_id = compute_digest(salt.encode())
+    await _upload_items(
+        partial(client.restore_evaluation, job_id, restore_id=restore_id), evaluations
+    )
 
     # The next round needs these states. A version that repeats the model starts without them.
     absent_states = {saved.optimizer_digest, saved.privacy_digest} - {None}
@@ -477,7 +507,7 @@ async def restore_job(
     request = Restore(
         backup,
         last_round_id,
-        secrets.token_hex(16),
+        salt,
         page_digests,
         last_release or 0,
         withdraw_missing_releases,

@@ -168,8 +168,10 @@ def update_cluster_files(
             if not path.exists() or not hosts <= read_hosts(path):
                 authority = read_authority(directory)
                 write_certificate(node_directory, authority, hosts, node not in key_holders)
-        node_directory.mkdir(exist_ok=True)
-        _write_table(node_directory / NODE_FILE, tables[node.name])
+    # Without the CA's key, the loop above fails before any node file has changed.
+    for node in nodes:
+        (directory / node.name).mkdir(exist_ok=True)
+        _write_table(directory / node.name / NODE_FILE, tables[node.name])
     cluster_table = {
         "format_version": 1,
         "coordinators": [node.name for node in coordinators],
@@ -226,7 +228,8 @@ def _check_coordinators(
     old_tables = {
         name: read_table(cluster.directory / name / NODE_FILE) for name in cluster.coordinator_names
     }
-    old_urls = old_tables[cluster.coordinator_names[0]]["coordinators"]
+    # After an interrupted run, the tables can list other coordinators than `cluster.toml`.
+    old_urls = {name: table["coordinators"][name] for name, table in old_tables.items()}
     new_urls = tables[coordinators[0].name]["coordinators"]
     # The majorities of two sets always intersect only if the sets differ in one member.
     if len(changed_names := {name for name, _ in old_urls.items() ^ new_urls.items()}) > 1:

@@ -16,6 +16,8 @@ RESTORE_PATH = "/v1/jobs/{job_id}/restore"
 RESTORE_BLOB_PATH = "/v1/jobs/{job_id}/restore/{version}/{digest}"
 RESTORE_PAGES_PATH = "/v1/jobs/{job_id}/restore/pages"
 RESTORE_EVALUATIONS_PATH = "/v1/jobs/{job_id}/restore/evaluations"
+# The SHA-256 of `Restore.salt`. It keeps concurrent restores from mixing their evaluations.
+RESTORE_ID_PARAMETER = "restore_id"
 
 
 class CertificateStatus(Struct, frozen=True):

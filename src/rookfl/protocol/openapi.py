@@ -64,6 +64,7 @@ _ABORT = [*_TICKET, _describe_parameter(device.ABORT_CAUSE_HEADER, "header", _CA
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
 _RELEASE = [_describe_parameter(device.HIGHEST_RELEASE_PARAMETER, "query", _COUNT, False)]
 _FIRST = [_describe_parameter(admin.FIRST_VERSION_PARAMETER, "query", _COUNT, False)]
+_RESTORE_ID = [_describe_parameter(admin.RESTORE_ID_PARAMETER, "query", _TEXT, False)]
 _ROUND_QUERY = [
     _describe_parameter("before", "query", _COUNT, False),
     _describe_parameter(
@@ -165,7 +166,14 @@ _OPERATOR_OPERATIONS = [
     _Operation(
         "restorePage", "post", admin.RESTORE_PAGES_PATH, admin.RestoredPage, list[VersionRecord]
     ),
-    _Operation("restoreEvaluation", "post", admin.RESTORE_EVALUATIONS_PATH, Json, FleetEvaluation),
+    _Operation(
+        "restoreEvaluation",
+        "post",
+        admin.RESTORE_EVALUATIONS_PATH,
+        Json,
+        FleetEvaluation,
+        _RESTORE_ID,
+    ),
     _Operation("restoreJob", "post", admin.RESTORE_PATH, Json, admin.Restore),
 ]
 

@@ -26,6 +26,8 @@ from rookfl.tensors import (
 
 MAX_HEADER_SIZE = 2**24
 MAX_TENSOR_COUNT = 2**16
+# The default optimizer's state has seven tensors per name, and safetensors a header of 100 MB.
+MAX_TOTAL_NAME_SIZE = 8_000_000
 # The limit of NumPy 1.
 MAX_RANK = 32
 
@@ -104,6 +106,10 @@ def check_limits(schema: Schema) -> None:
     if len(schema) > MAX_TENSOR_COUNT:
         raise InvalidModelError(
             f"the model has {len(schema)} tensors; the limit is {MAX_TENSOR_COUNT}"
+        )
+    if (name_size := len(msgspec.json.encode(list(schema)))) > MAX_TOTAL_NAME_SIZE:
+        raise InvalidModelError(
+            f"the model's tensor names have {name_size} bytes; the limit is {MAX_TOTAL_NAME_SIZE}"
         )
     for name, shape in schema.items():
         if len(shape) > MAX_RANK:

@@ -66,9 +66,16 @@ async def archive_manifests(
     """Move old manifests from the cluster to a directory, where `verify --archive` reads them."""
     from rookfl.cluster.archive import DirectoryArchive
 
+    archive = DirectoryArchive(directory)
+    first_version = (await client.get_job(job_id)).first_manifest_version
     with create_progress() as progress:
         progress.add_task("Archiving", total=None)
-        job = await client.archive_manifests(job_id, before_version, DirectoryArchive(directory))
+        job = await client.archive_manifests(job_id, before_version, archive)
+    for version in (min(first_version, before_version) - 1, 0) if first_version else ():
+        if not await client.has_archived_manifest(job_id, version, archive):
+            message = f"{directory} lacks the manifest of version {version}"
+            typer.echo(f"warning: {message}; keep the earlier archive too", err=True)
+            break
     print_job(job, as_json)
 
 

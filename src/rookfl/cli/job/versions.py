@@ -114,7 +114,8 @@ async def print_metrics(
     stop = job.latest.version
     if version is not None and version >= stop:
         raise CommandError(f"version {version} has no metrics until {version + 1} is published")
-    versions = range(stop)[-_PRINTED_VERSION_COUNT:] if version is None else [version]
+    unarchived = range(max(0, job.first_manifest_version - 1), stop)
+    versions = unarchived[-_PRINTED_VERSION_COUNT:] if version is None else [version]
     evaluations = {}
     with create_progress() as progress:
         for number in progress.track(versions, description="Reading manifests"):

@@ -107,9 +107,12 @@ class AdministrationMethods(OperatorRequests):
         )
         return page.digest
 
-    async def restore_evaluation(self, job_id: str, evaluation: FleetEvaluation) -> None:
+    async def restore_evaluation(
+        self, job_id: str, evaluation: FleetEvaluation, restore_id: str = ""
+    ) -> None:
         path = format_job_path(administration.RESTORE_EVALUATIONS_PATH, job_id)
-        await self._send_message("POST", path, evaluation)
+        query = f"?{administration.RESTORE_ID_PARAMETER}={restore_id}"
+        await self._send_message("POST", path + query, evaluation)
 
     async def restore_job(self, job_id: str, request: administration.Restore) -> JobStatus:
         """Create a paused job from the blobs that `restore_blob` has stored."""

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
     from rookfl.core.versions.verification import VerificationResult
 
 _ARCHIVE_CONCURRENCY = 16
+_UNREADABLE_BLOB_CODES = ErrorCode.NOT_FOUND, ErrorCode.FORBIDDEN, ErrorCode.BLOB_LOST
 
 
 class Archive(Protocol):
@@ -101,6 +102,15 @@ class VersionMethods(OperatorRequests):
         """Store the manifests below `before_version` in `archive`, then delete the cluster's."""
         job = await self.get_job(job_id)
         if before_version <= job.first_manifest_version:
+            if before_version > 0 and not await self.has_archived_manifest(
+                job_id, before_version - 1, archive
+            ):
+                raise RefusalError(
+                    ErrorCode.NOT_FOUND,
+                    f"the manifests below version {job.first_manifest_version} are already "
+                    f"archived, and this archive lacks that of version {before_version - 1}; "
+                    "keep the earlier archive, or copy it",
+                )
             return job
         last = await self.get_version(job_id, before_version - 1)
         versions = range(job.first_manifest_version, before_version)
@@ -115,6 +125,10 @@ class VersionMethods(OperatorRequests):
         request = wire.Archive(before_version, last.manifest_digest)
         return await self._send_command("POST", wire.ARCHIVE_PATH, job_id, request)
 
+    async def has_archived_manifest(self, job_id: str, version: int, archive: Archive) -> bool:
+        digest = (await self.get_version(job_id, version)).manifest_digest
+        return await asyncio.to_thread(archive.read_blob, job_id, version, digest) is not None
+
     async def _copy_manifests(self, job_id: str, versions: range, archive: Archive) -> None:
         digest = (await self.get_version(job_id, versions[-1])).manifest_digest
         for version in reversed(versions):
@@ -127,15 +141,15 @@ class VersionMethods(OperatorRequests):
     async def _add_blobs(
         self, job_id: str, record: VersionRecord, blobs: dict[str, bytes], archive: Archive | None
     ) -> None:
-        """Add the blobs of `record` to `blobs`, except for pruned ones."""
+        """Add the blobs of `record` to `blobs`, except for pruned and forbidden ones."""
         for digest in set(record.digests) - blobs.keys():
             try:
                 blobs[digest] = await self.get_blob(job_id, record.version, digest)
             except RefusalError as error:
-                if error.code != ErrorCode.NOT_FOUND:
+                if error.code not in _UNREADABLE_BLOB_CODES:
                     raise
                 arguments = job_id, record.version, digest
                 if archive and (content := await asyncio.to_thread(archive.read_blob, *arguments)):
                     blobs[digest] = content
-                elif digest == record.manifest_digest:
+                elif digest == record.manifest_digest or error.code == ErrorCode.BLOB_LOST:
                     raise

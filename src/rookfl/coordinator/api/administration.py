@@ -33,8 +33,9 @@ from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.messages import decode_message
 from rookfl.protocol.operator import parse_job_id
 from rookfl.storage.blobs import MAX_BLOB_SIZE, PAGES_VERSION
+from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
-from rookfl.storage.state.evaluations import format_evaluation_key
+from rookfl.storage.state.evaluations import format_evaluation_key, get_retained_ids
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, read_tombstone
 from rookfl.storage.state.versions import PAGE_SIZE, format_page_key
@@ -173,7 +174,11 @@ class AdministrationRoutes:
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         self._runtime.check_readiness()
         job_key = records.JOB_PREFIX + job_id
-        if job_key in (await self._view.commit({job_key: None}, {key: evaluation})).values:
+        fence_key = records.format_restore_key(job_id)
+        restore_id = request.query.get(administration.RESTORE_ID_PARAMETER, "")[:64]
+        puts = {key: evaluation, fence_key + key: restore_id}
+        # Without the fence, a restore that has already checked its evaluations cannot commit.
+        if job_key in (await self._view.commit({job_key: None}, puts, (), [fence_key])).values:
             raise _create_exists_error(job_id)
         return create_json_response({})
 
@@ -256,12 +261,13 @@ class AdministrationRoutes:
     async def _commit_job(
         self, job: Job, restore: Restore, expected: dict[str, bytes | None]
     ) -> None:
-        job_key, fence_key = records.JOB_PREFIX + job.job_id, f"restores/{job.job_id}/"
+        job_key, fence_key = records.JOB_PREFIX + job.job_id, records.format_restore_key(job.job_id)
         # A refusal must precede the first write.
         await self._resolve_dependencies(job, restore)
         # Without the fence, two restores at once could mix their version records.
         await self._view.commit(expected | {job_key: None}, {fence_key: job.salt})
         expected = expected | {job_key: None, fence_key: records.encode_record(job.salt)}
+        await self._check_evaluations(job)
         puts: list[tuple[str, object]] = [
             (format_page_key(job.job_id, index), digest)
             for index, digest in enumerate(restore.page_digests)
@@ -274,6 +280,19 @@ class AdministrationRoutes:
         await self._view.commit(
             expected | related.expected, {job_key: job, **related.puts}, [fence_key]
         )
+
+    async def _check_evaluations(self, job: Job) -> None:
+        fence_key = records.format_restore_key(job.job_id)
+        values = await self._view.store.transact(Transaction(fence_key))
+        # A command up to 0.5.0 sends no `restore_id`.
+        own_values = None, records.encode_record(""), records.encode_record(job.salt_digest)
+        for number in get_retained_ids(job):
+            if values.get(fence_key + format_evaluation_key(job.job_id, number)) not in own_values:
+                message = (
+                    f"another restore of job {job.job_id!r} has uploaded its evaluation {number}; "
+                    "repeat the restore"
+                )
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
     async def _resolve_dependencies(self, job: Job, restore: Restore) -> tuple[Job, RelatedWrites]:
         view, may_withdraw = self._view, restore.withdraw_missing_releases

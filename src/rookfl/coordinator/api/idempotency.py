@@ -8,6 +8,7 @@ from msgspec import Struct, structs
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.etcd.transactions import MetadataStore
 from rookfl.storage.state import records
+from rookfl.storage.state.expired_commands import is_key_expired
 from rookfl.tensors import compute_digest
 
 
@@ -23,8 +24,16 @@ def identify_command(key: str, name: str, argument: object = None) -> Command:
 
 
 async def is_command_stored(store: MetadataStore, job_id: str, command: Command) -> bool:
-    """Raises `RefusalError` if another command has taken effect with `command.key`."""
-    content = await store.read_value(records.format_command_key(job_id, command.key))
+    """Raises `RefusalError` if another command may have taken effect with `command.key`."""
+    command_key = records.format_command_key(job_id, command.key)
+    content = await store.read_value(command_key)
+    # One transaction deletes the key and adds its fingerprint, so this read must be the second.
+    if content is None and await is_key_expired(store, job_id, command_key):
+        raise RefusalError(
+            ErrorCode.INVALID_REQUEST,
+            f"a command with Idempotency-Key {command.key!r} has already taken effect on job "
+            f"{job_id!r}, and is too old to be repeated; send each command with a new key",
+        )
     # Release 0.4.0 stores True, and no digest.
     if content is not None and msgspec.msgpack.decode(content) not in (command.digest, True):
         raise RefusalError(

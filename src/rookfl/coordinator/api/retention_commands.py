@@ -96,18 +96,22 @@ class RetentionCommands:
         )
 
     async def delete_job(self, job_id: str, key: str) -> None:
-        """Replace the job's keys by a tombstone, from which each coordinator deletes its blobs."""
-        job_key = records.JOB_PREFIX + job_id
+        """Replace the job's keys by a tombstone, from which each coordinator deletes its blobs.
+
+        The idempotency keys stay, so that no repeated command changes a later job with this ID.
+        """
+        job_key, command = records.JOB_PREFIX + job_id, identify_command(key, "delete")
         attempt_count, min_remaining_count = 0, math.inf
         while attempt_count < _MAX_ATTEMPT_COUNT:
             attempt_count += 1
             # The snapshot comes first, so a concurrent repetition cannot make the job unknown.
             snapshot, fence = await read_fenced_snapshot(self._view)
             previous, expected = await read_tombstone(self._view.store, job_id)
-            if key in previous.idempotency_keys:
+            if key in previous.idempotency_keys or await is_command_stored(
+                self._view.store, job_id, command
+            ):
                 logger.info("job %s: deleted", job_id)
                 return
-            await is_command_stored(self._view.store, job_id, identify_command(key, "delete"))
             if (job := snapshot.jobs.get(job_id)) is None:
                 await self._view.read_job(job_id)
                 continue
@@ -133,12 +137,15 @@ class RetentionCommands:
                 continue
             await self._view.commit(
                 expected,
-                {format_tombstone_key(job_id): tombstone, **related.puts},
+                {
+                    format_tombstone_key(job_id): tombstone,
+                    records.format_command_key(job_id, key): command.digest,
+                    **related.puts,
+                },
                 [
                     records.format_version_prefix(job_id),
                     records.format_cohort_prefix(job_id),
                     records.format_outbox_prefix(job_id),
-                    records.format_command_prefix(job_id),
                     *format_evaluation_prefixes(job_id),
                 ],
                 [job_key],
@@ -155,7 +162,7 @@ async def discard_uploads(view: ClusterView, job_id: str, generation: int) -> No
         await view.commit(
             expected | {records.JOB_PREFIX + job_id: None},
             {format_tombstone_key(job_id): tombstone},
-            format_evaluation_prefixes(job_id),
+            [*format_evaluation_prefixes(job_id), records.format_restore_key(job_id)],
         )
 
 

@@ -9,22 +9,25 @@ from msgspec import structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.rounds.dependencies import update_pins
+from rookfl.core.rounds.erasure import erase_sums
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import PAGES_VERSION
 from rookfl.storage.etcd.transactions import KeyRange, Transaction, get_prefix_end
 from rookfl.storage.state import records, versions
 from rookfl.storage.state.events import isolate_errors
+from rookfl.storage.state.expired_commands import prepare_key_expiry
 from rookfl.storage.state.view import ClusterView
 from rookfl.tensors import compute_digest
 
 _INTERVAL_SECONDS = 2.0
 # etcd allows 128 operations in a transaction by default, and a page takes two.
 _PAGES_PER_TRANSACTION = 50
-_KEYS_PER_TRANSACTION = 100
+# Each compares and writes a bucket of up to 128 KiB.
+_KEYS_PER_TRANSACTION = 4
 # Each is compared by its record of up to 128 KiB, in a transaction of up to 1.5 MiB.
 _DEPENDENTS_PER_TRANSACTION = 8
-# A job remembers at least this many idempotency keys (docs/protocol.md).
+# This many commands of a job can be repeated. Older ones are refused (docs/protocol.md).
 _COMMAND_KEY_COUNT = 4096
 _COMMANDS_PER_EXPIRY = 64
 
@@ -82,7 +85,9 @@ class JobMaintenance:
         entries = sorted(reply.entries, key=lambda entry: entry.revision)
         keys = [entry.key for entry in entries[:-_COMMAND_KEY_COUNT]]
         for start in range(0, len(keys), _KEYS_PER_TRANSACTION):
-            await self._view.commit(expected, {}, (), keys[start : start + _KEYS_PER_TRANSACTION])
+            batch = keys[start : start + _KEYS_PER_TRANSACTION]
+            compared, buckets = await prepare_key_expiry(self._view.store, job.job_id, batch)
+            await self._view.commit(expected | compared, buckets, (), batch)
         del self._command_counts[job.job_id]
 
     async def _erase_private_sums(self, job: Job) -> None:
@@ -143,7 +148,4 @@ def erase_private_sums(job: Job, now: float) -> Job:
     last_round = job.last_training_round or job.ended_rounds[0]
     if now < last_round.phase_started_at + job.config.privacy_audit_seconds:
         return job
-    is_final = job.state == "stopped" or account.spent_round_count >= budget.round_count
-    return structs.replace(
-        job, last_erased_version=job.latest.version, is_privacy_state_erased=is_final
-    )
+    return erase_sums(job, job.latest.version)

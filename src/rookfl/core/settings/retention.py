@@ -60,7 +60,7 @@ def list_thinned_versions(config: RetentionConfig, latest_version: int) -> set[i
     The stride grows with the age, so a version that has left the series never returns to it.
     """
     count, stride = config.versions_per_doubling, 1
-    versions = {0} if count else set()
+    versions = {0}
     while 0 < count * stride <= latest_version:
         newest = (latest_version - count * stride) // stride * stride
         versions.update(range(newest, max(0, newest - count * stride), -stride))

@@ -148,3 +148,11 @@ def format_command_prefix(job_id: str) -> str:
 def format_command_key(job_id: str, idempotency_key: str) -> str:
     """This key exists once the command has taken effect. No such key is a prefix of another."""
     return f"{format_command_prefix(job_id)}{idempotency_key.encode().hex()}/"
+
+
+def format_restore_key(job_id: str) -> str:
+    """This key holds the salt of the restore that is writing the job's records.
+
+    Each key under it holds the `restore_id` with which one evaluation was uploaded.
+    """
+    return f"restores/{job_id}/"

@@ -1,0 +1,34 @@
+"""The default optimizer's state fits a blob for every model that a job accepts."""
+
+import json
+
+import numpy as np
+import pytest
+
+from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.settings.optimizer import AdaptiveConfig
+from rookfl.tensors import InvalidModelError
+from rookfl.tensors.model_import import MAX_TENSOR_COUNT, MAX_TOTAL_NAME_SIZE, check_limits
+
+MAX_SAFETENSORS_HEADER_SIZE = 10**8
+
+
+def compute_tensor_state(shape):
+    """Return the part of the state that belongs to one tensor, whose name is empty."""
+    model = {"": np.random.default_rng(0).standard_normal(shape, np.float32)}
+    _, state = compute_step(AdaptiveConfig(), {}, model, model[""].ravel().astype(float), 1)
+    return {key: value for key, value in state.items() if key.endswith("/")}
+
+
+def test_header_of_the_state_fits_for_the_longest_accepted_names():
+    name_size = MAX_TOTAL_NAME_SIZE // MAX_TENSOR_COUNT - len('"",')
+    check_limits({f"{index:0{name_size}}": (2, 2) for index in range(MAX_TENSOR_COUNT)})
+    with pytest.raises(InvalidModelError, match="tensor names have"):
+        check_limits({f"{index:0{name_size + 1}}": (2, 2) for index in range(MAX_TENSOR_COUNT)})
+
+    header = {
+        key + name_size * "x": {"dtype": "F32", "shape": value.shape, "data_offsets": [2**32] * 2}
+        for key, value in compute_tensor_state((128, 8)).items()
+    }
+    size = MAX_TENSOR_COUNT * len(json.dumps(header, separators=",:"))
+    assert size < MAX_SAFETENSORS_HEADER_SIZE
