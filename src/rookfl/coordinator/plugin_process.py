@@ -45,9 +45,10 @@ class PluginProcess:
                 raise OptimizerError(message) from None
             except ChildProcessError as exit_error:
                 raise OptimizerError(f"{prefix} crashed: {exit_error}") from None
+            if error:
+                # This ends the process, so that the next call imports a repaired plugin.
+                raise error
             cleanup.pop_all()
-        if error:
-            raise error
         return cast(Result, result)
 
     def close(self) -> None:

@@ -100,7 +100,8 @@ class Coordinator:
             await view.events.changed.wait()
             with contextlib.suppress(UnavailableError):
                 snapshot = view.snapshot
-                if view.is_ready and snapshot.leader.instance not in snapshot.live_nodes:
+                leader_node = snapshot.live_nodes.get(snapshot.leader.instance or "")
+                if view.is_ready and (leader_node is None or snapshot.is_outdated(leader_node)):
                     snapshot = await view.commit(
                         snapshot.get_expected(records.LEADER_KEY),
                         {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},

@@ -7,7 +7,7 @@ from msgspec import structs
 
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import TargetingConfig, is_targeted
-from rookfl.protocol.device import CheckIn
+from rookfl.protocol.device import MASKED_ENCODING, CheckIn
 
 
 class _Route(NamedTuple):
@@ -16,6 +16,7 @@ class _Route(NamedTuple):
     is_training: bool
     job_id: str
     targeting: TargetingConfig
+    is_secure: bool
 
 
 class JobRouter:
@@ -35,7 +36,7 @@ class JobRouter:
                 self._routes[entry_id] = routes
         if job and job.targeting and job.targeting.entry_job and job.has_rounds:
             routes = self._routes.setdefault(job.targeting.entry_job, [])
-            bisect.insort(routes, _Route(not job.is_finished, job_id, job.targeting))
+            bisect.insort(routes, _Route(not job.is_finished, job_id, job.targeting, job.is_secure))
 
     def has_targeting(self, job_id: str) -> bool:
         """Whether the job is targeted, or is the entry job of one that is."""
@@ -52,10 +53,11 @@ class JobRouter:
     ) -> tuple[str, CheckIn]:
         """Return the device's job, and `request` with the device's progress in that job."""
         if entry_id in self._routes and request.routed_round_ids is not None:
-            for is_training, job_id, targeting in self._routes[entry_id]:
+            for is_training, job_id, targeting, is_secure in self._routes[entry_id]:
                 # A finished job would answer `job_finished`, which ends the device's check-ins.
                 has_work = is_training or request.can_evaluate
-                if has_work and matches_check_in(targeting, device_id, request):
+                is_supported = not is_secure or MASKED_ENCODING in request.encodings
+                if has_work and is_supported and matches_check_in(targeting, device_id, request):
                     round_id = request.routed_round_ids.get(job_id, 0)
                     return job_id, structs.replace(
                         request, highest_version=0, completed_round_id=round_id

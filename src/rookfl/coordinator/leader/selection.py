@@ -88,6 +88,9 @@ class CohortSelector:
         selecting = job.selecting_round
         if selecting is None or job.blocked_reason:
             return math.inf
+        if job.format_version < snapshot.format_version:
+            # The leader upgrades a job only while it has no live round.
+            return math.inf
         if (delay_seconds := _get_selection_end(job, selecting) - self._view.clock.get_time()) > 0:
             return delay_seconds
         if not (job.next_evaluation and find_evaluation_failure(snapshot, job)):

@@ -82,6 +82,8 @@ def apply_requests(job: Job, now: float) -> Job:
         is_resized = config.cohort_size != job.config.cohort_size
         size = config.cohort_size if is_resized else min(job.cohort_size, config.invitation_limit)
         job = structs.replace(job, config=config, next_config=None, cohort_size=size)
+        # The new settings may have finished the job.
+        job = structs.replace(job, invited_rounds=pipeline.list_valid_invitations(job))
     return update_selection(job, now)
 
 
@@ -284,6 +286,10 @@ def _end_round(job: Job, active: Round, ended: Round, progress: Progress) -> Job
         cohort_size = get_next_cohort_size(job.config, ended.invited_count, ended.update_count)
         job = structs.replace(job, cohort_size=cohort_size)
     ended_rounds = [*job.ended_rounds, ended][-_ENDED_ROUND_COUNT:]
+    last_training = job.last_training_round
+    if last_training and all(item.evaluation_id for item in ended_rounds):
+        # `round_interval_seconds` and the expiry of private sums start from it.
+        ended_rounds[0] = last_training
     job = structs.replace(
         job,
         active_round=None,

@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 
 from msgspec import structs
 
-from rookfl.core.formats import get_format_rules
+from rookfl.core.formats import FORMAT_VERSION, get_format_rules
 from rookfl.core.placement import shares
 from rookfl.core.privacy.floor import PrivacyFloor
 from rookfl.core.records.health import LOSSY, SLOW, NodeHealth
@@ -67,8 +67,19 @@ class Snapshot:
         return {
             instance: node
             for instance, node in self.live_nodes.items()
-            if role in (None, node.role) and self.heartbeats[node.name].is_ready
+            if role in (None, node.role)
+            and self.heartbeats[node.name].is_ready
+            and not self.is_outdated(node)
         }
+
+    def is_outdated(self, node: Node) -> bool:
+        """Whether `node` runs an earlier release than some job's format requires."""
+        format_version = self.heartbeats[node.name].format_version
+        return format_version < FORMAT_VERSION and format_version < self._max_job_format_version
+
+    @cached_property
+    def _max_job_format_version(self) -> int:
+        return max((job.format_version for job in self.jobs.values()), default=0)
 
     @property
     def compares_hosts(self) -> bool:
