@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import struct
+from base64 import b64decode
 
 import pytest
 from msgspec import structs
@@ -211,3 +212,20 @@ async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_grou
                 reply = await response.text()
     await group.write_key(0)
     await group.assert_complete_data(0)
+
+
+async def test_member_with_a_changed_value_rejoins(group):
+    member_ids = [await group.get_member_id(index) for index in range(3)]
+    value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
+    await write_filler(group, 0, 1, len(value))
+    await wait_until(lambda: value in database.read_bytes())
+    group.find_etcd_process(0).suspend()
+    content = database.read_bytes()
+    with database.open("r+b") as file:
+        file.write(content.replace(value, value[:-1] + b"C"))
+    group.find_etcd_process(0).resume()
+
+    await group.wait_for_new_member_id(0, member_ids[0])
+    [item] = (await group.call_gateway(0, "kv/range", {"key": "AQ=="}))["kvs"]
+    assert b64decode(item["value"]) == value
+    assert [await group.get_member_id(index) for index in (1, 2)] == member_ids[1:]

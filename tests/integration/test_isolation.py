@@ -12,6 +12,7 @@ from rookfl.core.rounds.jobs import ShardHead
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
+from rookfl.storage.state.checksums import decode_fields
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, list_update_ids, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -105,7 +106,7 @@ async def test_undecodable_job_record_blocks_only_its_job(create_job, cluster):
     key, process_ids = records.JOB_PREFIX + job.job_id, cluster.get_process_ids()
     async with connect_store(cluster) as store:
         content = (await store.transact(Transaction(key)))[key]
-        fields = msgspec.msgpack.decode(content) | {"requested_state": "hibernating"}
+        fields = decode_fields(content) | {"requested_state": "hibernating"}
         await store.transact(Transaction(key, puts={key: msgspec.msgpack.encode(fields)}))
         await check_reason_is_reported(job, "hibernating")
         await check_job_publishes(await create_job(1, 1))

@@ -32,6 +32,7 @@ FAILURE_DOMAINS = {}
 class MemoryDisk:
     def __init__(self):
         self.blobs = {}
+        self.identity = "disk"
         self._max_generation = 0
         self.is_full = False
         self.failing_job_id = None
@@ -64,11 +65,14 @@ class MemoryDisk:
             if blob_id.job_id == job_id and blob_id.generation < before_generation:
                 del self.blobs[blob_id]
 
+    def read_identity(self):
+        return self.identity
+
     def read_progress(self, job_id, generation):
-        return self.blobs.get(BlobId(job_id, 0, "progress", generation), b"")
+        return self.blobs.get(BlobId(job_id, -2, "progress", generation), b"")
 
     def write_progress(self, job_id, generation, content):
-        self.write_blob(BlobId(job_id, 0, "progress", generation), content)
+        self.write_blob(BlobId(job_id, -2, "progress", generation), content)
 
     def retain_blobs(self, job_id, version, digests, generation=0):
         blob_ids = [key for key in self.blobs if (key.job_id, key.version) == (job_id, version)]

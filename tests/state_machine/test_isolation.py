@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 from unittest import mock
 
-import msgspec
 import pytest
 
 from rookfl.aggregator.caches import _Cache
@@ -14,6 +13,7 @@ from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.checksums import decode_fields
 from tests.state_machine import environment as environment_module
 from tests.state_machine.devices import JOB_ID, Device, History
 from tests.state_machine.environment import decode_snapshot
@@ -134,7 +134,7 @@ def test_undecodable_record_blocks_only_its_job(key):
         async with run_jobs(environment, JOB_ID, FAILING_JOB_ID):
             while not get_job(environment, FAILING_JOB_ID).active_round:
                 await view.events.changed.wait()
-            fields = msgspec.msgpack.decode(environment.values[key])
+            fields = decode_fields(environment.values[key])
             await view.commit({}, {key: fields | {"job_id": 1}})
             await wait_for_versions(environment, JOB_ID, 3)
             for host in environment.hosts.values():

@@ -1,7 +1,12 @@
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.storage.blobs import BlobStore
+from rookfl.system.disk_space import DiskSpace
 from rookfl.tensors import compute_digest
 
 
@@ -54,3 +59,27 @@ def test_deleting_a_generation_keeps_equal_blobs_of_the_next(tmp_path):
     store.write_blob(BlobId("job", 0, shared.digest, generation=1), b"model")
     BlobStore(tmp_path).delete_generations("job", before_generation=1)
     assert [store.read_blob(shared), store.read_blob(old)] == [b"model", None]
+
+
+@pytest.mark.parametrize(("available_bytes", "expected_count"), [(2500, 2), (4000, 4)])
+def test_concurrent_writes_leave_the_reserve(
+    tmp_path, monkeypatch, available_bytes, expected_count
+):
+    class SmallDisk(DiskSpace):
+        def measure_available_bytes(self):
+            return available_bytes - sum(path.stat().st_size for path in tmp_path.glob("job/*/*"))
+
+    store, barrier = BlobStore(tmp_path, SmallDisk(tmp_path, 0)), threading.Barrier(4)
+    write_file = store._write_file
+
+    def write_file_together(path, content):
+        with contextlib.suppress(threading.BrokenBarrierError):
+            barrier.wait(0.5)
+        write_file(path, content)
+
+    monkeypatch.setattr(store, "_write_file", write_file_together)
+    with ThreadPoolExecutor(4) as executor:
+        writes = [executor.submit(write_blob, store, index, bytes(1000)) for index in range(4)]
+    errors = [str(write.exception()) for write in writes if write.exception()]
+    assert len(list(tmp_path.glob("job/*/*"))) == 4 - len(errors) == expected_count
+    assert all("min_free_disk_bytes" in error for error in errors)

@@ -5,6 +5,7 @@ import functools
 import gc
 import signal
 
+from rookfl.aggregator.cluster_key import ClusterKeyGuard
 from rookfl.aggregator.downloads.copies import compile_copy_kernels
 from rookfl.aggregator.downloads.difference_encoder import compile_encoder_kernels
 from rookfl.aggregator.monitoring import Monitoring
@@ -44,6 +45,8 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             task_group,
             config.download_url,
         )
+        key_guard = ClusterKeyGuard(runtime.view)
+        runtime.view.status.find_exclusion = key_guard.find_exclusion
         monitoring = Monitoring(runtime, aggregator.counters)
         identify = functools.partial(identify_device, device_key, config.enrollment_keys)
         routes = DeviceRoutes(aggregator, identify, monitoring.routes)
@@ -77,6 +80,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             task_group.create_task(runtime.monitor_health())
             redirector = aggregator.check_ins.redirector
             task_group.create_task(redirector.evict_devices(table.reset_connections))
+            task_group.create_task(key_guard.run())
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.spill_stalled_bodies())
             task_group.create_task(buffers.arrays.release_memory())

@@ -21,7 +21,13 @@ from rookfl.http_server.bodies import discard_body, read_body
 from rookfl.http_server.messages import ReceivedBody, Request, Response, create_json_response
 from rookfl.node.listener import READY_PATH, parse_bearer_token, parse_integer
 from rookfl.protocol import device
-from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, RetryableError
+from rookfl.protocol.errors import (
+    ErrorCode,
+    ProtocolError,
+    RefusalError,
+    RetryableError,
+    UnavailableError,
+)
 from rookfl.protocol.messages import decode_message
 
 _MAX_CHECK_IN_SIZE = 4096
@@ -69,6 +75,8 @@ class DeviceRoutes:
         try:
             for method, pattern, handler in self._routes:
                 if method == request_method and (match := pattern.fullmatch(request.path)):
+                    if reason := self._view.status.find_exclusion():
+                        raise UnavailableError(reason)
                     return await handler(request, *match.groups())
             if request_method in ("GET", "OPTIONS") and request.path in self._node_routes:
                 return self._node_routes[request.path](request)

@@ -65,7 +65,7 @@ class LeadershipBalancer:
             started_at = self._loop.time()
             with contextlib.suppress(aiohttp.ClientError, OSError):
                 if node == view.node:
-                    seconds = await asyncio.to_thread(_measure_fsync_seconds, self._directory)
+                    seconds = await asyncio.to_thread(measure_fsync_seconds, self._directory)
                 else:
                     ping = self._prober.send_ping(session, node)
                     await asyncio.wait_for(ping, view.timeout_seconds)
@@ -143,7 +143,7 @@ class LeadershipBalancer:
             await asyncio.sleep(_ETCD_RETRY_SECONDS)
 
 
-def _measure_fsync_seconds(directory: Path) -> float:
+def measure_fsync_seconds(directory: Path) -> float:
     with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
         started_at = time.monotonic()
         file.write(b"\0")

@@ -1,7 +1,9 @@
 """The coordinator process."""
 
 import asyncio
+import contextlib
 import gc
+from collections.abc import AsyncIterator
 
 import msgspec
 from aiohttp import web
@@ -13,6 +15,7 @@ from rookfl.coordinator.api.administration import AdministrationRoutes
 from rookfl.coordinator.api.metrics import create_metrics_route
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
+from rookfl.coordinator.disk_watchdog import DiskWatchdog
 from rookfl.coordinator.evaluations.routes import create_evaluation_routes
 from rookfl.coordinator.leadership import LeadershipBalancer
 from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
@@ -34,6 +37,8 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.errors import ClusterError
+from rookfl.system.file_lock import lock_file
 from rookfl.system.jit.compilation import compile_durably
 from rookfl.system.process.memory import release_idle_memory, retain_freed_memory
 
@@ -41,7 +46,10 @@ from rookfl.system.process.memory import release_idle_memory, retain_freed_memor
 async def run_coordinator(config: CoordinatorConfig) -> None:
     """Serve until cancelled. An unexpected error in a background task ends the process."""
     retain_freed_memory()
-    async with create_runtime(config, "coordinator", failure_domain=config.name) as runtime:
+    async with (
+        create_runtime(config, "coordinator", failure_domain=config.name) as runtime,
+        _lock_data_directory(config),
+    ):
 
         def report_floor(_: Snapshot) -> None:
             runtime.view.status.min_quorum = config.min_quorum
@@ -61,8 +69,11 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             config.plugin_timeout_seconds,
         )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
+        watchdog = DiskWatchdog(config)
+        runtime.view.status.find_exclusion = lambda: (
+            watchdog.stall_reason or (member.find_exclusion() if member else None)
+        )
         if member:
-            runtime.view.status.find_exclusion = member.find_exclusion
             runtime.view.status.is_voting = lambda: member.is_voting
         disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
         history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
@@ -116,6 +127,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                 task_group.create_task(member.run())
             if webhook:
                 task_group.create_task(webhook.run())
+            task_group.create_task(watchdog.run())
             task_group.create_task(runtime.monitor_disk())
             task_group.create_task(runtime.monitor_health())
             task_group.create_task(balancer.run())
@@ -123,6 +135,18 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             task_group.create_task(release_idle_memory(lambda: not _has_rounds(runtime.view)))
             task_group.create_task(_compile_loops(runtime.view, is_compiled))
             await coordinator.run()
+
+
+@contextlib.asynccontextmanager
+async def _lock_data_directory(config: CoordinatorConfig) -> AsyncIterator[None]:
+    """A second process would delete the files that the first one is writing."""
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(lock_file(config.data_directory / "lock", should_wait=False))
+        except BlockingIOError:
+            message = f"another coordinator is running with data_directory {config.data_directory}"
+            raise ClusterError(message) from None
+        yield
 
 
 def _has_rounds(view: ClusterView) -> bool:

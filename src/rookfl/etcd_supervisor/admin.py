@@ -53,6 +53,11 @@ class MemberStatus(Struct, frozen=True):
     errors: list[str] = []
 
 
+class DatabaseHash(Struct, frozen=True):
+    checksum: int = field(name="hash", default=0)
+    compact_revision: int = 0
+
+
 class EtcdAdmin:
     """Sends each call to the first of `urls` that accepts it."""
 
@@ -65,6 +70,11 @@ class EtcdAdmin:
 
     async def get_status(self) -> MemberStatus:
         return await self._call_gateway("maintenance/status", {}, MemberStatus)
+
+    async def compute_hash(self, revision: int) -> DatabaseHash:
+        """Hash the member's keys and values. Fails unless it has reached `revision`."""
+        # etcd 3.4 and 3.5 serve the HashKV call, and not Hash, at this path.
+        return await self._call_gateway("maintenance/hash", {"revision": revision}, DatabaseHash)
 
     async def establish_cluster_id(self) -> str:
         """Return the cluster's random ID. The first caller creates it, and it never changes."""

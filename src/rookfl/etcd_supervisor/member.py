@@ -18,6 +18,7 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.etcd_supervisor.admin import EtcdAdmin, Member, MembershipError
 from rookfl.etcd_supervisor.binary import read_etcd_version, resolve_member_binary
 from rookfl.etcd_supervisor.defragmentation import EtcdSpace
+from rookfl.etcd_supervisor.divergence import wait_for_divergence
 from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.etcd_supervisor.process import ExitCause, create_etcd_arguments, run_etcd
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
@@ -186,11 +187,13 @@ class EtcdMember:
                 process = tasks.create_task(run_etcd(self._binary, arguments))
                 promotion = tasks.create_task(self._promote_member())
                 announcement = tasks.create_task(self._announce_peer_url())
+                comparison = tasks.create_task(self._compare_data())
                 # A witness that was unreachable at the start can still show that the disk is old.
                 while not (process.done() or self._witness.is_disk_behind):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
                 promotion.cancel()
                 announcement.cancel()
+                comparison.cancel()
                 process.cancel()
         finally:
             self._witness.is_counting = self.is_voting = False
@@ -217,6 +220,13 @@ class EtcdMember:
                 self._log_retry(f"etcd member is not a voter yet: {error}")
         self.is_voting = True
         _logger.info("etcd member is a voter")
+
+    async def _compare_data(self) -> None:
+        await wait_for_divergence(self._session, self._member, self._find_peer_urls)
+        _logger.error("etcd's database is damaged: it differs from that of a majority")
+        # The evidence is in memory before it is written, and that stops etcd.
+        with contextlib.suppress(OSError):
+            await self._witness.mark_disk_behind()
 
     async def _announce_peer_url(self) -> None:
         """A member may need a snapshot before it answers, which is sent to its registered URL."""

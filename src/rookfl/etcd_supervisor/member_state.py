@@ -2,7 +2,6 @@
 
 import logging
 import shutil
-from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -10,10 +9,9 @@ from msgspec import Struct
 
 from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.node.config import CoordinatorConfig
+from rookfl.system.disk_identity import read_disk_identity
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
-
-_BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 
 _logger = logging.getLogger(__name__)
 
@@ -47,14 +45,8 @@ class MemberDirectory:
         return any(self.log_directory.glob("*.wal"))
 
     def read_disk_identity(self) -> str:
-        """Return a value that changes with a copy of the files, another device, or a reboot."""
-        path = self._directory / "identity"
-        if not path.exists():
-            self._create_directory()
-            path.touch(mode=0o600)
-        status = path.stat()
-        boot_id = _BOOT_ID_FILE.read_text().strip() if _BOOT_ID_FILE.exists() else ""
-        return f"{boot_id}:{status.st_dev}:{status.st_ino}:{status.st_ctime_ns}"
+        self._create_directory()
+        return read_disk_identity(self._directory)
 
     def delete_etcd_data(self) -> None:
         # A crash during the deletion must not leave a partial log that etcd would start from.

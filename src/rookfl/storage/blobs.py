@@ -10,6 +10,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from rookfl.core.records.identifiers import BlobId
+from rookfl.system.disk_identity import read_disk_identity
 from rookfl.system.disk_space import DiskSpace
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.tensors import MAX_MODEL_BYTES, Buffer, compute_digest
@@ -54,10 +55,10 @@ class BlobStore:
         if self.compresses_json and _is_json(content):
             path, other_path = other_path, path
             content = gzip.compress(content, compresslevel=6, mtime=0)
-        if self._disk_space:
-            self._disk_space.check_capacity(len(content))
-        self._generations.setdefault(blob_id.job_id, set()).add(blob_id.generation)
-        self._write_file(path, content)
+        space = self._disk_space
+        with space.reserve_capacity(len(content)) if space else contextlib.nullcontext():
+            self._generations.setdefault(blob_id.job_id, set()).add(blob_id.generation)
+            self._write_file(path, content)
         # Each directory from the job's up to the store's parent may have a new entry.
         for directory in path.parents[1:4]:
             sync_directory(directory)
@@ -111,6 +112,11 @@ class BlobStore:
             if generation < before_generation:
                 with contextlib.suppress(FileNotFoundError):
                     shutil.rmtree(self._get_job_directory(job_id, generation))
+
+    def read_identity(self) -> str:
+        """Return a value that changes if the store is emptied or replaced, and at a reboot."""
+        self._directory.mkdir(parents=True, exist_ok=True)
+        return read_disk_identity(self._directory)
 
     def read_progress(self, job_id: str, generation: int) -> bytes:
         """Return the content of the last `write_progress`, or no bytes."""

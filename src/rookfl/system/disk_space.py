@@ -1,9 +1,12 @@
 """The free space of a node's disk, and the reserve that blobs leave to etcd."""
 
+import contextlib
 import errno
 import math
 import shutil
+import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 _RESERVE_FRACTION = 0.1
@@ -22,6 +25,8 @@ class DiskSpace:
             reserve_bytes = min(max(share, _MIN_DEFAULT_RESERVE_BYTES), _MAX_DEFAULT_RESERVE_BYTES)
         self.reserve_bytes = reserve_bytes
         self._refused_size, self._refused_at = 0, -math.inf
+        self._pending_bytes = 0
+        self._write_ended = threading.Condition()
 
     @property
     def required_bytes(self) -> int:
@@ -34,6 +39,26 @@ class DiskSpace:
     def measure_available_bytes(self) -> int:
         """Return the free space above the reserve. It can be negative."""
         return shutil.disk_usage(self._directory).free - self.reserve_bytes
+
+    @contextlib.contextmanager
+    def reserve_capacity(self, size: int) -> Iterator[None]:
+        """Like `check_capacity`, but concurrent writes within this context share the space."""
+        with self._write_ended:
+            # It is unknown how much of a pending write is on the disk, so only its end can tell.
+            self._write_ended.wait_for(
+                lambda: (
+                    not self._pending_bytes
+                    or self._pending_bytes + size <= self.measure_available_bytes()
+                )
+            )
+            self.check_capacity(size)
+            self._pending_bytes += size
+        try:
+            yield
+        finally:
+            with self._write_ended:
+                self._pending_bytes -= size
+                self._write_ended.notify_all()
 
     def check_capacity(self, size: int) -> None:
         """Raise `OSError` if `size` more bytes would use the reserve."""

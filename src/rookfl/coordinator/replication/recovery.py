@@ -21,11 +21,16 @@ from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.tasks import start_task
 
 logger = logging.getLogger(__name__)
 
 _MAX_RETRY_SECONDS = 1.0
 _PROGRESS_INTERVAL_SECONDS = 10.0
+_DISK_CHECK_SECONDS = 1.0
+_VERIFICATION_LIFETIME_SECONDS = 60.0
+# The result must outlast the other coordinators' verifications, which start after this one.
+_VERIFICATION_LIFETIME_FACTOR = 20
 _SCRUB_PAUSE_SECONDS = 10.0
 _SCRUB_BYTES_PER_SECOND = 2 * 2**20
 _MIN_SCRUB_SECONDS_PER_BLOB = 0.01
@@ -40,6 +45,7 @@ class _Progress(Struct, frozen=True):
     version_count: int
     page_count: int
     retained: RetainedBlobs
+    disk_identity: str
 
 
 class _Failure(Struct, frozen=True):
@@ -57,7 +63,10 @@ class BlobRecovery:
         self._versions = replicator.versions
         self._eraser = UnpublishedSecretEraser(view, store)
         self._synchronized_jobs: dict[str, Job] = {}
-        self._unsaved_job_ids: set[str] = set()
+        self._disk_identity, self._next_disk_check_at = "", 0.0
+        self._verification: asyncio.Task[None] | None = None
+        # By job salt: the time until which `find_lagging_job` does not read its blobs again.
+        self._verified_until: dict[str, float] = {}
         self._changed_job_ids: set[str] = set()
         self._failures: dict[str, _Failure] = {}
         self._loop = asyncio.get_running_loop()
@@ -70,14 +79,44 @@ class BlobRecovery:
             task_group.create_task(self._save_progress())
 
     async def find_lagging_job(self) -> str | None:
-        """Wait briefly for every version published so far. Return a job ID that still lacks one."""
-        jobs = list((await self._view.read()).jobs.values())
-        deadline = self._loop.time() + self._view.timeout_seconds / 2
-        while jobs := [job for job in jobs if not self._has_caught_up(job)]:
-            if self._loop.time() >= deadline:
+        """Return the ID of a job whose published blobs are not all known to be here and intact.
+
+        It waits only briefly. The digests of a long history are checked between repeated calls.
+        """
+        snapshot = await self._view.read()
+        for job_id in snapshot.unreadable_jobs:
+            return job_id
+        jobs, now = list(snapshot.jobs.values()), self._loop.time()
+        self._verified_until = {salt: t for salt, t in self._verified_until.items() if t > now}
+        if self._verification is None or self._verification.done():
+            unverified = [job for job in jobs if job.salt not in self._verified_until]
+            self._verification = start_task(self._verify_jobs(unverified))
+        while jobs := [
+            job
+            for job in jobs
+            if not (self._has_caught_up(job) and job.salt in self._verified_until)
+        ]:
+            if self._loop.time() >= now + self._view.timeout_seconds / 2:
                 return jobs[0].job_id
             await self._view.events.changed.wait()
         return None
+
+    async def _verify_jobs(self, jobs: list[Job]) -> None:
+        started_at, salts = self._loop.time(), []
+        for job in jobs:
+            try:
+                for page_index in range(job.latest.version // PAGE_SIZE + 1):
+                    for record in await self._read_records(job, page_index, _list_page(page_index)):
+                        for digest in job.get_retained_digests(record):
+                            blob_id = job.create_blob_id(record.version, digest)
+                            await self._check_blob(blob_id, record)
+                salts.append(job.salt)
+            except Exception as error:
+                logger.warning("cannot verify the blobs of job %s: %r", job.job_id, error)
+        now = self._loop.time()
+        lifetime_seconds = _VERIFICATION_LIFETIME_FACTOR * (now - started_at)
+        expires_at = now + max(lifetime_seconds, _VERIFICATION_LIFETIME_SECONDS)
+        self._verified_until |= dict.fromkeys(salts, expires_at)
 
     def _has_caught_up(self, job: Job) -> bool:
         synchronized = self._synchronized_jobs.get(job.job_id)
@@ -94,14 +133,22 @@ class BlobRecovery:
             await view.events.changed.wait()
             if not (view.is_connected and view.is_member):
                 continue
+            if self._loop.time() >= self._next_disk_check_at:
+                await self._check_disk()
             job_ids, self._changed_job_ids = self._changed_job_ids, set()
             for job_id in sorted(job_ids | failures.keys()):
                 if job_id not in failures or self._loop.time() >= failures[job_id].retry_at:
                     await self._catch_up_job(job_id)
             # An error of this node that is specific to one job must not stop the other jobs.
             is_specific = view.status.is_disk_low or len(failures) < len(view.snapshot.jobs)
-            if all(is_specific and failure.is_local for failure in failures.values()):
-                view.status.accepts_work = True
+            if view.status.accepts_work or not all(
+                is_specific and failure.is_local for failure in failures.values()
+            ):
+                continue
+            # The pass may have been long, and proves nothing about a disk that came after it.
+            identity = self._disk_identity
+            await self._check_disk()
+            view.status.accepts_work = identity == self._disk_identity
 
     async def _catch_up_job(self, job_id: str) -> None:
         started_at, previous = self._loop.time(), self._failures.pop(job_id, None)
@@ -121,60 +168,100 @@ class BlobRecovery:
             retry_at = now + max(delay_seconds, now - started_at if is_local else 0)
             self._failures[job_id] = _Failure(since, retry_at, is_local)
 
+    async def _check_disk(self) -> None:
+        """Start again from nothing if the blob store has been emptied or replaced."""
+        try:
+            identity = await asyncio.to_thread(self._store.read_identity)
+        except OSError:
+            identity = ""
+        if identity != self._disk_identity:
+            if self._view.status.accepts_work:
+                logger.error("the blob directory has been emptied or replaced; catching up again")
+            self._disk_identity, self._view.status.accepts_work = identity, False
+            self._synchronized_jobs.clear()
+            self._changed_job_ids.update(self._view.snapshot.jobs)
+        self._next_disk_check_at = self._loop.time() + _DISK_CHECK_SECONDS
+
     async def _synchronize_job(self, job: Job) -> None:
-        target = _get_progress(job)
-        progress = await self._load_progress(job)
-        if progress != target:
-            versions = itertools.chain(
-                range(progress.version_count, target.version_count),
-                *target.retained.list_changed_ranges(progress.retained, job.latest.version),
-            )
-            # Every deletion comes first, because a fetch may need the space.
-            missing_blobs = []
-            for page_index, group in itertools.groupby(
-                sorted(set(versions), reverse=True), lambda version: version // PAGE_SIZE
-            ):
-                records = await self._read_records(job, page_index, list(group))
-                missing_blobs += await asyncio.to_thread(self._retain_blobs, job, records)
-            for record, blob_id in missing_blobs:
-                await self._restore_blob(blob_id, record)
-            for page_index in range(progress.page_count, target.page_count):
-                await self._check_blob(await self._versions.read_page_id(job, page_index))
-            self._unsaved_job_ids.add(job.job_id)
+        synchronized = self._synchronized_jobs.get(job.job_id)
+        if synchronized and synchronized.salt == job.salt:
+            progress = self._get_progress(synchronized)
+        else:
+            await self._remove_earlier_generations(job)
+            progress = await asyncio.to_thread(self._read_progress, job)
+        await self._update_blobs(job, progress)
         self._synchronized_jobs[job.job_id] = job
         await self._eraser.erase_blobs(job)
 
-    async def _load_progress(self, job: Job) -> _Progress:
-        synchronized = self._synchronized_jobs.get(job.job_id)
-        if synchronized and synchronized.salt == job.salt:
-            return _get_progress(synchronized)
+    async def _update_blobs(self, job: Job, progress: _Progress) -> None:
+        """Delete and fetch the blobs that have changed between `progress` and `job`."""
+        versions = itertools.chain(
+            range(progress.version_count, job.latest.version + 1),
+            *job.retained.list_changed_ranges(progress.retained, job.latest.version),
+        )
+        # Every deletion comes first, because a fetch may need the space.
+        missing_blobs = []
+        for page_index, group in itertools.groupby(
+            sorted(set(versions), reverse=True), lambda version: version // PAGE_SIZE
+        ):
+            records = await self._read_records(job, page_index, list(group))
+            missing_blobs += await asyncio.to_thread(self._retain_blobs, job, records)
+        for record, blob_id in missing_blobs:
+            await self._restore_blob(blob_id, record)
+        if completed := {record.version: record for record, _ in missing_blobs}:
+            await asyncio.to_thread(self._retain_blobs, job, completed.values())
+        for page_index in range(progress.page_count, job.version_page_count):
+            await self._check_blob(await self._versions.read_page_id(job, page_index))
 
-        def read_progress() -> bytes:
-            self._store.delete_generations(job.job_id, job.generation)
-            return self._store.read_progress(job.job_id, job.generation)
+    def _get_progress(self, job: Job) -> _Progress:
+        counts = job.latest.version + 1, job.version_page_count
+        return _Progress(job.salt_digest, *counts, job.retained, self._disk_identity)
 
+    def _read_progress(self, job: Job) -> _Progress:
+        """Blocks. A copy of a running node's disk can have a file that is ahead of its blobs."""
+        expected = job.salt_digest, self._disk_identity
         with contextlib.suppress(ValueError):
-            progress = msgspec.json.decode(await asyncio.to_thread(read_progress), type=_Progress)
-            if progress.salt_digest == job.salt_digest:
+            content = self._store.read_progress(job.job_id, job.generation)
+            progress = msgspec.json.decode(content, type=_Progress)
+            if (progress.salt_digest, progress.disk_identity) == expected:
                 return progress
-        return _Progress(job.salt_digest, 0, 0, job.retained)
+        return _Progress(job.salt_digest, 0, 0, job.retained, self._disk_identity)
 
     async def _save_progress(self) -> None:
+        """Advance each file only over blobs that are on the disk now, whatever memory says."""
         while True:
             await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
-            job_ids, self._unsaved_job_ids = self._unsaved_job_ids, set()
-            for job in filter(None, map(self._synchronized_jobs.get, sorted(job_ids))):
-                content = msgspec.json.encode(_get_progress(job))
-                # Without the file, the next start only checks more versions.
-                with contextlib.suppress(OSError):
-                    await asyncio.to_thread(
-                        self._store.write_progress, job.job_id, job.generation, content
-                    )
+            jobs = list(self._synchronized_jobs.values()) if self._view.is_member else []
+            saved = await asyncio.to_thread(list, map(self._read_progress, jobs))
+            for job, progress in zip(jobs, saved, strict=True):
+                target = self._get_progress(job)
+                if progress == target or progress.disk_identity != target.disk_identity:
+                    continue
+                try:
+                    await self._update_blobs(job, progress)
+                    if self._has_caught_up(job):
+                        content = msgspec.json.encode(target)
+                        await asyncio.to_thread(
+                            self._store.write_progress, job.job_id, job.generation, content
+                        )
+                except Exception as error:
+                    # Without the file, the next start only checks more versions.
+                    logger.debug("cannot save the progress of job %s: %r", job.job_id, error)
+
+    async def _remove_earlier_generations(self, job: Job) -> None:
+        if job.generation:
+            await self._remove_deleted_job(job.job_id)
 
     async def _remove_deleted_job(self, job_id: str) -> None:
         """Only a tombstone proves a deletion. The blobs of a new job precede its record."""
         tombstone, _ = await read_tombstone(self._view.store, job_id)
-        await asyncio.to_thread(self._store.delete_generations, job_id, tombstone.next_generation)
+        generation = tombstone.next_generation
+        if job := self._view.snapshot.jobs.get(job_id):
+            # One damaged record must not delete a job that the other one keeps.
+            generation = min(generation, job.generation)
+        elif job_id in self._view.snapshot.unreadable_jobs:
+            return
+        await asyncio.to_thread(self._store.delete_generations, job_id, generation)
 
     async def _read_records(
         self, job: Job, page_index: int, versions: list[int]
@@ -198,7 +285,12 @@ class BlobRecovery:
         missing_blobs = []
         for record in records:
             digests = job.get_retained_digests(record)
-            present = self._store.retain_blobs(job.job_id, record.version, digests, job.generation)
+            kept = set(digests)
+            stored = self._store.list_blobs(job.job_id, record.version, job.generation).keys()
+            if not stored >= kept:
+                # A damaged record names a blob that does not exist, and omits the published one.
+                kept |= stored - {"", *record.digests}
+            present = self._store.retain_blobs(job.job_id, record.version, kept, job.generation)
             missing_blobs += [
                 (record, job.create_blob_id(record.version, digest))
                 for digest in digests
@@ -225,15 +317,14 @@ class BlobRecovery:
         if (job := self._synchronized_jobs.get(job_id)) is None:
             await self._remove_deleted_job(job_id)
             return
-        await asyncio.to_thread(self._store.delete_generations, job_id, job.generation)
+        await self._remove_earlier_generations(job)
         await self._eraser.erase_blobs(job)
         for page_index in range(job.latest.version // PAGE_SIZE, -1, -1):
             await self._scrub_page(job, page_index)
 
     async def _scrub_page(self, job: Job, page_index: int) -> None:
         await asyncio.sleep(_SCRUB_SECONDS_PER_PAGE)
-        versions = list(range(PAGE_SIZE * page_index, PAGE_SIZE * (page_index + 1)))
-        records = await self._read_records(job, page_index, versions)
+        records = await self._read_records(job, page_index, _list_page(page_index))
         await asyncio.to_thread(self._retain_blobs, job, records)
         for record in records:
             for digest in job.get_retained_digests(record):
@@ -280,5 +371,5 @@ class BlobRecovery:
                 await self._replicator.write_local_blob(blob_id, content)
 
 
-def _get_progress(job: Job) -> _Progress:
-    return _Progress(job.salt_digest, job.latest.version + 1, job.version_page_count, job.retained)
+def _list_page(page_index: int) -> list[int]:
+    return list(range(PAGE_SIZE * page_index, PAGE_SIZE * (page_index + 1)))

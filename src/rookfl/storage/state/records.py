@@ -13,6 +13,7 @@ from rookfl.core.records.migrations import (
     export_record,
 )
 from rookfl.core.rounds.jobs import Job, ShardHead
+from rookfl.storage.state.checksums import decode_fields
 from rookfl.system.serialization.unknown_fields import (
     ExtensibleRecord,
     Fields,
@@ -22,6 +23,7 @@ from rookfl.system.serialization.unknown_fields import (
 
 STATE_PREFIX = "state/"
 LEADER_KEY = "state/leader"
+CLUSTER_KEY_ID_KEY = "state/cluster-key-id"
 NODE_PREFIX = "state/nodes/"
 HEARTBEAT_PREFIX = "state/heartbeats/"
 JOB_PREFIX = "state/jobs/"
@@ -67,7 +69,7 @@ def decode_record(content: bytes, record_type: type[Record]) -> Record:
     if record_type is Job:
         return cast(Record, decode_job(content))
     if issubclass(record_type, ExtensibleRecord):
-        return convert_fields(msgspec.msgpack.decode(content, type=dict), record_type)
+        return convert_fields(decode_fields(content), record_type)
     return msgspec.msgpack.decode(content, type=record_type)
 
 
@@ -77,7 +79,7 @@ def decode_job(content: bytes) -> Job:
         expired_count = latest_version - fields["config"]["verifiable_version_count"]
         return {"first_sum_version": max(0, expired_count)}
 
-    return decode_stored_record(msgspec.msgpack.decode, content, Job, get_added_fields)
+    return decode_stored_record(decode_fields, content, Job, get_added_fields)
 
 
 def list_obsolete_prefixes(before: Job, after: Job) -> list[str]:

@@ -62,6 +62,9 @@ class StateReplica:
                 self._transactions_until_scan = remaining_count - 1
                 return _omit_unchanged(self._apply_log(reply), snapshot.values)
             writes = Transaction(())
+        # A record that one member's disk has damaged is intact on another, at the same revision.
+        for key in self._revisions.keys() & {JOB_PREFIX + id_ for id_ in snapshot.unreadable_jobs}:
+            self._revisions[key] = 0
         changes = await self._scan_state(writes)
         # This finds a record that was edited by hand, at a constant cost per transaction.
         self._transactions_until_scan = max(_MIN_TRANSACTIONS_PER_SCAN, len(self._revisions))

@@ -74,7 +74,11 @@ class VersionIndex:
         if page_index < job.version_page_count:
             return []
         contents = (await self._store.transact(Transaction(prefix))).values()
-        return [records.decode_record(content, VersionRecord) for content in contents]
+        try:
+            return [records.decode_record(content, VersionRecord) for content in contents]
+        except ValueError as error:
+            message = f"etcd has sent a damaged version record of job {job.job_id!r}: {error}"
+            raise UnavailableError(message) from error
 
     async def _read_page_blob(self, job: Job, page_index: int) -> list[Fields]:
         content = await self._read_blob(await self.read_page_id(job, page_index))

@@ -11,11 +11,12 @@ import logging
 import time
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
+from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.etcd.transactions import MetadataStore, Transaction
-from rookfl.storage.state import records
+from rookfl.storage.state import checksums, records
 from rookfl.storage.state.events import SnapshotEvents
 from rookfl.storage.state.liveness import ClusterClock, FailureDetector
 from rookfl.storage.state.local_status import LocalStatus
@@ -86,7 +87,12 @@ class ClusterView:
     @property
     def is_ready(self) -> bool:
         is_serving = self.status.accepts_work and self.is_connected and self.is_member
-        return is_serving and self._detector.has_classified_all()
+        return is_serving and self.has_classified_nodes
+
+    @property
+    def has_classified_nodes(self) -> bool:
+        """Whether a node that is not in `snapshot.live_nodes` is known to be down."""
+        return self._detector.has_classified_all()
 
     async def run(self) -> None:
         while True:
@@ -181,12 +187,22 @@ class ClusterView:
         delete_keys: Sequence[str] = (),
     ) -> Snapshot:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
-        encoded = {key: encode_record(record) for key, record in puts.items()}
+        encoded = {key: self._encode_value(record) for key, record in puts.items()}
         writes = Transaction((), expected, encoded, delete_prefixes, delete_keys)
         async with self._commit_lock:
             if intercept_commit := self.commit_interceptors.get(asyncio.current_task()):
                 return await intercept_commit(writes, self._run_transaction)
             return await self._run_transaction(writes)
+
+    def _encode_value(self, record: object) -> bytes:
+        """A node of an earlier format would write a changed record back with its old checksum."""
+        content, format_version = encode_record(record), 0
+        if isinstance(record, Job):
+            format_version = record.format_version
+        elif isinstance(record, VersionRecord):
+            format_version = self.snapshot.format_version
+        has_checksum = format_version >= checksums.MIN_FORMAT_VERSION
+        return checksums.add_checksum(content) if has_checksum else content
 
     async def _run_transaction(self, writes: Transaction) -> Snapshot:
         async with self._lock:

@@ -1,0 +1,21 @@
+# One flipped bit on one disk made every coordinator delete a published model
+
+Status: fixed
+
+An independent tester (a model) flipped a bit of a `model_digest` in one etcd member's database. All coordinators read from that
+member, returned the wrong digest, and deleted their intact files.
+
+**Cause.** etcd's database has no checksums, and the scrub deleted every file that one member's record did not name. A bit of a
+job's `generation` or `first_model_version` would have deleted more.
+
+**Fix.** Three parts. From format 5 on, job and version records end with a CRC, and a damaged one is refused. A file that a record
+does not name is deleted only once all retained blobs that it names are present, and a generation only if the tombstone agrees,
+which also protects earlier records. Each member compares etcd's hash of its keys with the others', and rejoins if a majority
+outvotes it twice. etcd's own check was rejected, because its alarm stops the whole cluster. Other records have no CRC, so damage
+to them can be read until the next comparison.
+
+**Cost.** 15 bytes per record. Each member hashes its database about twice in 10 s, and less often if that takes over 50 ms. A
+record that is edited by hand must lose its `checksum` field.
+
+**Test.** `tests/state_machine/test_damaged_disks.py`, `tests/unit/test_record_checksums.py`, and
+`test_member_with_a_changed_value_rejoins` in `tests/integration/test_etcd_disk_faults.py`.

@@ -1,0 +1,71 @@
+"""Admits an aggregator only with the `cluster.key` from which the cluster derives pseudonyms."""
+
+import contextlib
+import logging
+from collections import Counter
+
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state import records
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+
+class ClusterKeyGuard:
+    """With another key, a device has a second pseudonym, and a private job a second device tag."""
+
+    def __init__(self, view: ClusterView) -> None:
+        self._view = view
+        self._key_id = view.status.cluster_key_id
+        self._value = records.encode_record(self._key_id)
+        self._reason = f"{view.node.name} has not compared its cluster.key with the cluster's yet"
+
+    def find_exclusion(self) -> str | None:
+        is_recorded = self._view.snapshot.values.get(records.CLUSTER_KEY_ID_KEY) == self._value
+        return None if is_recorded else self._reason
+
+    async def run(self) -> None:
+        """Record this node's key as the cluster's, as soon as nothing depends on another one."""
+        view, key = self._view, records.CLUSTER_KEY_ID_KEY
+        while True:
+            await view.events.changed.wait()
+            if not (view.is_connected and self.find_exclusion()):
+                continue
+            snapshot = view.snapshot
+            if self._has_other_key(snapshot):
+                if not view.has_classified_nodes:
+                    continue
+                if dependent := self._find_dependent(snapshot):
+                    self._report_conflict(dependent)
+                    continue
+            with contextlib.suppress(UnavailableError):
+                await view.commit(snapshot.get_expected(key), {key: self._key_id})
+
+    def _has_other_key(self, snapshot: Snapshot) -> bool:
+        if records.CLUSTER_KEY_ID_KEY in snapshot.values:
+            return True
+        # Aggregators of release 0.5.0 report their keys only in heartbeats.
+        counts = Counter(filter(None, (h.cluster_key_id for h in snapshot.heartbeats.values())))
+        return any(count > counts[self._key_id or ""] for count in counts.values())
+
+    def _find_dependent(self, snapshot: Snapshot) -> str | None:
+        for job_id in snapshot.unreadable_jobs:
+            return f"job {job_id!r}"
+        for job in snapshot.jobs.values():
+            if job.live_rounds or (job.is_private and job.state != "stopped"):
+                return f"job {job.job_id!r}"
+        for node in snapshot.live_nodes.values():
+            if snapshot.heartbeats[node.name].cluster_key_id not in (None, self._key_id):
+                return node.name
+        return None
+
+    def _report_conflict(self, dependent: str) -> None:
+        name = self._view.node.name
+        reason = (
+            f"{name} has another cluster.key than the one that {dependent} uses; "
+            f"copy that secrets/cluster.key to {name}, and restart it"
+        )
+        if reason != self._reason:
+            logger.error("%s", reason)
+        self._reason = reason

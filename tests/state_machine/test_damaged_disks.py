@@ -1,0 +1,92 @@
+"""A damaged record deletes no blob, and only verified blobs let a coordinator be removed."""
+
+import asyncio
+
+import pytest
+from msgspec import structs
+
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.node.peers import AwaitCatchUp
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state import records
+from tests.state_machine.devices import JOB_ID
+from tests.state_machine.test_isolation import run_jobs, wait_for_versions
+from tests.state_machine.test_regressions import run_scenario
+
+JOB_KEY, VERSION_KEY = records.JOB_PREFIX + JOB_ID, records.format_version_key(JOB_ID, 1)
+SCRUB_SECONDS = 60
+
+
+async def publish_versions(environment):
+    """Return the coordinators, once version 1 is too old to be in the job's record."""
+    async with run_jobs(environment, JOB_ID):
+        await wait_for_versions(environment, JOB_ID, 6)
+    await asyncio.sleep(SCRUB_SECONDS)
+    return environment.get_hosts("coordinator")
+
+
+async def restart_hosts(environment, hosts):
+    for host in hosts:
+        host.process.kill()
+        environment.start_host(host)
+        await asyncio.sleep(10)
+
+
+@pytest.mark.parametrize("has_checksum", [True, False])
+def test_damaged_version_record_deletes_no_model(has_checksum):
+    async def check_cluster(environment):
+        hosts = await publish_versions(environment)
+        content = environment.values[VERSION_KEY]
+        record = records.decode_record(content, VersionRecord)
+        content = content if has_checksum else records.encode_record(record)
+        environment.values[VERSION_KEY] = content.replace(record.model_digest.encode(), b"0" * 64)
+        await asyncio.sleep(SCRUB_SECONDS)
+
+        assert all(record.model_digest in host.disk.list_blobs(JOB_ID, 1) for host in hosts)
+        if has_checksum:
+            job = await hosts[0].view.read_job(JOB_ID)
+            with pytest.raises(UnavailableError, match="damaged version record"):
+                await hosts[0].service.replicator.versions.read_version(job, 1)
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("field_name", ["generation", "first_model_version"])
+def test_damaged_job_record_deletes_no_model_and_is_read_again(field_name):
+    async def check_cluster(environment):
+        hosts = await publish_versions(environment)
+        await hosts[0].service.commands.set_state(JOB_ID, "stop", "stopped")
+        await asyncio.sleep(SCRUB_SECONDS)
+        expected, content = set(hosts[0].disk.blobs), environment.values[JOB_KEY]
+        name = field_name.encode()
+        environment.values[JOB_KEY] = content.replace(name + b"\x00", name + b"\x04")
+        assert environment.values[JOB_KEY] != content
+        await restart_hosts(environment, hosts)
+        assert all(host.disk.blobs.keys() >= expected for host in hosts)
+
+        environment.values[JOB_KEY] = content
+        await asyncio.sleep(SCRUB_SECONDS)
+        assert all(JOB_ID in host.view.snapshot.jobs for host in hosts)
+
+    run_scenario(check_cluster)
+
+
+def test_generation_without_a_tombstone_deletes_no_model():
+    async def check_cluster(environment):
+        hosts = await publish_versions(environment)
+        expected, job = hosts[0].disk.list_blobs(JOB_ID, 0), hosts[0].view.snapshot.jobs[JOB_ID]
+        await hosts[0].view.commit({}, {JOB_KEY: structs.replace(job, generation=1)})
+        await asyncio.sleep(SCRUB_SECONDS)
+        assert all(host.disk.list_blobs(JOB_ID, 0) == expected for host in hosts)
+
+    run_scenario(check_cluster)
+
+
+def test_coordinator_has_not_caught_up_on_an_undecodable_job():
+    async def check_cluster(environment):
+        host = environment.get_hosts("coordinator")[0]
+        assert await host.service.handle_peer_request(AwaitCatchUp()) == b""
+        await host.view.commit({}, {JOB_KEY: "truncated"})
+        assert await host.service.handle_peer_request(AwaitCatchUp()) == JOB_ID.encode()
+
+    run_scenario(check_cluster)
