@@ -25,6 +25,7 @@ import typer
 from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import ENROLLMENT_KEY_FILE
 from rookfl.cluster.node_files import SECRETS_DIRECTORY
+from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.system.serialization.config_files import read_config
 from testkit.network import enter_private_namespaces
 from tests.robustness.history import CallCounts, Fault, Finding, HistoryWriter, get_time
@@ -43,7 +44,18 @@ _OTHER_COHORT_SIZE = 40
 # The sum has three slices, and a stalled upload holds much of a small pool, so it moves to disk.
 _LARGE_MODEL_OPTIONS = ("--parameter-count=270001", "--stall-probability=0.1")
 _SMALL_POOL_BYTES = 3 * 2**19
-_STOPPING_KINDS = (FaultKind.KILL, FaultKind.WIPE_DISK, FaultKind.OLD_DISK)
+_STOPPING_KINDS = (
+    FaultKind.KILL,
+    FaultKind.WIPE_DISK,
+    FaultKind.OLD_DISK,
+    FaultKind.COPIED_DISK,
+    FaultKind.ZEROED_LOG,
+)
+_RUNNING_DISK_KINDS = (
+    FaultKind.WIPE_RUNNING_DISK,
+    FaultKind.REVERT_RUNNING_DISK,
+    FaultKind.CORRUPT_RECORD,
+)
 # Losing a majority to one of these kinds leaves no etcd majority at all.
 _ISOLATING_KINDS = (*_STOPPING_KINDS, FaultKind.STOP, FaultKind.PAUSE, FaultKind.PARTITION)
 # A holder has no key of an attempt that began before it recovered. A fault of another holder is
@@ -231,6 +243,12 @@ class FaultInjector:
                 undo.callback(cluster.start_node, name)
                 if kind is not FaultKind.KILL:
                     self._replace_disk(name, kind)
+        elif kind in _RUNNING_DISK_KINDS:
+            # The pause makes the change atomic for the node.
+            cluster.signal_nodes(names, signal.SIGSTOP)
+            for name in names:
+                self._replace_disk(name, kind)
+            cluster.signal_nodes(names, signal.SIGCONT)
         elif kind is FaultKind.STOP:
             # The fault starts with the signal, so that its cost includes the handover.
             for name in names:
@@ -281,8 +299,20 @@ class FaultInjector:
         self._cluster.stop_node(name, signal.SIGKILL)
 
     def _replace_disk(self, name: str, kind: FaultKind) -> None:
-        if kind is FaultKind.WIPE_DISK:
+        if kind in (FaultKind.WIPE_DISK, FaultKind.WIPE_RUNNING_DISK):
             self._cluster.wipe_disk(name)
+        elif kind is FaultKind.COPIED_DISK:
+            source_name = min(set(self._cluster.coordinator_names) - {name})
+            self._cluster.save_disk(source_name)
+            self._cluster.restore_disk(name, source_name)
+        elif kind is FaultKind.ZEROED_LOG:
+            self._cluster.zero_log_block(name)
+        elif kind is FaultKind.CORRUPT_RECORD:
+            # Earlier pages of records have left etcd.
+            first_version = self._follower.latest_version // PAGE_SIZE * PAGE_SIZE
+            digests = self._follower.model_digests
+            version = min(number for number in digests if number >= first_version)
+            self._cluster.corrupt_stored_digest(name, digests[version])
         else:
             self._cluster.restore_disk(name)
         if name in self._cluster.coordinator_names:

@@ -31,6 +31,7 @@ from tests.robustness.history import Endorsement
 _FIRST_PORT = 7000
 _DOMAIN_COUNT = 3
 _DISK_BYTES = 16 * 2**30
+_BLOCK_SIZE = 4096
 _FILLER_FILE = "filler"
 _CALL_LOG_FILE = "calls.log"
 # Half of the smallest cohort meets it.
@@ -146,9 +147,28 @@ class IsolatedCluster(LocalCluster):
         self._copy_disk(name)
         self.signal_nodes([name], signal.SIGCONT)
 
-    def restore_disk(self, name: str) -> None:
+    def restore_disk(self, name: str, source_name: str | None = None) -> None:
         self.wipe_disk(name)
-        _run_command("cp", "-a", f"{self.directory / name}/saved-data/.", self._get_disk(name))
+        source = self.directory / (source_name or name) / "saved-data"
+        _run_command("cp", "-a", f"{source}/.", self._get_disk(name))
+
+    def zero_log_block(self, name: str) -> None:
+        """Zero a block in the middle of what etcd has written to its last log segment."""
+        path = max(self._get_disk(name).glob("etcd/data/member/wal/*.wal"))
+        block_count = len(path.read_bytes().rstrip(b"\0")) // _BLOCK_SIZE
+        with path.open("r+b") as file:
+            file.seek(block_count // 2 * _BLOCK_SIZE)
+            file.write(bytes(_BLOCK_SIZE))
+
+    def corrupt_stored_digest(self, name: str, digest: str) -> None:
+        """Flip one bit of each occurrence of `digest` in etcd's database."""
+        with (self._get_disk(name) / "etcd/data/member/snap/db").open("r+b") as file:
+            offsets = [match.start() for match in re.finditer(digest.encode(), file.read())]
+            if not offsets:
+                raise RuntimeError(f"the etcd database of {name} has no digest {digest}")
+            for offset in offsets:
+                file.seek(offset)
+                file.write(bytes([ord(digest[0]) ^ 1]))
 
     def delete_saved_disks(self) -> None:
         for name in self.process_names:

@@ -32,6 +32,13 @@ class FaultKind(enum.StrEnum):
     # Only scripts have these two, because a node is set aside after 5 s or more.
     SLOW_LINK = "slow_link"
     LOSSY_LINK = "lossy_link"
+    # Only scripts have these too. They apply to coordinators, which the first three leave running.
+    WIPE_RUNNING_DISK = "wipe_running_disk"
+    REVERT_RUNNING_DISK = "revert_running_disk"
+    CORRUPT_RECORD = "corrupt_record"
+    # The target gets a copy of another coordinator's disk.
+    COPIED_DISK = "copied_disk"
+    ZEROED_LOG = "zeroed_log"
 
 
 class Action(Settings, frozen=True):
@@ -76,6 +83,11 @@ _COORDINATOR_KIND_WEIGHTS = dict.fromkeys(FaultKind, 1) | {
     FaultKind.WIPE_DISK: 2,
     FaultKind.SLOW_LINK: 0,
     FaultKind.LOSSY_LINK: 0,
+    FaultKind.WIPE_RUNNING_DISK: 0,
+    FaultKind.REVERT_RUNNING_DISK: 0,
+    FaultKind.CORRUPT_RECORD: 0,
+    FaultKind.COPIED_DISK: 0,
+    FaultKind.ZEROED_LOG: 0,
 }
 # An aggregator stores nothing durable.
 _AGGREGATOR_KIND_WEIGHTS = _COORDINATOR_KIND_WEIGHTS | {
