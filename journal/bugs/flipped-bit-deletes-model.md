@@ -10,12 +10,14 @@ job's `generation` or `first_model_version` would have deleted more.
 
 **Fix.** Three parts. From format 5 on, job and version records end with a CRC, and a damaged one is refused. A file that a record
 does not name is deleted only once all retained blobs that it names are present, and a generation only if the tombstone agrees,
-which also protects earlier records. Each member compares etcd's hash of its keys with the others', and rejoins if a majority
-outvotes it twice. etcd's own check was rejected, because its alarm stops the whole cluster. Other records have no CRC, so damage
-to them can be read until the next comparison.
+which also protects earlier records. Each member compares its keys with the others', one page at a time, and rejoins if a majority
+outvotes it twice. Other records have no CRC, so damage to them can be read until that page's turn. etcd's own check was rejected,
+because its alarm stops the whole cluster. The first attempt called `/v3/maintenance/hash`, on the wrong assumption that it takes
+a revision. Its result changes with each write, and in one test it stopped two healthy members.
 
-**Cost.** 15 bytes per record. Each member hashes its database about twice in 10 s, and less often if that takes over 50 ms. A
-record that is edited by hand must lose its `checksum` field.
+**Cost.** 15 bytes per record. Each coordinator reads at most 128 KiB/s from its own member and from one other. A record that is
+edited by hand must lose its `checksum` field.
 
 **Test.** `tests/state_machine/test_damaged_disks.py`, `tests/unit/test_record_checksums.py`, and
-`test_member_with_a_changed_value_rejoins` in `tests/integration/test_etcd_disk_faults.py`.
+`test_member_with_a_changed_value_rejoins` and `test_equal_members_under_writes_do_not_diverge` in
+`tests/integration/test_etcd_disk_faults.py`.

@@ -9,6 +9,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.cluster.local import choose_loopback_address
+from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.member_state import request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
 from tests.integration import test_etcd_membership
@@ -212,6 +213,28 @@ async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_grou
                 reply = await response.text()
     await group.write_key(0)
     await group.assert_complete_data(0)
+
+
+async def test_equal_members_under_writes_do_not_diverge(group, monkeypatch):
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(divergence, "_MAX_KEY_COUNT", 4)
+    member, urls = group.configs[0].etcd_member, group.configs[0].etcd_endpoints[1:]
+    comparison_count = 0
+
+    async def find_peer_urls():
+        nonlocal comparison_count
+        comparison_count += 1
+        return urls
+
+    task = asyncio.create_task(
+        divergence.wait_for_divergence(group.session, member, find_peer_urls)
+    )
+    try:
+        while comparison_count < 100:
+            await group.write_key(1)
+            assert not task.done()
+    finally:
+        task.cancel()
 
 
 async def test_member_with_a_changed_value_rejoins(group):

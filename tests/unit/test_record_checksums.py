@@ -6,8 +6,8 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.etcd_supervisor.admin import DatabaseHash
-from rookfl.etcd_supervisor.divergence import is_hash_outvoted
+from rookfl.etcd_supervisor.admin import KeyPage, KeyValue
+from rookfl.etcd_supervisor.divergence import is_page_outvoted
 from rookfl.storage.state.checksums import add_checksum
 from rookfl.storage.state.records import decode_record, encode_record
 
@@ -27,16 +27,17 @@ def test_every_flipped_bit_is_detected_or_harmless():
 
 
 @pytest.mark.parametrize(
-    ("peer_hashes", "member_count", "is_expected"),
+    ("peer_values", "member_count", "is_expected"),
     [
-        ([(2, 10), (2, 10)], 3, True),
-        ([(2, 10)], 3, False),
-        ([(2, 10)], 2, False),
-        ([(2, 10), (3, 10)], 3, False),
-        ([(2, 20), (2, 20)], 3, False),
-        ([(2, 10), (2, 10), (3, 10)], 5, False),
+        ("bb", 3, True),
+        ("aa", 3, False),
+        ("b", 3, False),
+        ("b", 2, False),
+        ("bc", 3, False),
+        ("bbc", 5, False),
+        ("abbb", 5, True),
     ],
 )
-def test_only_a_majority_with_one_hash_outvotes_a_member(peer_hashes, member_count, is_expected):
-    peers = [DatabaseHash(*item) for item in peer_hashes]
-    assert is_hash_outvoted(DatabaseHash(1, 10), peers, member_count) == is_expected
+def test_only_a_majority_with_one_page_outvotes_a_member(peer_values, member_count, is_expected):
+    page, *pages = (KeyPage((KeyValue(b"key", item.encode(), 1),)) for item in "a" + peer_values)
+    assert is_page_outvoted(page, pages, member_count) == is_expected

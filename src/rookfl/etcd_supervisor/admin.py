@@ -35,12 +35,15 @@ class _Header(Struct, frozen=True):
     revision: int = 0
 
 
-class _KeyValue(Struct, frozen=True):
-    value: bytes
+class KeyValue(Struct, frozen=True):
+    key: bytes = b""
+    value: bytes = b""
+    mod_revision: int = 0
 
 
-class _Range(Struct, frozen=True):
-    kvs: list[_KeyValue] = []
+class KeyPage(Struct, frozen=True):
+    kvs: tuple[KeyValue, ...] = ()
+    more: bool = False
 
 
 class MemberStatus(Struct, frozen=True):
@@ -51,11 +54,6 @@ class MemberStatus(Struct, frozen=True):
     used_bytes: int = field(name="dbSizeInUse", default=0)
     # The alarms of every member, such as `memberID:1 alarm:NOSPACE`, and the lack of a leader.
     errors: list[str] = []
-
-
-class DatabaseHash(Struct, frozen=True):
-    checksum: int = field(name="hash", default=0)
-    compact_revision: int = 0
 
 
 class EtcdAdmin:
@@ -71,15 +69,16 @@ class EtcdAdmin:
     async def get_status(self) -> MemberStatus:
         return await self._call_gateway("maintenance/status", {}, MemberStatus)
 
-    async def compute_hash(self, revision: int) -> DatabaseHash:
-        """Hash the member's keys and values. Fails unless it has reached `revision`."""
-        # etcd 3.4 and 3.5 serve the HashKV call, and not Hash, at this path.
-        return await self._call_gateway("maintenance/hash", {"revision": revision}, DatabaseHash)
+    async def read_page(self, first_key: bytes, key_count: int, revision: int) -> KeyPage:
+        """Read the member's own data. Fails unless it has `revision`."""
+        keys = {"key": b64encode(first_key).decode(), "range_end": "AA==", "limit": key_count}
+        request = keys | {"revision": revision, "serializable": True}
+        return await self._call_gateway("kv/range", request, KeyPage)
 
     async def establish_cluster_id(self) -> str:
         """Return the cluster's random ID. The first caller creates it, and it never changes."""
         key = {"key": _CLUSTER_ID_KEY}
-        while not (items := (await self._call_gateway("kv/range", key, _Range)).kvs):
+        while not (items := (await self._call_gateway("kv/range", key, KeyPage)).kvs):
             put = {"request_put": {**key, "value": b64encode(secrets.token_bytes(16)).decode()}}
             request = {"compare": [{**key, "target": "VERSION", "version": 0}], "success": [put]}
             await self._call_gateway("kv/txn", request, object)

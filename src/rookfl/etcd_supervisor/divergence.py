@@ -1,21 +1,24 @@
-"""Finds an etcd member whose keys or values differ from those of a majority."""
+"""Finds an etcd member whose keys or values differ from those of a majority.
+
+It compares pages of keys at one revision. etcd's HashKV call is not in the gateway of every
+supported release, and the result of its Hash call changes with each write.
+"""
 
 import asyncio
 import contextlib
-import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection
 
 import aiohttp
 
-from rookfl.etcd_supervisor.admin import DatabaseHash, EtcdAdmin, MembershipError
+from rookfl.etcd_supervisor.admin import EtcdAdmin, KeyPage, MembershipError
 from rookfl.node.config import EtcdMemberConfig
 
-_INTERVAL_SECONDS = 10.0
-_CONFIRMATION_SECONDS = 1.0
-_TIMEOUT_SECONDS = 30.0
-# Hashing delays a member's writes, so the next comparison waits this many times as long.
-_PAUSE_FACTOR = 200
+_INTERVAL_SECONDS = 3.0
+_TIMEOUT_SECONDS = 10.0
+_BYTES_PER_SECOND = 2**17
+_FIRST_KEY = b"\0"
+_MAX_KEY_COUNT = 256
 
 
 async def wait_for_divergence(
@@ -23,38 +26,36 @@ async def wait_for_divergence(
     member: EtcdMemberConfig,
     find_peer_urls: Callable[[], Awaitable[list[str]]],
 ) -> None:
-    """Return once a majority has outvoted the local member in two consecutive comparisons."""
+    """Return once a majority has outvoted the local member twice in a row on one page."""
     local_admin = EtcdAdmin(session, [member.client_listener.url], _TIMEOUT_SECONDS)
-    pause_seconds, was_outvoted = _INTERVAL_SECONDS, False
+    first_key, key_count, was_outvoted = _FIRST_KEY, _MAX_KEY_COUNT, False
     while True:
-        await asyncio.sleep(pause_seconds)
-        is_outvoted, pause_seconds = False, _INTERVAL_SECONDS
-        with contextlib.suppress(MembershipError):
+        try:
             revision = (await local_admin.get_status()).header.revision
-            started_at = time.monotonic()
-            local_hash = await local_admin.compute_hash(revision)
-            pause_seconds = max(pause_seconds, _PAUSE_FACTOR * (time.monotonic() - started_at))
-            peer_hashes = []
-            for url in await find_peer_urls():
-                with contextlib.suppress(MembershipError):
-                    admin = EtcdAdmin(session, [url], _TIMEOUT_SECONDS)
-                    peer_hashes.append(await admin.compute_hash(revision))
-                if local_hash in peer_hashes:
-                    break
-            is_outvoted = is_hash_outvoted(local_hash, peer_hashes, len(member.members))
+            # The other members reach that revision meanwhile.
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            page = await local_admin.read_page(first_key, key_count, revision)
+        except MembershipError:
+            # The gateway of etcd 3.4 refuses a reply above 4 MiB.
+            key_count = max(1, key_count // 4)
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            continue
+        peer_pages = []
+        for url in await find_peer_urls():
+            with contextlib.suppress(MembershipError):
+                admin = EtcdAdmin(session, [url], _TIMEOUT_SECONDS)
+                peer_pages.append(await admin.read_page(first_key, key_count, revision))
+            if page in peer_pages:
+                break
+        is_outvoted = is_page_outvoted(page, peer_pages, len(member.members))
         if is_outvoted and was_outvoted:
             return
-        if was_outvoted := is_outvoted:
-            pause_seconds = _CONFIRMATION_SECONDS
+        if not (was_outvoted := is_outvoted):
+            first_key = page.kvs[-1].key + b"\0" if page.more and page.kvs else _FIRST_KEY
+            key_count = min(2 * key_count, _MAX_KEY_COUNT)
+            await asyncio.sleep(sum(len(item.value) for item in page.kvs) / _BYTES_PER_SECOND)
 
 
-def is_hash_outvoted(
-    local_hash: DatabaseHash, peer_hashes: Collection[DatabaseHash], member_count: int
-) -> bool:
-    """Hashes of one revision are comparable only if the members have compacted equally far."""
-    return any(
-        2 * count > member_count
-        and item.compact_revision == local_hash.compact_revision
-        and item.checksum != local_hash.checksum
-        for item, count in Counter(peer_hashes).items()
-    )
+def is_page_outvoted(page: KeyPage, peer_pages: Collection[KeyPage], member_count: int) -> bool:
+    counts = Counter(peer_pages)
+    return any(item != page and 2 * count > member_count for item, count in counts.items())
