@@ -75,6 +75,10 @@ get_trainer = functools.cache(Trainer)
 def train(model, settings, tokens):
     """Evaluate and then train the job's `model` on one device's `tokens`."""
     windows = split_windows(tokens, min(settings["batch_size"], WINDOW_SIZE))
+    if getattr(settings, "is_evaluation", False):
+        # Both models of an evaluation must be scored on the same text.
+        metrics = get_trainer().evaluate_model(model, windows)
+        return TrainingResult({}, len(tokens) - 1, metrics=metrics)
     windows = np.random.default_rng().permutation(windows)[: settings["max_step_count"]]
     metrics = get_trainer().evaluate_model(model, windows[:1])
     weights = get_trainer().train_model(model, windows, settings)

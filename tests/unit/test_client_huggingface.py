@@ -87,3 +87,20 @@ def test_unusable_adapter_is_refused(tmp_path):
     module.add_adapter("second", module.peft_config["default"])
     with pytest.raises(ValueError, match="expected exactly one"):
         save_adapter(module, tmp_path / "model")
+
+
+def test_overlapping_patterns_keep_their_order(tmp_path):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    patterns = {"alpha_pattern": {"self_attn.q_proj": 64, "q_proj": 8}}
+    module = create_module("LORA", TARGETS | patterns)
+    save_adapter(module, tmp_path / "model")
+    assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+
+
+def test_randomized_base_is_refused(tmp_path):
+    from rookfl.client.huggingface import save_adapter
+
+    module = create_module("LORA", TARGETS | {"init_lora_weights": "pissa_niter_4"})
+    with pytest.raises(ValueError, match="another base"):
+        save_adapter(module, tmp_path / "model")

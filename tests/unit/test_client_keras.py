@@ -95,3 +95,46 @@ def test_mismatch_is_named(keras, adapter, export_weights):
         adapter.load_weights(network, model)
     with pytest.raises(ValueError, match="is not built"):
         export_weights(keras.Sequential([keras.layers.Dense(1)]))
+
+
+def test_buffers_of_a_torch_module_are_saved_loaded_and_trained(keras, adapter, export_weights):
+    import torch
+
+    def create_wrapper_network():
+        wrapper = keras.layers.TorchModuleWrapper(torch.nn.BatchNorm1d(4), name="norm")
+        return keras.Sequential([keras.Input([4]), wrapper])
+
+    first, second, inputs = create_wrapper_network(), create_wrapper_network(), INPUTS[:, 0]
+    first(inputs, training=True)
+    adapter.load_weights(second, model := export_weights(first))
+    np.testing.assert_array_equal(*(n.predict_on_batch(inputs) for n in (second, first)))
+    assert adapter.get_roles(first)["norm/running_mean"] == "averaged"
+
+    second(inputs, training=True)
+    delta = adapter.create_result(second, model, 1).tensors
+    expected = 0.1 * (inputs.mean(axis=0) - model["norm/running_mean"])
+    np.testing.assert_allclose(delta["norm/running_mean"], expected, rtol=1e-4)
+    assert delta["norm/num_batches_tracked"] == 1
+
+
+@pytest.mark.parametrize("stored_name", ["_lstm/", "_lstm_7/"])
+def test_bidirectional_layers_load_into_a_later_instance(
+    keras, adapter, export_weights, stored_name
+):
+    def create_bidirectional_network():
+        layers = [keras.layers.LSTM(2, return_sequences=True) for _ in range(2)]
+        return keras.Sequential([keras.Input([3, 4]), *map(keras.layers.Bidirectional, layers)])
+
+    first, second = create_bidirectional_network(), create_bidirectional_network()
+    # Release 0.5.0 stored the counter.
+    model = {name.replace("_lstm/", stored_name): a for name, a in export_weights(first).items()}
+    adapter.load_weights(second, model)
+    np.testing.assert_array_equal(*(n.predict_on_batch(INPUTS) for n in (second, first)))
+    assert adapter.create_result(second, model, 1).tensors.keys() == model.keys()
+
+
+def test_control_variates_of_a_version_are_ignored(keras, adapter, export_weights):
+    first, second = create_network(keras), create_network(keras)
+    model = export_weights(first)
+    adapter.load_weights(second, model | {"rookfl.control/head_2/bias": np.ones(1, np.float32)})
+    np.testing.assert_array_equal(*(n.predict_on_batch(INPUTS) for n in (second, first)))

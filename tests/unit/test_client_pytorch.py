@@ -1,5 +1,6 @@
 """The PyTorch adapter: ties, buffers, bfloat16 and the proximal term."""
 
+import copy
 from types import SimpleNamespace
 
 import numpy as np
@@ -185,3 +186,54 @@ def test_proximal_term_keeps_its_size_under_a_gradient_scaler(
         add_proximal_gradient(module, model, 0.5)
     scaler.step(optimizer)
     assert module.weight.item() == pytest.approx(3 - 0.1 * (5 * batch_count + 0.5 * (3 - 1)))
+
+
+@pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize("scale", [65536.0, 1000.0, 0.25])
+def test_proximal_term_is_clipped_like_the_unscaled_gradient(is_fused, scale):
+    module, model = nn.Linear(2, 1, bias=False), {"weight": np.array([[3, -1]], np.float32)}
+    module.weight.data.fill_(3)
+    optimizer = torch.optim.SGD(module.parameters(), lr=1, fused=is_fused)
+    scaler = torch.amp.GradScaler("cpu", init_scale=scale)
+    scaler.scale(3 * module.weight[0, 0]).backward()
+    add_proximal_gradient(module, model, 1)
+    scaler.unscale_(optimizer)
+    nn.utils.clip_grad_norm_(module.parameters(), 1)
+    scaler.step(optimizer)
+    # The loss gives the gradient [3, 0], and the term [0, 4].
+    assert module.weight[0].tolist() == pytest.approx([3 - 3 / 5, 3 - 4 / 5], abs=1e-5)
+
+
+def test_proximal_term_works_with_sparse_adam():
+    module, model = nn.Embedding(3, 2, sparse=True), {"weight": np.zeros((3, 2), np.float32)}
+    module.weight.data.copy_(torch.tensor([[0.0], [-1.0], [0.0]]))
+    optimizer = torch.optim.SparseAdam(module.parameters(), lr=0.1)
+    module(torch.tensor([0])).sum().backward()
+    add_proximal_gradient(module, model, 1)
+    optimizer.step()
+    # Adam's first step is the learning rate times the gradient's sign.
+    assert module.weight[:, 0].tolist() == pytest.approx([-0.1, -0.9, 0], abs=1e-5)
+
+
+def test_load_module_ignores_the_control_variates_of_a_version():
+    module, weight = nn.Linear(1, 1, bias=False), np.full((1, 1), 2, np.float32)
+    load_module(module, {"weight": weight, "rookfl.control/weight": 3 * weight})
+    assert module.weight.item() == 2
+
+
+@pytest.mark.parametrize("wrap_module", [nn.DataParallel, copy.deepcopy])
+def test_renamed_tensors_follow_wrappers_and_copies(wrap_module):
+    module = nn.Sequential(nn.Linear(1, 1, bias=False))
+    model = {"head.kernel": np.ones((1, 1), np.float32), "other": np.ones(1, np.float32)}
+    load_module(module, model, names={"head.kernel": "0.weight"}, ignore_unknown=True)
+    module[0].weight.data.fill_(3)
+    delta = create_result(wrap_module(module), model, 1).tensors
+    assert (delta["head.kernel"].item(), delta["other"].item()) == (3 - 1, 0)
+
+
+def test_tensor_that_is_lost_after_loading_is_refused():
+    module, model = nn.Linear(1, 1, bias=False), {"weight": np.ones((1, 1), np.float32)}
+    load_module(module, model)
+    nn.utils.parametrize.register_parametrization(module, "weight", nn.Identity())
+    with pytest.raises(ValueError, match=r"lacks the tensors \['weight'\]"):
+        create_result(module, model, 1)

@@ -3,24 +3,22 @@
 import asyncio
 import functools
 import inspect
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 from rookfl.client.device import AsyncDeviceClient
 from rookfl.client.http.failover import DEFAULT_RETRY_TIMEOUT_SECONDS
-from rookfl.client.http.runner import BlockingClient
+from rookfl.client.http.runner import BlockingClient, CallQueue
 from rookfl.client.results import RoundResult
 from rookfl.client.secure.device import SecureDevice
-from rookfl.client.training import TrainingFunction, TrainingResult
+from rookfl.client.training import TrainingFunction, TrainingResult, resolve_future
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.core.config import TrainingSettings
 from rookfl.protocol.device import ModelVersion, ServedRelease
 from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import Tensors
-
-T = TypeVar("T")
 
 
 class DeviceClient(BlockingClient):
@@ -82,15 +80,15 @@ class DeviceClient(BlockingClient):
         self, train: TrainingFunction, other_jobs: Mapping[str, TrainingFunction] | None = None
     ) -> RoundResult:
         """Wait for an assignment and complete it. The functions run on the calling thread."""
-        functions = {key: self._wrap_function(item) for key, item in (other_jobs or {}).items()}
-        return self._run_coroutine(self._client.run_round(self._wrap_function(train), functions))
+        calls = CallQueue()
+        functions = {key: self._wrap_function(f, calls) for key, f in (other_jobs or {}).items()}
+        coroutine = self._client.run_round(self._wrap_function(train, calls), functions)
+        return self._run_coroutine(coroutine, calls)
 
-    def _wrap_function(self, train: TrainingFunction) -> TrainingFunction:
+    def _wrap_function(self, train: TrainingFunction, calls: CallQueue) -> TrainingFunction:
         async def call_train(model: Tensors, settings: TrainingSettings) -> TrainingResult | None:
             future: Future[Any] = Future()
-            self._calls.put(
-                functools.partial(_resolve_future, future, lambda: train(model, settings))
-            )
+            calls.put(functools.partial(resolve_future, future, lambda: train(model, settings)))
             result: TrainingResult | None = await asyncio.wrap_future(future)
             return await result if inspect.isawaitable(result) else result
 
@@ -104,16 +102,3 @@ class DeviceClient(BlockingClient):
 
     def download_tensors(self, model: ModelVersion) -> Tensors:
         return decode_quantized(self._run_coroutine(self._client.download_model(model)))
-
-
-def _resolve_future(future: Future[T], function: Callable[[], T]) -> None:
-    if future.set_running_or_notify_cancel():
-        try:
-            future.set_result(function())
-        except StopIteration as error:
-            # An asyncio future cannot hold this type, and its waiter would hang.
-            wrapper = RuntimeError("the training function raised StopIteration")
-            wrapper.__cause__ = error
-            future.set_exception(wrapper)
-        except Exception as error:
-            future.set_exception(error)

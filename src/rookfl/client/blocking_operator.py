@@ -18,7 +18,7 @@ _METHOD_NAMES = [
 
 
 class BlockingOperatorClient(BlockingClient):
-    """Has every method of `OperatorClient`, without `await`. Use it from one thread at a time."""
+    """Has every method of `OperatorClient`, without `await`. Threads may share it."""
 
     def __init__(
         self,

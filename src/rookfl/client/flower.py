@@ -4,6 +4,7 @@ Flower passes parameters as a list, so `names` gives each position's tensor name
 `list(module.state_dict())`.
 """
 
+import logging
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
@@ -17,6 +18,8 @@ from rookfl.tensors import Tensors, encode_tensors
 from rookfl.tensors.role_inference import TensorRole, encode_roles
 
 Arrays = list[NDArray[Any]]
+
+_logger = logging.getLogger(__name__)
 
 
 class NumPyClient(Protocol):
@@ -48,11 +51,19 @@ def save_parameters(
 
 def adapt_client(client: NumPyClient, names: Sequence[str]) -> TrainingFunction:
     """The function calls `evaluate` and then `fit`, with the job's `[training]` as `config`."""
+    dtypes: dict[str, np.dtype[Any]] | None = None
 
     def train(model: Tensors, settings: TrainingSettings) -> TrainingResult:
+        nonlocal dtypes
         if model.keys() != set(names):
             raise ValueError(f"names is {list(names)}; the job's model has {sorted(model)}")
-        parameters = [model[name] for name in names]
+        if dtypes is None:
+            dtypes = _read_float_dtypes(client, names)
+        # A job stores float32, and Flower gives a client the dtypes that it has returned.
+        parameters = [
+            model[name].astype(dtypes[name], copy=False) if name in dtypes else model[name]
+            for name in names
+        ]
         # `evaluate` may modify its arrays, because Flower passes new ones to each call.
         loss, evaluated_count, metrics = client.evaluate(
             [np.copy(array) for array in parameters], dict(settings)
@@ -68,6 +79,17 @@ def adapt_client(client: NumPyClient, names: Sequence[str]) -> TrainingFunction:
         )
 
     return train
+
+
+def _read_float_dtypes(client: NumPyClient, names: Sequence[str]) -> dict[str, np.dtype[Any]]:
+    try:
+        arrays = _name_arrays(names, client.get_parameters({}))
+    except Exception as error:
+        # Flower needs this method on at most one client, and a model may have no parameters yet.
+        _logger.info("the client gets float32 arrays, because get_parameters failed: %r", error)
+        return {}
+    dtypes = {name: np.asarray(array).dtype for name, array in arrays.items()}
+    return {name: dtype for name, dtype in dtypes.items() if dtype.kind == "f"}
 
 
 def _name_arrays(names: Sequence[str], arrays: Arrays) -> Tensors:

@@ -24,7 +24,10 @@ def save_adapter(module: PeftModel, path: str | Path) -> None:
     if not any(parameter.requires_grad for parameter in module.parameters()):
         raise ValueError("the adapter is frozen; load it with is_trainable=True")
     (adapter_name,) = names
-    config = json.dumps(module.peft_config[adapter_name].to_dict(), default=sorted, sort_keys=True)
+    _check_initialization(module.peft_config[adapter_name])
+    # PEFT applies the first key of `alpha_pattern` or `rank_pattern` that matches.
+    fields = dict(sorted(module.peft_config[adapter_name].to_dict().items()))
+    config = json.dumps(fields, default=sorted)
     metadata = {_CONFIG_KEY: config, _ADAPTER_NAME_KEY: adapter_name}
     # A frozen tensor of the adapter itself is random, so a device could not create it.
     content = encode_module(module, lambda name: adapter_name in name.split("."), metadata)
@@ -41,9 +44,18 @@ def load_adapter(base_model: PreTrainedModel, path: str | Path) -> PeftModel:
             "pass a directory with this file and adapter_config.json to PeftModel.from_pretrained"
         )
     config = PeftConfig.from_peft_type(**json.loads(metadata[_CONFIG_KEY]))
+    _check_initialization(config)
     config.inference_mode = False
     is_training = base_model.training
     module = get_peft_model(base_model, config, metadata[_ADAPTER_NAME_KEY])
     load_module(module, model)
     # New layers start in training mode, in which the adapter's dropout would make inference random.
     return module.train(is_training)
+
+
+def _check_initialization(config: PeftConfig) -> None:
+    if str(method := getattr(config, "init_lora_weights", "")).startswith("pissa_niter_"):
+        raise ValueError(
+            f"init_lora_weights is {method!r}, which subtracts a randomized SVD from the base "
+            "model, so each device would have another base; use 'pissa'"
+        )

@@ -13,7 +13,11 @@ from numpy.typing import NDArray
 
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Tensors, encode_tensors
+from rookfl.tensors.control_variates import split_controls
 from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
+
+# `Bidirectional` puts this before the name of its layer.
+_DIRECTION_PATTERN = "(?:forward|backward)_"
 
 _formatter = reprlib.Repr()
 _formatter.maxstring = 200
@@ -22,15 +26,16 @@ _formatter.maxstring = 200
 class _Weight(NamedTuple):
     variable: keras.Variable
     layer: keras.Layer
+    is_buffer: bool
 
 
 def get_roles(network: keras.Layer) -> Roles:
     """Return the role of each weight, under its name in the job's model."""
     roles: Roles = {}
-    for name, (variable, layer) in _index_weights(network).items():
+    for name, (variable, layer, is_buffer) in _index_weights(network).items():
         if variable.trainable:
             roles[name] = "trained"
-        elif layer.trainable and any(item is variable for item in layer._non_trainable_variables):
+        elif layer.trainable and is_buffer:
             roles[name] = infer_buffer_role(name, _convert_to_array(variable))
         else:
             roles[name] = "frozen"
@@ -53,6 +58,7 @@ def save_weights(network: keras.Layer, path: str | Path, *, include_frozen: bool
 def load_weights(network: keras.Layer, model: Tensors) -> None:
     """Copy `model` into `network`. It may lack the frozen weights."""
     weights, roles = _index_weights(network), get_roles(network)
+    model = {_match_name(name, weights): array for name, array in split_controls(model)[0].items()}
     missing_names = [name for name in weights if name not in model and roles[name] != "frozen"]
     unknown_names = sorted(model.keys() - weights.keys())
     if missing_names or unknown_names:
@@ -81,11 +87,17 @@ def create_result(
     """Return the change of `network` since `load_weights(network, model)`."""
     weights, delta = _index_weights(network), {}
     for name, array in model.items():
-        variable = weights[name].variable
+        variable = weights[_match_name(name, weights)].variable
         if variable.dtype == "bfloat16":
             array = _convert_to_array(keras.ops.cast(array, "bfloat16"))
         delta[name] = subtract_tensor(_convert_to_array(variable), array)
     return TrainingResult(delta, example_count, is_delta=True, metrics=metrics or {})
+
+
+def _match_name(name: str, weights: dict[str, _Weight]) -> str:
+    """Release 0.5.0 stored the counter of a `Bidirectional` layer's sublayers."""
+    renumbered = re.sub(rf"(/{_DIRECTION_PATTERN}\w+)_\d+/", r"\1/", name)
+    return renumbered if name not in weights and renumbered in weights else name
 
 
 def _index_weights(network: keras.Layer) -> dict[str, _Weight]:
@@ -102,17 +114,37 @@ def _iterate_weights(layer: keras.Layer, prefix: str) -> Iterator[tuple[str, _We
     for name, variable in _assign_names(
         layer._trainable_variables + layer._non_trainable_variables
     ):
-        yield prefix + name, _Weight(variable, layer)
-    for name, sublayer in _assign_names(layer._layers):
+        is_buffer = any(item is variable for item in layer._non_trainable_variables)
+        yield prefix + name, _Weight(variable, layer, is_buffer)
+    if isinstance(layer, keras.layers.TorchModuleWrapper):
+        for name, variable in _iterate_torch_buffers(layer):
+            yield prefix + name, _Weight(variable, layer, is_buffer=True)
+    stem_prefix = _DIRECTION_PATTERN if isinstance(layer, keras.layers.Bidirectional) else ""
+    for name, sublayer in _assign_names(layer._layers, stem_prefix):
         yield from _iterate_weights(sublayer, f"{prefix}{name}/")
 
 
-def _assign_names(siblings: Iterable[Any]) -> Iterator[tuple[str, Any]]:
-    """Renumber the default names, such as `dense_7`, whose numbers depend on earlier models."""
+def _iterate_torch_buffers(layer: keras.Layer) -> Iterator[tuple[str, keras.Variable]]:
+    """The wrapper has variables only for its module's parameters."""
+    import torch
+
+    for name, tensor in layer.module.state_dict(keep_vars=True).items():
+        if isinstance(tensor, torch.Tensor) and not isinstance(tensor, torch.nn.Parameter):
+            # A variable shares the memory of a parameter, and would copy any other tensor.
+            alias = torch.nn.Parameter(tensor, requires_grad=False)
+            yield name, keras.Variable(alias, dtype=tensor.dtype, trainable=False, name="buffer")
+
+
+def _assign_names(siblings: Iterable[Any], stem_prefix: str = "") -> Iterator[tuple[str, Any]]:
+    """Renumber the default names, such as `dense_7`, whose numbers depend on earlier models.
+
+    A default name may start with a match of the pattern `stem_prefix`.
+    """
     counts, used_names = Counter[str](), set()
     for item in siblings:
         stem = re.sub(r"_\d+$", "", item.name)
-        if stem.replace("_", "") != re.sub(r"[\W_]", "", type(item).__name__).lower():
+        class_stem = re.sub(f"^{stem_prefix}", "", stem)
+        if class_stem.replace("_", "") != re.sub(r"[\W_]", "", type(item).__name__).lower():
             stem = item.name
         name = stem
         while name in used_names:

@@ -1,5 +1,6 @@
 """What an invited device does before its round opens: download the model and measure its link."""
 
+import asyncio
 import logging
 import math
 import secrets
@@ -64,13 +65,15 @@ class PrefetchState(msgspec.Struct):
 class Prefetcher:
     """Holds the last complete file and the last download, for a later assignment."""
 
-    __slots__ = ("_client", "_download", "_download_speed", "_file", "_upload_speed")
+    __slots__ = ("_client", "_download", "_download_speed", "_file", "_lock", "_upload_speed")
 
     def __init__(self, client: FailoverClient) -> None:
         self._client = client
         # Of a file or of a difference, whole or in part.
         self._download: Download | None = None
         self._file: Download | None = None
+        # Two requests must not append to `_download` at once.
+        self._lock = asyncio.Lock()
         # The bytes per second that were measured for the present assignment.
         self._download_speed: float | None = None
         self._upload_speed: float | None = None
@@ -112,8 +115,9 @@ class Prefetcher:
             await self._client.continue_download(file, timeout_seconds)
             self._download_speed = file.bytes_per_second or self._download_speed
             return file
-        held_file = self._find_file(model.digest, files)
-        result = held_file or await self._fetch_file(model, files, timeout_seconds)
+        async with self._lock:
+            held_file = self._find_file(model.digest, files)
+            result = held_file or await self._fetch_file(model, files, timeout_seconds)
         assert result is not None
         self._download_speed = self._get_measured_speed() or self._download_speed
         self._download = self._file = None
@@ -123,7 +127,8 @@ class Prefetcher:
         self, state: PrefetchState, model: ModelVersion, files: FileStore
     ) -> Download | None:
         """Update `state`. Return the complete file, or None for an early report."""
-        file = await self._fetch_file(model, files, _RETRY_TIMEOUT_SECONDS, state)
+        async with self._lock:
+            file = await self._fetch_file(model, files, _RETRY_TIMEOUT_SECONDS, state)
         if file is not None:
             self._file, state.digest = file, model.digest
             speed = self._get_measured_speed()

@@ -1,10 +1,14 @@
 """The contract of a device's training function, and the conversion of its result to an update."""
 
 import asyncio
+import contextlib
+import contextvars
+import functools
 import inspect
 import logging
 import math
 from collections.abc import Awaitable, Callable, Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass, field, replace
 from numbers import Integral
 from typing import Any, SupportsFloat, TypeVar
@@ -53,6 +57,7 @@ class AssignedTraining(TrainingSettings):
     The round does not change `frozen_tensors`, and a `TrainingResult` may omit them.
     With `is_evaluation`, only the metrics and the example count of the result are used.
     `is_cancelled` becomes true when the round's task is cancelled, and the function should return.
+    The task ends only after that, so that the app's next call of the function cannot overlap it.
     """
 
     controls: Tensors
@@ -134,11 +139,42 @@ async def call_with_settings(
         if inspect.iscoroutinefunction(train):
             returned = train(model, settings)
         else:
-            returned = await asyncio.to_thread(train, model, settings)
+            returned = await _call_in_thread(functools.partial(train, model, settings), settings)
         return await returned if inspect.isawaitable(returned) else returned
     except asyncio.CancelledError:
         settings.is_cancelled = True
         raise
+
+
+async def _call_in_thread(function: Callable[[], T], settings: AssignedTraining) -> T:
+    future: Future[T] = Future()
+    run_in_context = contextvars.copy_context().run
+    call = asyncio.get_running_loop().run_in_executor(
+        None, run_in_context, resolve_future, future, function
+    )
+    try:
+        await asyncio.shield(call)
+    except asyncio.CancelledError:
+        settings.is_cancelled = True
+        # A running function may modify the app's module, which the next call loads.
+        while not (future.cancel() or call.done()):
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([call])
+        raise
+    return future.result()
+
+
+def resolve_future(future: Future[T], function: Callable[[], T]) -> None:
+    if future.set_running_or_notify_cancel():
+        try:
+            future.set_result(function())
+        except StopIteration as error:
+            # An asyncio future cannot hold this type, and its waiter would hang.
+            wrapper = RuntimeError("the training function raised StopIteration")
+            wrapper.__cause__ = error
+            future.set_exception(wrapper)
+        except Exception as error:
+            future.set_exception(error)
 
 
 def create_arguments(base: Tensors, assignment: Assignment) -> tuple[Tensors, AssignedTraining]:

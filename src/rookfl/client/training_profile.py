@@ -23,6 +23,13 @@ _SIGNIFICANT_BIT_COUNT = 3
 _MIN_SPEED, _MAX_SPEED = 1e-3, 1e12
 _MAX_EXAMPLE_COUNT = 2**53
 _MIN_TRAINING_SECONDS = 1e-6
+_FIELD_TYPES: dict[str, type] = {
+    "follows_plan": bool,
+    "allows_trial": bool,
+    "example_count": int,
+    "examples_per_second": float,
+    "has_read_plan": bool,
+}
 
 _logger = logging.getLogger(__name__)
 
@@ -48,6 +55,10 @@ class TrainingProfile(msgspec.Struct, frozen=True, kw_only=True):
             raise ValueError(f"example_count is {count!r}; expected an integer from 0 to 2**53")
         if speed is not None and not speed > 0:
             raise ValueError(f"examples_per_second is {speed!r}; expected a positive number")
+        # A profile is stored and sent, and the encoders refuse NumPy's numbers.
+        for name, convert in _FIELD_TYPES.items():
+            if (value := getattr(self, name)) is not None:
+                msgspec.structs.force_setattr(self, name, convert(value))
 
     def fill_missing(
         self, example_count: int | None, examples_per_second: float | None, has_read_plan: bool

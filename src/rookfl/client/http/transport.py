@@ -128,15 +128,17 @@ class HttpTransport:
         scheme, authority = urlsplit(request.url)[:2]
         ssl_context = scheme != "https" or self._ssl_context or _get_default_context()
         try:
-            async with self._get_session().request(
-                request.method,
-                request.url,
-                headers=request.headers,
-                data=body,
-                allow_redirects=False,
-                proxy=self._find_proxy(scheme, authority),
-                ssl=ssl_context,
-            ) as response:
+            async with _limit_response_wait(request.url, body, self._read_timeout_seconds):
+                response = await self._get_session().request(
+                    request.method,
+                    request.url,
+                    headers=request.headers,
+                    data=body,
+                    allow_redirects=False,
+                    proxy=self._find_proxy(scheme, authority),
+                    ssl=ssl_context,
+                )
+            async with response:
                 chunks = _iterate_response(response, self._read_timeout_seconds)
                 yield Response(response.status, response.headers, chunks)
         except (aiohttp.ClientError, TransportError) as error:
@@ -175,6 +177,7 @@ class _Body(aiohttp.Payload):
         self._size = len(source) if isinstance(source, bytes) else None
         self._timeout_seconds = timeout_seconds
         self.source_error: Exception | None = None
+        self.written = asyncio.Event()
 
     def decode(self, encoding: str = "utf-8", errors: str = "strict") -> str:
         raise TypeError("a streamed request body cannot be decoded")
@@ -187,6 +190,7 @@ class _Body(aiohttp.Payload):
                     await writer.write(view[start : start + _CHUNK_BYTES])
                     await writer.drain()
                     restart_timeout()
+        self.written.set()
 
     async def _iterate_source(self) -> AsyncIterator[bytes | memoryview]:
         if isinstance(self._value, bytes):
@@ -201,12 +205,26 @@ class _Body(aiohttp.Payload):
 
 
 @asynccontextmanager
-async def _limit_wait(timeout_seconds: float) -> AsyncIterator[Callable[[], None]]:
+async def _limit_response_wait(
+    url: str, body: _Body | None, timeout_seconds: float
+) -> AsyncIterator[None]:
+    """After a half-close aiohttp stops its read timeout, while TLS still waits to flush `body`."""
+    try:
+        async with _limit_wait(timeout_seconds, body.written) if body else nullcontext():
+            yield
+    except TimeoutError as error:
+        raise _convert_error(url, error) from error
+
+
+@asynccontextmanager
+async def _limit_wait(
+    timeout_seconds: float, start_event: asyncio.Event | None = None
+) -> AsyncIterator[Callable[[], None]]:
     """Like `asyncio.timeout`, but a delay of this process's event loop counts as one step.
 
     Connecting takes several loop iterations. With a plain timeout, a process that runs thousands
     of devices would time out on healthy servers, and its retries would sustain the overload.
-    The context's value restarts the timeout.
+    The context's value restarts the timeout, which does not run before `start_event` is set.
     """
     loop = asyncio.get_running_loop()
     timer: asyncio.TimerHandle
@@ -219,6 +237,8 @@ async def _limit_wait(timeout_seconds: float) -> AsyncIterator[Callable[[], None
 
     def count_step() -> None:
         nonlocal timer, remaining_count
+        if start_event and not start_event.is_set():
+            restart_timeout()
         remaining_count -= 1
         if remaining_count == 0:
             timeout.reschedule(0)

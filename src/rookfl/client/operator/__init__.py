@@ -5,13 +5,13 @@ from collections.abc import Callable, Mapping
 from urllib.parse import urlencode
 
 import aiohttp
-import msgspec
 
 from rookfl.client.http.failover import (
     format_job_path,
 )
 from rookfl.client.operator.administration import AdministrationMethods
 from rookfl.client.operator.references import resolve_reference
+from rookfl.client.operator.requests import encode_request
 from rookfl.client.operator.versions import VersionMethods
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
@@ -42,7 +42,7 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         """Start training the safetensors model, or `config.source`. A repetition has no effect."""
         path = format_job_path(wire.JOB_PATH, job_id)
         form = aiohttp.FormData()
-        config_content = msgspec.json.encode(export_requested_config(config))
+        config_content = encode_request(export_requested_config(config))
         form.add_field("config", config_content, filename="config.json")
         if model_content is not None:
             form.add_field("model", model_content, filename="model.safetensors")

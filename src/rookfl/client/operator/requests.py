@@ -1,5 +1,6 @@
 """The requests that every part of the operator client sends."""
 
+import math
 import secrets
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
@@ -15,7 +16,7 @@ from rookfl.client.http.transport import Transport
 from rookfl.core.records.migrations import import_record
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.protocol import operator as wire
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import JobStatus
 from rookfl.system.serialization.unknown_fields import Fields
 
@@ -43,10 +44,10 @@ class OperatorRequests:
     async def _send_command(self, method: str, path: str, job_id: str, body: object) -> JobStatus:
         headers = _create_command_headers()
         path = format_job_path(path, job_id)
-        return await self._fetch_status(method, path, headers, msgspec.json.encode(body))
+        return await self._fetch_status(method, path, headers, encode_request(body))
 
     async def _post_evaluation(self, path: str, message: object) -> FleetEvaluation:
-        headers, body = _create_command_headers(), msgspec.json.encode(message)
+        headers, body = _create_command_headers(), encode_request(message)
         return await self._client.fetch_message(
             "POST", path, FleetEvaluation, self._retry_timeout_seconds, headers, body
         )
@@ -74,6 +75,24 @@ class OperatorRequests:
         return await self._client.fetch_message(
             "GET", path, reply_type, self._retry_timeout_seconds
         )
+
+
+def encode_request(message: object) -> bytes:
+    """JSON has no infinity or NaN. The encoder would write null, which selects a default."""
+    _check_finite(msgspec.to_builtins(message), "$")
+    return msgspec.json.encode(message)
+
+
+def _check_finite(value: object, path: str) -> None:
+    if isinstance(value, float) and not math.isfinite(value):
+        message = f"{path} is {value}; expected a finite number"
+        raise RefusalError(ErrorCode.INVALID_CONFIG, message)
+    if isinstance(value, dict):
+        for key, item in value.items():
+            _check_finite(item, f"{path}.{key}")
+    elif isinstance(value, list | tuple):
+        for index, item in enumerate(value):
+            _check_finite(item, f"{path}[{index}]")
 
 
 def _create_command_headers() -> dict[str, str]:

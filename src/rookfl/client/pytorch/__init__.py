@@ -1,7 +1,6 @@
 """Conversion between a PyTorch module and a job's tensors. `rookfl.client` does not import it."""
 
 import reprlib
-import weakref
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
@@ -14,12 +13,15 @@ from rookfl.client.pytorch.names import match_names
 from rookfl.client.pytorch.proximal import add_gradient_term
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Metadata, Tensors, encode_tensors
+from rookfl.tensors.control_variates import split_controls
 from rookfl.tensors.role_inference import Roles, encode_roles, infer_buffer_role
 
 _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataParallel)
 
-# The `names` argument of each module's last `load_module`.
-_renamings = weakref.WeakKeyDictionary[torch.nn.Module, Mapping[str, str]]()
+# Holds the `names` and the ignored tensors of the last `load_module`. Each submodule has the
+# attribute, so that a wrapper, the wrapped module and a copy all find it.
+_OPTIONS_ATTRIBUTE = "_rookfl_load_options"
+
 _formatter = reprlib.Repr()
 _formatter.maxstring = 200
 
@@ -78,7 +80,10 @@ def load_module(
     With `ignore_unknown`, tensors that the module lacks are allowed, and get a delta of zero.
     With `ignore_missing`, tensors that the job lacks are allowed, and stay on the device.
     """
-    _renamings[module] = dict(names or {})
+    model, _ = split_controls(model)
+    options: dict[str, Any] = {"names": dict(names or {})}
+    for submodule in module.modules():
+        vars(submodule)[_OPTIONS_ATTRIBUTE] = options
     targets = _match_tensors(module, model)
     problems = []
     if not ignore_missing and (missing_names := _list_missing_names(module, targets)):
@@ -86,12 +91,7 @@ def load_module(
             f"lacks the module's tensors {_formatter.repr(missing_names)} "
             "(pass ignore_missing=True to keep them on the device)"
         )
-    # Older checkpoints store masks and other constants that a module now computes.
-    unknown_names = [
-        name
-        for name in sorted(model.keys() - targets.keys())
-        if infer_buffer_role(name, model[name]) != "frozen"
-    ]
+    unknown_names = _list_unknown_names(model, targets)
     if unknown_names and not ignore_unknown:
         problems.append(
             f"has the unknown tensors {_formatter.repr(unknown_names)} "
@@ -99,6 +99,7 @@ def load_module(
         )
     if problems:
         raise ValueError(f"the job's model {' and '.join(problems)}")
+    options["ignored_names"] = unknown_names
     for name, target in targets.items():
         # `copy_` would broadcast a wrong shape.
         if model[name].shape != target.shape:
@@ -125,6 +126,12 @@ def create_result(
 ) -> TrainingResult:
     """Return the change of `module` since `load_module(module, model)`."""
     targets = _match_tensors(module, model)
+    ignored_names = set(_get_load_options(module).get("ignored_names", ()))
+    if lost_names := [n for n in _list_unknown_names(model, targets) if n not in ignored_names]:
+        raise ValueError(
+            f"the module lacks the tensors {_formatter.repr(lost_names)}, whose change would be "
+            "lost; pass the module that load_module has loaded, with the same tensor names"
+        )
     # The base is rounded to the module's dtype here, because NumPy has no bfloat16.
     delta = {
         name: subtract_tensor(
@@ -140,10 +147,21 @@ def create_result(
 
 def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.Tensor]:
     """Return the module's tensors under the names that they have in `model`."""
-    state, renamings = _get_state(module), _renamings.get(module, {})
+    state, renamings = _get_state(module), _get_load_options(module).get("names", {})
     model_names = {renamings.get(name, name): name for name in model}
     matches = match_names(model_names, state, _get_adapter_name(module))
     return {model_names[name]: state[module_name] for name, module_name in matches.items()}
+
+
+def _get_load_options(module: torch.nn.Module) -> dict[str, Any]:
+    options = (vars(submodule).get(_OPTIONS_ATTRIBUTE) for submodule in module.modules())
+    return next(filter(None, options), {})
+
+
+def _list_unknown_names(model: Tensors, targets: dict[str, torch.Tensor]) -> list[str]:
+    # Older checkpoints store masks and other constants that a module now computes.
+    names = sorted(model.keys() - targets.keys())
+    return [name for name in names if infer_buffer_role(name, model[name]) != "frozen"]
 
 
 def _get_adapter_name(module: torch.nn.Module) -> str:
