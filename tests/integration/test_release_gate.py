@@ -47,6 +47,24 @@ async def test_gate_needs_a_passing_comparison_with_the_current_release(create_j
     assert [item.model.version for item in (await operator.get_job(job_id)).releases] == [1, 3]
 
 
+async def test_candidate_outlasts_retention_until_its_release(create_job):
+    job = await create_job(2, 1, min_metric_group_size=2)
+    await publish_versions(job, 5)
+    operator, job_id = job.operator, job.job_id
+    await operator.pause_job(job_id)
+    await operator.start_evaluation(job_id, 1, 0)
+    policy = {"recent_version_count": 4, "versions_per_doubling": 0}
+    assert (await operator.update_config(job_id, {"retention": policy})).kept_versions == (0, 1)
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": 20 - float(model["b"][0])})
+
+    await asyncio.gather(*(Device(job, name).client.run_round(score_model) for name in "ab"))
+    await operator.wait_for_evaluation(job_id, 1)
+    status = await operator.release_version(job_id, 1, evaluation_id=1)
+    assert status.releases[-1].model.version == 1
+
+
 def test_guide_releases_the_winner_and_never_the_broken_model(tmp_path):
     directory = shutil.copytree(ROOT_DIRECTORY / "examples", tmp_path / "examples") / "releases"
     result = run_guide(ROOT_DIRECTORY / "docs/releases.md", directory)

@@ -129,16 +129,20 @@ async def test_released_versions_survive_pruning_retention_and_deletion(create_j
 
     await operator.release_version(job.job_id, 6, source_job_id=source.job_id)
     await operator.release_version(job.job_id, 7)
-    await delete_job(source)
+    with pytest.raises(RefusalError, match="after a withdrawal"):
+        await delete_job(source)
     await operator.withdraw_release(job.job_id, 5)
-    assert await fetch_release(job) == (6, 1)
+    assert await fetch_release(job) == (6, 6)
+    await operator.withdraw_release(job.job_id, 6)
+    await delete_job(source)
+    assert await fetch_release(job) == (7, 1)
 
     config = (await operator.get_job(job.job_id)).config
     await delete_job(job)
     assert await list_etcd_keys(job.cluster, f"outbox/{job.job_id}/") == []
     await job.create(config)
     await operator.release_version(job.job_id, 0)
-    assert await fetch_release(job) == (9, 0)
+    assert await fetch_release(job) == (10, 0)
 
 
 async def test_restore_serves_the_release_above_every_lost_number(create_job, tmp_path):

@@ -193,6 +193,7 @@ async def test_job_starts_from_a_version_with_a_larger_vocabulary(create_job, tm
     with pytest.raises(RefusalError, match="source is fixed"):
         await job.operator.update_config(job.job_id, {"source": {"version": 2}})
 
+    await job.operator.update_config(job.job_id, {"deadline_seconds": 77})
     await job.operator.stop_job(job.job_id)
     await delete_job(source)
     assert description in await run_create()

@@ -6,11 +6,14 @@ import contextlib
 import hmac
 import json
 import signal
+import struct
+import sys
 
 import pytest
 import tomli_w
 from aiohttp import test_utils, web
 
+from rookfl.client import OperatorClient
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import LocalCluster
 from rookfl.coordinator.releases.outbox import OUTBOX_CAPACITY, WebhookEvent, redact_event
@@ -18,6 +21,7 @@ from rookfl.coordinator.releases.webhook import WebhookSender
 from rookfl.node.config import WebhookConfig
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.jobs import Job, create_config
+from testkit.releases import ROOT_DIRECTORY
 from testkit.waiting import wait_until
 from tests.integration.test_regression_guard import run_rounds
 from tests.integration.test_retention import list_etcd_keys
@@ -52,7 +56,7 @@ def receiver():
 
 
 @contextlib.asynccontextmanager
-async def run_webhook_cluster(receiver, tmp_path):
+async def run_webhook_cluster(receiver, tmp_path, command_prefixes=()):
     async with test_utils.RawTestServer(receiver.handle_request) as server:
         cluster = LocalCluster.create(tmp_path / "cluster", aggregator_count=2)
         (tmp_path / "webhook.key").write_text(f"whsec_{base64.b64encode(KEY).decode()}\n")
@@ -60,6 +64,7 @@ async def run_webhook_cluster(receiver, tmp_path):
         for name in cluster.coordinator_names:
             with (cluster.directory / name / NODE_FILE).open("a") as file:
                 file.write("\n" + tomli_w.dumps({"webhook": table}))
+        cluster.command_prefixes.update(command_prefixes)
         with cluster:
             yield cluster
 
@@ -110,6 +115,25 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
     receiver.status = 204
     await wait_until(lambda: [*receiver.events.values()][-1]["data"].get("withdrawn_release") == 4)
     assert len(receiver.events) >= 5 + OUTBOX_CAPACITY
+
+
+async def test_event_is_sent_by_a_leader_whose_clock_is_a_day_ahead(receiver, transport, tmp_path):
+    prefixes, receiver.status = {}, 204
+    for index in range(3):
+        (offset_file := tmp_path / f"coordinator-{index}").write_bytes(bytes(8))
+        script = ROOT_DIRECTORY / "tests/robustness/instrumented_node.py"
+        arguments = sys.executable, "-P", script, offset_file, tmp_path / "calls.log"
+        prefixes[offset_file.name] = list(map(str, arguments))
+    async with run_webhook_cluster(receiver, tmp_path, prefixes) as cluster:
+        job = Job(cluster, transport)
+        await job.create(create_config(1, 1))
+        leader = (await job.operator.get_cluster()).leader
+        with (tmp_path / leader).open("r+b") as file:
+            file.write(struct.pack("q", 25 * 3600 * 10**9))
+        urls = [cluster.read_url(name) for name in cluster.coordinator_names if name != leader]
+        await OperatorClient(urls, cluster.operator_token, transport).pause_job(job.job_id)
+        await wait_until(lambda: receiver.events)
+    assert [event["type"] for event in receiver.events.values()] == ["job.paused"]
 
 
 def test_event_that_release_0_4_queued_loses_the_values_of_a_private_job():

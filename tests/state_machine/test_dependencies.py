@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.config import JobConfig, RetentionConfig
+from rookfl.core.rounds import gate_candidates
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
@@ -49,6 +50,41 @@ def test_job_that_serves_a_release_is_deleted_only_after_the_withdrawal(source_i
         await run_command(environment, "releases", "withdraw_release", JOB_ID, "w", Withdrawal(1))
         await delete_job(environment, JOB_ID)
         assert list(await read_jobs(environment)) == [OTHER_ID]
+
+    run_scenario(check_cluster)
+
+
+def test_job_is_not_deleted_while_a_withdrawal_would_serve_its_version():
+    async def check_cluster(environment):
+        await create_job(environment, OTHER_ID)
+        for key, request in [("first", NewRelease(0, OTHER_ID)), ("second", NewRelease(0))]:
+            await run_command(environment, "releases", "release_version", JOB_ID, key, request)
+        await stop_job(environment, OTHER_ID)
+        with pytest.raises(RefusalError, match="version 0 of job 'other' after a withdrawal"):
+            await delete_job(environment, OTHER_ID)
+        await run_command(environment, "releases", "withdraw_release", JOB_ID, "w", Withdrawal(2))
+        await delete_job(environment, OTHER_ID)
+
+    run_scenario(check_cluster)
+
+
+def test_pin_of_a_gates_candidate_expires(monkeypatch):
+    monkeypatch.setattr(gate_candidates, "CANDIDATE_LIFETIME_SECONDS", 30)
+
+    async def check_cluster(environment):
+        await create_job(environment, OTHER_ID)
+        request = EvaluationRequest(VersionReference(version=0, job_id=OTHER_ID))
+        await run_command(environment, "evaluations", "start_evaluation", JOB_ID, "start", request)
+        view = environment.get_hosts("coordinator")[0].view
+        job = await view.read_job(JOB_ID)
+        model, now = job.pending_evaluations[0].candidate, view.clock.get_time()
+        job = gate_candidates.add_candidate(
+            structs.replace(job, pending_evaluations=()), model, now
+        )
+        await view.commit({}, {records.JOB_PREFIX + JOB_ID: job})
+        for expected_pins in ({JOB_ID: (0,)}, {}):
+            await asyncio.sleep(20)
+            assert (await read_jobs(environment))[OTHER_ID].release_pins == expected_pins
 
     run_scenario(check_cluster)
 
@@ -133,7 +169,7 @@ def test_job_that_many_jobs_have_released_is_deleted_within_the_limits_of_etcd()
         for job_id in job_ids:
             await create_job(environment, job_id)
             await run_command(environment, "commands", "set_state", job_id, "pause", "paused")
-            for key, request in [("first", NewRelease(0, JOB_ID)), ("second", NewRelease(0))]:
+            for key, request in [("first", NewRelease(0, JOB_ID, 10)), ("second", NewRelease(0))]:
                 await run_command(environment, "releases", "release_version", job_id, key, request)
         await stop_job(environment, JOB_ID)
         await delete_job(environment, JOB_ID)

@@ -99,6 +99,12 @@ class AuthorityRotation:
         authority = read_authority(self._cluster.directory)
         for name in self._cluster.process_names:
             directory = self._cluster.directory / name
+            # With TLS only between peers, a key holder has no certificate.
+            if (
+                name in self._cluster.key_holder_names
+                and not self._cluster.read_holder_config(name).tls
+            ):
+                continue
             hosts = read_hosts(directory / SECRETS_DIRECTORY / CERTIFICATE_FILE)
             write_certificate(directory, authority, hosts, name in self._cluster.node_names)
 

@@ -147,6 +147,8 @@ class JobStatus(Struct, frozen=True):
     regression: Regression | None = None
     # The most recent ones, oldest first.
     releases: History = ()
+    # In a restored job: versions that up to two devices knew although the job lacked them.
+    reported_versions: tuple[int, ...] = ()
 
 
 class NodeStatus(Struct, frozen=True):

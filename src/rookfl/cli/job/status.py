@@ -140,6 +140,10 @@ def print_job(job: JobStatus, as_json: bool) -> None:
             f"         `rookfl job rollback {job.job_id} --to {regression.last_good_version}` "
             "restores that model; `rookfl job resume` trains on from the latest one"
         )
+    for version in sorted(set(job.reported_versions)):
+        print(f"Alert    a device knew version {version} before this restored job had it")
+    if job.reported_versions:
+        print("         unless the device lies, restore again with a higher --last-version")
     for evaluation in job.pending_evaluations:
         print(f"Pending  evaluation {evaluation.evaluation_id} of {evaluation.candidate}")
     _print_outliers(job.progress.outlier_counts)

@@ -6,13 +6,14 @@ import re
 
 import msgspec
 from aiohttp import web
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.commands import check_job_capacity
 from rookfl.coordinator.api.dependencies import RelatedWrites, prepare_job_write
 from rookfl.coordinator.api.retention_commands import discard_uploads
 from rookfl.coordinator.releases.restoration import has_blob, remove_missing_releases
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
@@ -277,6 +278,7 @@ class AdministrationRoutes:
         for start in range(0, len(puts), _KEYS_PER_TRANSACTION):
             await self._view.commit(expected, dict(puts[start : start + _KEYS_PER_TRANSACTION]))
         job, related = await self._resolve_dependencies(job, restore)
+        log_restore_bounds(None, job)
         await self._view.commit(
             expected | related.expected, {job_key: job, **related.puts}, [fence_key]
         )
@@ -362,6 +364,9 @@ def _create_restored_job(
         requested_state="paused" if is_paused else "stopped",
         idempotency_keys=(),
         pending_evaluations=(),
+        gate_candidates=UNSET,
+        version_reports=UNSET,
+        has_paused_for_reports=UNSET,
         webhook_event_count=0,
         blocked_reason=None,
     )

@@ -22,6 +22,7 @@ from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.flags import find_flagged_original
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.optimizer_interface import OptimizerError
@@ -336,10 +337,13 @@ class JobCommands:
             changed = transitions.count_state_change(job, changed)
             related = await prepare_job_write(self._view, job, changed)
             unix_time = self._view.get_unix_time()
-            changed, events = await enqueue_events(self._view.store, job, changed, unix_time)
+            changed, events = await enqueue_events(
+                self._view.store, job, changed, unix_time, self._view.clock.get_time()
+            )
             if publication:
                 puts[records.format_version_key(job_id, changed.latest.version)] = changed.latest
             cancellations = list_cancellations(job, changed, unix_time)
+            log_restore_bounds(job, changed)
             await self._view.commit(
                 {**snapshot.get_expected(job_key), **expected, **related.expected},
                 {job_key: changed, **cancellations, **related.puts, **events, **puts},

@@ -133,11 +133,13 @@ class OperatorRoutes:
             )
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         self._view.check_readiness()
+        replicator = self._coordinator.replicator
         if config.source is None:
             metadata = get_metadata(parts["model"])
             await self._commands.create_job(job_id, config, model, metadata, is_stopped=is_file)
-        elif not is_created_with((await self._view.read()).jobs.get(job_id), config):
-            replicator = self._coordinator.replicator
+        elif not await is_created_with(
+            replicator, (await self._view.read()).jobs.get(job_id), config
+        ):
             arguments = await load_source_model(self._view, replicator, config, config.source)
             await self._commands.create_job(job_id, *arguments)
         return await self._get_job(request)
@@ -316,5 +318,6 @@ def _get_status(
         pending_evaluations=job.pending_evaluations,
         regression=job.regression if has_metric_values else None,
         releases=job.releases,
+        reported_versions=tuple(report.version for report in job.version_reports or ()),
     )
     return export_record(status)

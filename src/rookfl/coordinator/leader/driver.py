@@ -28,6 +28,7 @@ from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.version_reports import must_pause
 from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
@@ -131,7 +132,9 @@ class JobDriver:
             return
         self._update_background_tasks(job)
         active = job.active_round
-        if active is None:
+        if must_pause(job):
+            await self.writer.pause_restored_job(snapshot, job)
+        elif active is None:
             self._preparer.discard_version()
             if job.format_version < snapshot.format_version and not job.invited_rounds:
                 upgraded = transitions.upgrade_job(job, snapshot.format_version)

@@ -10,6 +10,7 @@ from msgspec import structs
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.rounds.dependencies import update_pins
 from rookfl.core.rounds.erasure import erase_sums
+from rookfl.core.rounds.gate_candidates import remove_expired_candidates
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import PAGES_VERSION
@@ -67,6 +68,7 @@ class JobMaintenance:
                     with isolate_errors(f"maintenance of job {job_id}"), suppress(ProtocolError):
                         await self._erase_private_sums(job)
                         await self._page_versions(job)
+                        await self._expire_candidates(job_id)
                         await self._remove_unused_pins(job_id)
                         await self._expire_command_keys(job)
                 else:
@@ -96,6 +98,12 @@ class JobMaintenance:
             job_key = records.JOB_PREFIX + job.job_id
             erased = erase_private_sums(job, self._view.clock.get_time())
             await self._view.commit(self._view.snapshot.get_expected(job_key), {job_key: erased})
+
+    async def _expire_candidates(self, job_id: str) -> None:
+        snapshot, job_key = self._view.snapshot, records.JOB_PREFIX + job_id
+        job = snapshot.get_job(job_id)
+        if (changed := remove_expired_candidates(job, self._view.clock.get_time())) != job:
+            await self._view.commit(snapshot.get_expected(job_key), {job_key: changed})
 
     async def _remove_unused_pins(self, job_id: str) -> None:
         """An evaluation ends in a transaction that does not write the jobs of its models."""
@@ -132,7 +140,9 @@ class JobMaintenance:
 
 def _may_need_work(job: Job) -> bool:
     has_private_sums = erase_private_sums(job, math.inf) != job
-    return bool(has_private_sums or _list_unpaged_indices(job) or job.release_pins)
+    return bool(
+        has_private_sums or _list_unpaged_indices(job) or job.release_pins or job.gate_candidates
+    )
 
 
 def _list_unpaged_indices(job: Job) -> range:

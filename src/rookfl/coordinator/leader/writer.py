@@ -10,12 +10,14 @@ from rookfl.coordinator.access.audit import prepare_guard_entry
 from rookfl.coordinator.evaluations.queue import remove_evaluation
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.releases.outbox import enqueue_events
+from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.aggregation.evaluation_rounds import (
     EvaluationReceipts,
 )
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import transitions
+from rookfl.core.rounds.gate_candidates import add_candidate
 from rookfl.core.rounds.jobs import Job
 from rookfl.node import peers
 from rookfl.storage.state import records
@@ -85,6 +87,17 @@ class JobWriter:
         blocked = structs.replace(job, blocked_reason=reason)
         await self.abandon_round(snapshot, blocked, active, reason)
 
+    async def pause_restored_job(self, snapshot: Snapshot, job: Job) -> None:
+        """A running job is paused only once per restore, because devices can lie."""
+        reason = "devices report a later version than the restore has reserved"
+        logger.warning("job %s is paused: %s", job.job_id, reason)
+        now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
+        job = structs.replace(job, requested_state="paused", has_paused_for_reports=job.is_running)
+        if active := job.active_round:
+            progress = snapshot.get_progress(job.job_id)
+            job = transitions.abandon_round(job, active, reason, progress, now, unix_time)
+        await self.commit_job(snapshot, transitions.apply_requests(job, now))
+
     async def cancel_invitations(
         self, snapshot: Snapshot, job: Job, round_ids: Sequence[int], reason: str
     ) -> None:
@@ -110,6 +123,8 @@ class JobWriter:
         now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
         evaluation = structs.replace(evaluation, ended_unix_time=unix_time)
         job = remove_evaluation(job, evaluation.evaluation_id)
+        if evaluation.state == "completed" and evaluation.baseline:
+            job = add_candidate(job, evaluation.candidate, now)
         key = format_evaluation_key(job.job_id, evaluation.evaluation_id)
         puts: dict[str, object] = {key: evaluation}
         if active := job.active_round:
@@ -129,10 +144,11 @@ class JobWriter:
         job_key, before = records.JOB_PREFIX + job.job_id, snapshot.jobs[job.job_id]
         job = transitions.count_state_change(before, job)
         job, events = await enqueue_events(
-            self._view.store, before, job, self._view.get_unix_time()
+            self._view.store, before, job, self._view.get_unix_time(), self._view.clock.get_time()
         )
         entry = prepare_guard_entry(snapshot, before, job, self._view.get_unix_time())
         compared_keys = records.LEADER_KEY, job_key, *(entry.keys() & {HEAD_KEY})
+        log_restore_bounds(before, job)
         result = await self._view.commit(
             {**snapshot.get_expected(*compared_keys), **(expected or {})},
             {job_key: job, **events, **entry, **(puts or {})},
@@ -161,4 +177,5 @@ def _log_transition(before: Job, after: Job) -> None:
         round_.phase,
         after.latest.version,
         f": {round_.abandon_reason}" if round_.abandon_reason else "",
+        extra={"is_unlimited": after.latest != before.latest},
     )

@@ -24,6 +24,8 @@ class WebhookEvent(Struct, frozen=True):
     type: str
     text: str
     data: dict[str, Any]
+    # A coordinator up to 0.5.0 stores none.
+    cluster_time: float | None = None
 
 
 def format_cursor_key(job_id: str) -> str:
@@ -32,7 +34,7 @@ def format_cursor_key(job_id: str) -> str:
 
 
 async def enqueue_events(
-    store: MetadataStore, before: Job, after: Job, unix_time: float
+    store: MetadataStore, before: Job, after: Job, unix_time: float, now: float
 ) -> tuple[Job, dict[str, object]]:
     """Return the record to write in place of `after`, and the events to write with it, by key."""
     sequence, puts = before.webhook_event_count, dict[str, object]()
@@ -41,7 +43,9 @@ async def enqueue_events(
         sequence = 1 + (sequence or await _read_last_sequence(store, after.job_id))
         key = f"{format_outbox_prefix(after.job_id)}{sequence % OUTBOX_CAPACITY:03}"
         text, data = f"Job {after.job_id} {text}", {"job_id": after.job_id, **data}
-        puts[key] = WebhookEvent(sequence, unix_time, event_type, text, msgspec.to_builtins(data))
+        puts[key] = WebhookEvent(
+            sequence, unix_time, event_type, text, msgspec.to_builtins(data), now
+        )
     return structs.replace(after, webhook_event_count=sequence), puts
 
 

@@ -65,6 +65,12 @@ class WebhookSender:
     def _is_leader(self) -> bool:
         return self._view.snapshot.leader.instance == self._view.node.instance
 
+    def _is_expired(self, event: WebhookEvent) -> bool:
+        """A wall clock may be wrong, so it counts only for the events of earlier releases."""
+        if event.cluster_time is None:
+            return self._view.get_unix_time() - event.unix_time > _MAX_EVENT_AGE_SECONDS
+        return self._view.clock.get_time() - event.cluster_time > _MAX_EVENT_AGE_SECONDS
+
     async def _deliver_outbox(self, session: aiohttp.ClientSession, job_id: str) -> bool:
         """Return whether the outbox has no undelivered event left."""
         if (job := self._view.snapshot.jobs.get(job_id)) is None:
@@ -78,7 +84,7 @@ class WebhookSender:
             skipped_count = event.sequence - 1 - (decode_record(cursor, int) if cursor else 0)
             if skipped_count < 0:
                 continue
-            if self._view.get_unix_time() - event.unix_time > _MAX_EVENT_AGE_SECONDS:
+            if self._is_expired(event):
                 skipped_count += 1
             elif not (self._is_leader() and await self._post_event(session, job, event)):
                 return False

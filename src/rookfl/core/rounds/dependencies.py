@@ -14,7 +14,13 @@ from rookfl.core.records.releases import list_pinned_models, list_served_release
 from rookfl.core.rounds.jobs import Job
 
 DependencyKind = Literal[
-    "served_release", "earlier_release", "evaluation", "entry_job", "last_good_version", "pin"
+    "served_release",
+    "earlier_release",
+    "evaluation",
+    "candidate",
+    "entry_job",
+    "last_good_version",
+    "pin",
 ]
 
 # The kinds that prevent the deletion of their job: how the dependent job uses it, and the remedy.
@@ -49,6 +55,8 @@ def list_dependencies(job: Job) -> Iterator[Dependency]:
     for evaluation in job.pending_evaluations:
         for evaluated in evaluation.models:
             yield Dependency("evaluation", evaluated.job_id, evaluated.version)
+    for candidate in job.gate_candidates or ():
+        yield Dependency("candidate", candidate.job_id, candidate.version)
     # A finished job continues once `max_version` is raised.
     if job.targeting and job.targeting.entry_job and job.state != "stopped":
         yield Dependency("entry_job", job.targeting.entry_job)
@@ -100,11 +108,19 @@ def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
                 usage, remedy = _REQUIRED_KINDS[dependency.kind]
                 remedy = "withdraw its releases" if job.job_id == job_id else remedy
                 return f"job {job.job_id!r} {usage.format(dependency)}; {remedy} first"
+    for job in jobs.values():
+        # A withdrawal never returns to a release that reached only some devices.
+        for model in list_pinned_models(item for item in job.releases if item.percentage == 100):
+            if job.job_id != job_id == model.job_id:
+                return (
+                    f"job {job.job_id!r} would serve version {model.version} of job {job_id!r} "
+                    "after a withdrawal; `rookfl job prune` deletes the other models"
+                )
     return None
 
 
 def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
-    """Return the other jobs that lose pins or earlier releases when `job_id` is deleted.
+    """Return the other jobs that lose pins or staged releases when `job_id` is deleted.
 
     A job that started from a flagged version of it takes over that flag.
     """

@@ -28,6 +28,20 @@ from rookfl.system.serialization.unknown_fields import (
 from rookfl.tensors import compute_digest
 
 
+class GateCandidate(Struct, frozen=True):
+    job_id: str
+    version: int
+    # A cluster time.
+    expires_at: float
+
+
+class VersionReport(Struct, frozen=True):
+    """A device's `highest_version` that was above the latest version of a restored job."""
+
+    pseudonym: str
+    version: int
+
+
 class Job(ExtensibleRecord, frozen=True, kw_only=True):
     format_version: int = FORMAT_VERSION
     job_id: str
@@ -83,6 +97,11 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     # The next rounds run these, oldest first. Ended ones have their own keys.
     pending_evaluations: tuple[FleetEvaluation, ...] = ()
     evaluation_count: int = 0
+    # The candidates of recent comparisons, whose models stay so that they can be released.
+    gate_candidates: tuple[GateCandidate, ...] | UnsetType = UNSET
+    # In a restored job: evidence that the restore's `last_version` was too low.
+    version_reports: tuple[VersionReport, ...] | UnsetType = UNSET
+    has_paused_for_reports: bool | UnsetType = UNSET
     # The state of the regression guard, and its finding.
     metric_trends: dict[str, MetricTrend] = msgspec.field(default_factory=dict)
     regression: Regression | None = None

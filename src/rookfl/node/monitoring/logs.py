@@ -72,6 +72,8 @@ class RateLimitFilter(logging.Filter):
 
     def filter(self, record: logging.LogRecord) -> bool:
         record_counts[record.levelname.lower()] += 1
+        if getattr(record, "is_unlimited", False):
+            return True
         now = time.monotonic()
         key = record.pathname, record.lineno
         bucket = self._buckets.setdefault(key, _Bucket(BURST_RECORD_COUNT, now))

@@ -1,0 +1,81 @@
+"""Where a restore's bounds come from, and what happens if they are too low."""
+
+import asyncio
+import logging
+import re
+
+from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.coordinator.restore_bounds import log_restore_bounds
+from rookfl.core.config import JobConfig
+from rookfl.node.monitoring.logs import BURST_RECORD_COUNT, RateLimitFilter
+from rookfl.storage.state.records import decode_job
+from testkit.jobs import Device, Job, create_config, send_request
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_disk_space import read_log, wait_for_state
+from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_retention import run_command
+from tests.unit.test_restore import create_history
+
+
+async def test_log_has_the_bounds_of_every_version_round_and_release(create_cluster, transport):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    [name], operator = job.cluster.coordinator_names, job.operator
+
+    def read_bounds():
+        pattern = r"bounds: --last-version (\d+) --last-round (\d+) --last-release (\d+)"
+        return [tuple(map(int, item)) for item in re.findall(pattern, read_log(job.cluster, name))]
+
+    await operator.release_version(job.job_id, 0)
+    record = (await publish_versions(job, 1))[1]
+    assert read_bounds()[-1] == (1, record.round_id, 1)
+    await operator.roll_back_job(job.job_id, 0)
+    assert read_bounds()[-1][0] == 2
+
+
+def test_rate_limit_drops_no_bounds(caplog):
+    job = decode_job(create_history(JobConfig(), version_count=1)[0].job_record)
+    with caplog.at_level(logging.INFO):
+        log_restore_bounds(None, job)
+    [record], rate_limit = caplog.records, RateLimitFilter()
+    assert all(rate_limit.filter(record) for _ in range(2 * BURST_RECORD_COUNT))
+
+
+async def test_two_devices_pause_a_job_whose_restore_reuses_a_version(
+    create_job, create_cluster, tmp_path
+):
+    lost_job = await create_job(1, 1)
+    await back_up_job(lost_job.operator, lost_job.job_id, tmp_path)
+    await delete_job(lost_job)
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    job = Job(cluster, lost_job.transport, lost_job.job_id)
+    job.devices = [Device(job, "new")]
+    await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+    await job.operator.resume_job(job.job_id)
+
+    async def report_version(name, expected_count):
+        url, token = (
+            f"{cluster.device_urls[0]}/v1/jobs/{job.job_id}/check-in",
+            Device(job, name).token,
+        )
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                body = b'{"highest_version": 1}'
+                reply = await send_request(job.transport, "POST", url, token, None, body, False)
+                count = len((await job.operator.get_job(job.job_id)).reported_versions)
+                if (reply.json["code"], count) == ("version_behind", expected_count):
+                    return
+
+    for _ in range(3):
+        await report_version("first", 1)
+    assert "knew version 1" in await run_command(job, "job", "status", job.job_id)
+    await job.open_round()
+    await report_version("second", 2)
+    status = await wait_for_state(job, "paused")
+    assert (status.active_round, status.latest.version) == (None, 0)
+
+    # The operator has the last word.
+    await job.operator.resume_job(job.job_id)
+    await report_version("third", 2)
+    await publish_versions(job, 1)
