@@ -101,7 +101,10 @@ class Coordinator:
             with contextlib.suppress(UnavailableError):
                 snapshot = view.snapshot
                 leader_node = snapshot.live_nodes.get(snapshot.leader.instance or "")
-                if view.is_ready and (leader_node is None or snapshot.is_outdated(leader_node)):
+                is_due = leader_node is None or (
+                    snapshot.is_unfit_to_lead(leader_node) and not view.status.lacks_key_holders
+                )
+                if view.is_ready and is_due and leader_node != view.node:
                     snapshot = await view.commit(
                         snapshot.get_expected(records.LEADER_KEY),
                         {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},

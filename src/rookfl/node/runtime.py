@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import secrets
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
@@ -26,6 +27,8 @@ from rookfl.node.http import (
     serve_routes,
 )
 from rookfl.node.key_holders.client import KeyHolderClient, open_key_holder_client
+from rookfl.node.key_holders.isolation import report_isolation
+from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.node.peers import (
     PEER_PATH,
     HttpPeerTransport,
@@ -63,6 +66,10 @@ class NodeRuntime:
     certificate: PeerCertificate | None
     disk_space: DiskSpace
     key_holders: KeyHolderClient
+
+    @functools.cached_property
+    def key_holder_monitor(self) -> KeyHolderMonitor:
+        return KeyHolderMonitor(self.key_holders)
 
     @property
     def cluster_key(self) -> bytes:
@@ -124,6 +131,7 @@ class NodeRuntime:
         view, previous = self.view, None
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(HealthMonitor(view, self.prober).run())
+            tasks.create_task(report_isolation(view, self.key_holder_monitor))
             while True:
                 await asyncio.sleep(_HEALTH_POLL_SECONDS)
                 snapshot = view.snapshot

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.device_reachability import DeviceReachability
 from rookfl.aggregator.shards.manager import ShardManager
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.aggregator.timeouts import create_hold_limit
@@ -82,6 +83,7 @@ class UpdateService:
         self._key_holders = key_holders
         self._transfers: dict[Shard, dict[str, Transfer]] = {}
         self._hold_limit = create_hold_limit()
+        self._reachability = DeviceReachability(view)
         view.events.listeners.append(lambda _: self.close_late_transfers())
 
     async def check_ticket(self, job_id: str, round_id: int, device_id: str, text: str) -> Ticket:
@@ -102,6 +104,7 @@ class UpdateService:
         pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
         if ticket.pseudonym != pseudonym.hex():
             raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
+        self._reachability.record_request()
         return ticket
 
     async def upload_update(self, ticket: Ticket, upload: Upload) -> Receipt:
@@ -209,6 +212,7 @@ class UpdateService:
         if owner in snapshot.live_nodes and is_accepting_updates(
             round_, self._view.clock.get_time()
         ):
+            self._reachability.record_redirect(owner)
             url = format_update_url(snapshot, ticket)
             raise RetryableError(ErrorCode.WRONG_NODE, "another aggregator owns the shard", url)
 

@@ -21,7 +21,6 @@ from rookfl.coordinator.monitoring.disk_metrics import DiskCollector
 from rookfl.coordinator.monitoring.metrics import CoordinatorCollector
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.node.http import create_json_response, has_token, parse_query
-from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.node.monitoring.metrics import (
     LIVE_PATH,
     LIVE_REPLY,
@@ -53,7 +52,7 @@ class Monitoring:
         self.archiver = AttemptArchiver(
             view, runtime.transport, self.activity.store, archive, runtime.disk_space
         )
-        self.key_holders = KeyHolderMonitor(runtime.key_holders)
+        self.key_holders = runtime.key_holder_monitor
         self._page = DashboardPage(
             view, self.activity, history, self.archiver, forecaster, self.key_holders.list_statuses
         )
@@ -67,7 +66,6 @@ class Monitoring:
         async with asyncio.TaskGroup() as task_group:
             for service in (self.activity, self.archiver, self._history, self._metrics):
                 task_group.create_task(service.run())
-            task_group.create_task(self.key_holders.run())
 
     def create_routes(self) -> list[web.RouteDef]:
         return [

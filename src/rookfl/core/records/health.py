@@ -5,6 +5,8 @@ from msgspec import Struct
 SLOW = "slow"
 LOSSY = "lossy"
 FLAPPING = "flapping"
+UNREACHABLE = "unreachable"
+WITHOUT_KEY_HOLDERS = "without_key_holders"
 
 
 class NodeHealth(Struct, frozen=True, array_like=True):

@@ -60,6 +60,12 @@ class Heartbeat(Struct, frozen=True):
     requires_secure_aggregation: bool = False
     # True for a coordinator whose node file lists them.
     has_key_holders: bool = False
+    # Whether enough key holders for a round answer this node.
+    reaches_key_holders: bool = False
+    # An impairment that needs no comparison of hosts.
+    isolation: str | None = None
+    # By the instance of a shard's owner: when this aggregator last redirected a device to it.
+    redirect_times: dict[str, float] = {}
 
 
 def create_instance(node_name: str, nonce: str) -> str:

@@ -1,4 +1,4 @@
-"""A coordinator's view of the key holders, for the cluster status, metrics and dashboard."""
+"""A node's view of the key holders, for its heartbeat and a coordinator's status pages."""
 
 import asyncio
 import logging

@@ -4,7 +4,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
 from rookfl.core.config import FORMAT_VERSION
-from rookfl.core.records.health import NodeHealth
+from rookfl.core.records.health import UNREACHABLE, WITHOUT_KEY_HOLDERS, NodeHealth
 from rookfl.core.rounds.nodes import Heartbeat
 
 # Every node reads every heartbeat, so its size must not grow with the number of jobs.
@@ -29,6 +29,10 @@ class LocalStatus:
     min_quorum: int = 1
     requires_secure_aggregation: bool = False
     has_key_holders: bool = False
+    reaches_key_holders: bool = False
+    lacks_key_holders: bool = False
+    is_unreachable: bool = False
+    redirect_times: dict[str, float] = field(default_factory=dict)
     upload_url: str | None = None
     cluster_key_id: str | None = None
     # The node updates this collection in place.
@@ -42,6 +46,7 @@ class LocalStatus:
         if self._candidate_offset >= len(self.jobs_with_candidates):
             self._candidate_offset = 0
         job_ids = self.jobs_with_candidates[self._candidate_offset :][:_MAX_LISTED_JOB_COUNT]
+        isolation = WITHOUT_KEY_HOLDERS if self.lacks_key_holders else None
         return Heartbeat(
             instance=instance,
             cluster_time=cluster_time,
@@ -54,6 +59,9 @@ class LocalStatus:
             min_quorum=self.min_quorum,
             requires_secure_aggregation=self.requires_secure_aggregation,
             has_key_holders=self.has_key_holders,
+            reaches_key_holders=self.reaches_key_holders,
+            isolation=UNREACHABLE if self.is_unreachable else isolation,
+            redirect_times=dict(self.redirect_times),
             cluster_key_id=self.cluster_key_id,
             coordinator_names=sorted(self.coordinator_names) or None,
             health=self.health,

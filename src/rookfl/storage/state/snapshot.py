@@ -90,9 +90,11 @@ class Snapshot:
     def get_healths(self, role: Role) -> dict[str, NodeHealth]:
         """Return what the ready nodes have reported, with `get_impairment`, by instance."""
         return {
-            instance: structs.replace(health, impairment=self.get_impairment(node))
+            instance: structs.replace(
+                heartbeat.health or NodeHealth(), impairment=self.get_impairment(node)
+            )
             for instance, node in self.get_ready_nodes(role).items()
-            if (health := self.heartbeats[node.name].health)
+            if (heartbeat := self.heartbeats[node.name]).health or heartbeat.isolation
         }
 
     @cached_property
@@ -132,9 +134,11 @@ class Snapshot:
         return 0.0 if node.instance in self.set_aside_instances else self.weights.get(node.instance)
 
     def get_impairment(self, node: Node) -> str | None:
-        health = self.heartbeats[node.name].health if node.instance in self.live_nodes else None
-        if health is None:
+        if node.instance not in self.live_nodes:
             return None
+        health, isolation = self.heartbeats[node.name].health, self.heartbeats[node.name].isolation
+        if isolation or health is None:
+            return isolation
         is_shared = node.role == "aggregator" and not health.impairment
         return self._link_impairments.get(node.host) if is_shared else health.impairment
 
@@ -145,7 +149,15 @@ class Snapshot:
     def get_owner_candidates(self, job_id: str) -> dict[str, Node]:
         """Return the aggregators that should own the shards of this job, by instance."""
         aggregators = self.get_job_aggregators(job_id)
-        return {key: aggregators[key] for key in self.weights if key in aggregators} or aggregators
+        # An isolated aggregator that is not set aside can still hold replicas.
+        return {
+            key: aggregators[key]
+            for key in self.weights
+            if key in aggregators and not self.heartbeats[aggregators[key].name].isolation
+        } or aggregators
+
+    def is_unfit_to_lead(self, node: Node) -> bool:
+        return self.is_outdated(node) or self.heartbeats[node.name].isolation is not None
 
     def get_job(self, job_id: str) -> Job:
         """Return a job that an earlier snapshot had. A retry learns why it is absent."""

@@ -1,0 +1,39 @@
+"""Tells this node's partition from the key holders from a failure of the holders themselves."""
+
+import asyncio
+import logging
+
+from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM
+from rookfl.node.key_holders.monitor import KeyHolderMonitor
+from rookfl.storage.state.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+_POLL_SECONDS = 0.5
+# Nodes notice a holder's own failure or recovery within this time of each other.
+_EVIDENCE_SECONDS = 10.0
+
+
+async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None:
+    """Run `monitor`, and keep its part of the node's heartbeat current."""
+    status, get_time = view.status, asyncio.get_running_loop().time
+    last_equal_time = get_time()
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(monitor.run())
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            holders, snapshot = monitor.list_statuses(), view.snapshot
+            status.reaches_key_holders = sum(item.is_ready for item in holders) >= HOLDER_QUORUM
+            is_worse = (
+                len(holders) == HOLDER_COUNT
+                and not status.reaches_key_holders
+                and any(
+                    snapshot.heartbeats[node.name].reaches_key_holders
+                    for node in snapshot.get_ready_nodes(view.node.role).values()
+                )
+            )
+            last_equal_time = last_equal_time if is_worse else get_time()
+            is_isolated = get_time() > last_equal_time + _EVIDENCE_SECONDS
+            if is_isolated and not status.lacks_key_holders:
+                logger.warning("this node does not reach the key holders, and its peers do")
+            status.lacks_key_holders = is_isolated
