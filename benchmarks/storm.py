@@ -79,7 +79,7 @@ async def measure_storm(
         else:
             is_published = True
         accepted = [phone for phone in phones if phone.update_id in uploads]
-        is_verified = not is_published or await job.verify_versions({1: accepted})
+        is_verified = is_published and await job.verify_versions({1: accepted})
 
     outcomes = sum((result.outcomes for result in results), Counter())
     answer_times = sorted(seconds for result in results for seconds in result.answer_times)

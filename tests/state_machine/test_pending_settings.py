@@ -42,6 +42,16 @@ def test_job_cannot_continue_during_an_evaluation_if_another_has_its_devices():
     run_fleet(check_fleet)
 
 
+def test_stopped_job_refuses_a_rollback():
+    async def check_fleet(fleet):
+        await fleet.create_job(ENTRY_ID, 10)
+        await fleet.commands.set_state(ENTRY_ID, "stop", "stopped")
+        with pytest.raises(RefusalError, match="is stopped"):
+            await fleet.commands.roll_back(ENTRY_ID, "rollback", 0)
+
+    run_fleet(check_fleet)
+
+
 def test_round_interval_outlasts_many_evaluation_rounds():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 4, round_interval_seconds=86400, check_in_period_seconds=0)

@@ -195,8 +195,7 @@ class JobCommands:
 
     async def update_config(self, job_id: str, key: str, changes: Mapping[str, Any]) -> None:
         def change(job: Job) -> Job:
-            if job.state == "stopped":
-                raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is stopped")
+            _refuse_stopped_job(job)
             try:
                 config = change_job_config(job.next_config or job.config, changes)
                 check_config_format(config)
@@ -239,6 +238,7 @@ class JobCommands:
         job, command = await self._view.read_job(job_id), identify_command(key, "rollback", version)
         if await self.is_applied(job, command):
             return
+        _refuse_stopped_job(job)
         restored = await self._replicator.versions.read_version(job, version)
         if restored.is_lost:
             raise RefusalError(ErrorCode.NOT_FOUND, f"version {version} was lost in a restore")
@@ -256,6 +256,7 @@ class JobCommands:
         )
 
         def change(job: Job) -> Job:
+            _refuse_stopped_job(job)
             if (job.salt, job.latest) != (salt, parent):
                 raise UnavailableError(f"version {job.latest.version} was published meanwhile")
             reason = f"an operator rolled back to version {version}"
@@ -387,6 +388,11 @@ def _check_new_job(
 
 def _get_role_inputs(job: Job) -> list[object]:
     return [job.salt, *(getattr(job.next_config or job.config, key) for key in ROLE_SETTINGS)]
+
+
+def _refuse_stopped_job(job: Job) -> None:
+    if job.state == "stopped":
+        raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job.job_id!r} is stopped")
 
 
 def _get_config_size(config: JobConfig) -> int:
