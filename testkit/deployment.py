@@ -6,6 +6,7 @@ import json
 import shutil
 import sys
 from collections import defaultdict
+from pathlib import Path
 
 import tomli_w
 
@@ -19,6 +20,11 @@ from testkit.jobs import WAIT_TIMEOUT_SECONDS, Device, Job, create_config
 
 DEVICE_COUNT = 12
 DELTA = {"a": [1, 1], "b": [1]}
+
+
+def copy_atomically(source, target):
+    """Like rsync. A node that starts meanwhile must not read half of a certificate."""
+    Path(shutil.copy2(source, f"{target}.copy")).replace(target)
 
 
 async def run_rookfl(*arguments, expected_code=0, environment=None, command_prefix=()):
@@ -89,7 +95,12 @@ class Deployment:
     def copy_files(self, names=None):
         directory = self.root / "hosts"
         for name in self.files.process_names if names is None else names:
-            shutil.copytree(self.directory / name, directory / name, dirs_exist_ok=True)
+            shutil.copytree(
+                self.directory / name,
+                directory / name,
+                copy_function=copy_atomically,
+                dirs_exist_ok=True,
+            )
         for name in ("cluster.toml", "ca.pem"):
             shutil.copy(self.directory / name, directory)
         if self.hosts is None:
