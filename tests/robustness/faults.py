@@ -24,10 +24,12 @@ import typer
 
 from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import ENROLLMENT_KEY_FILE
+from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.node_files import SECRETS_DIRECTORY
 from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.system.serialization.config_files import read_config
 from testkit.network import enter_private_namespaces
+from tests.robustness.backups import BackupRunner, check_backups
 from tests.robustness.history import CallCounts, Fault, Finding, HistoryWriter, get_time
 from tests.robustness.nodes import IsolatedCluster
 from tests.robustness.observer import HistoryFollower, sample_memory
@@ -428,6 +430,10 @@ def inject_faults(
         bool,
         typer.Option("--device-tls/--no-device-tls", help="Aggregators behind a proxy have none."),
     ] = True,
+    has_backups: Annotated[
+        bool,
+        typer.Option("--backups", help="Also back up, and restore into a new cluster at the end."),
+    ] = False,
     script_file: Annotated[
         Path | None, typer.Option("--script", help="All of these faults instead of random ones.")
     ] = None,
@@ -486,6 +492,7 @@ def inject_faults(
     sampler = threading.Thread(
         target=sample_memory, args=(cluster, memory_writer, stop_event), daemon=True
     )
+    backup_runner = BackupRunner(cluster.directory, output_directory / "backups")
     with cluster:
         sampler.start()
         load = start_load(cluster, history_directory, first_options, secure_job is SecureJob.FIRST)
@@ -494,6 +501,8 @@ def inject_faults(
             other_directories.append(output_directory / "history-secure")
             loads.append(start_load(cluster, other_directories[-1], secure_options, is_secure=True))
         injector = FaultInjector(cluster, history_directory, seed, load)
+        if has_backups:
+            backup_runner.start()
         if script:
             injector.run_schedule(script.faults, float("inf"), script.end_version)
         else:
@@ -504,6 +513,8 @@ def inject_faults(
                 seed, coordinator_count, 0.5 if has_large_model else 0.0, has_key_holders
             )
             injector.run_schedule(faults, duration_seconds)
+        if has_backups:
+            backup_runner.stop()
         for process in loads:
             process.terminate()
         exit_code = max(abs(process.wait()) for process in loads)
@@ -515,6 +526,11 @@ def inject_faults(
         endorsement_writer.write_event(endorsement)
     for directory, name in itertools.product(other_directories, ["faults", "endorsements"]):
         shutil.copy(history_directory / f"{name}.jsonl", directory)
+    if has_backups and not exit_code:
+        directory = output_directory / "restored-cluster"
+        with LocalCluster.create(directory, use_key_holders=has_key_holders) as new_cluster:
+            directories = [history_directory, *other_directories]
+            check_backups(backup_runner.backups, directories, new_cluster)
     cluster.delete_saved_disks()
     raise typer.Exit(exit_code)
 

@@ -49,6 +49,15 @@ def check_release_order(index: HistoryIndex) -> Violations:
                 records.append((read.end, number))
 
 
+def list_served_versions(
+    commands: list[ReleaseCommand], digests: dict[int, str], start: float, end: float
+) -> list[list[int | None]]:
+    """Return the served versions of each state that may have been current in this interval."""
+    states = _list_states([command for command in commands if not command.refusal], digests)
+    selected = _select_states(states, _State(start, end, []))
+    return [[version for _, version in state.releases] for state in selected]
+
+
 def _list_states(commands: list[ReleaseCommand], digests: dict[int, str]) -> list[_State]:
     states, complete_versions = [_State(0, 0, [(0, None)])], [None]
     for command in commands:
@@ -68,7 +77,7 @@ def _list_states(commands: list[ReleaseCommand], digests: dict[int, str]) -> lis
     return states
 
 
-def _select_states(states: list[_State], read: Exchange) -> list[_State]:
+def _select_states(states: list[_State], read: Exchange | _State) -> list[_State]:
     """Return the states that may have been current during `read`."""
     first_index = bisect.bisect(states, read.start, key=lambda state: state.end) - 1
     return states[first_index : bisect.bisect(states, read.end, key=lambda state: state.start)]

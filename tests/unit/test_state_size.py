@@ -7,7 +7,8 @@ import pytest
 
 from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.core.settings.optimizer import AdaptiveConfig
-from rookfl.tensors import InvalidModelError
+from rookfl.storage.blobs import MAX_BLOB_SIZE
+from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError
 from rookfl.tensors.model_import import MAX_TENSOR_COUNT, MAX_TOTAL_NAME_SIZE, check_limits
 
 MAX_SAFETENSORS_HEADER_SIZE = 10**8
@@ -32,3 +33,12 @@ def test_header_of_the_state_fits_for_the_longest_accepted_names():
     }
     size = MAX_TENSOR_COUNT * len(json.dumps(header, separators=",:"))
     assert size < MAX_SAFETENSORS_HEADER_SIZE
+
+
+@pytest.mark.parametrize("column_count", [1, 2, 3, 6, 7, 8, 12, 32, 64])
+def test_state_of_the_largest_model_of_one_shape_fits_a_blob(column_count):
+    for row_count in (column_count, 64, 128, 192, 24 * column_count):
+        count = min(MAX_TENSOR_COUNT, MAX_MODEL_BYTES // (4 * row_count * column_count))
+        state = compute_tensor_state((row_count, column_count))
+        size = count * sum(value.nbytes for value in state.values())
+        assert size + MAX_SAFETENSORS_HEADER_SIZE <= MAX_BLOB_SIZE

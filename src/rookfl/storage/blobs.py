@@ -17,8 +17,8 @@ from rookfl.tensors import MAX_MODEL_BYTES, Buffer, compute_digest
 
 logger = logging.getLogger(__name__)
 
-# The default optimizer's state has up to five values per parameter, and a header.
-MAX_BLOB_SIZE = 6 * MAX_MODEL_BYTES
+# For many narrow matrices, the default optimizer's state is up to 11 times this size.
+MAX_BLOB_SIZE = 12 * MAX_MODEL_BYTES
 # The `version` of the blobs that hold pages of version records.
 PAGES_VERSION = -1
 COMPRESSED_SUFFIX = ".gz"
