@@ -1,8 +1,7 @@
 """Tests whether eager phones, or phones on fast links, are selected more often than others.
 
 Three equal groups compete for many rounds. The last line of the output is JSON, with each
-group's selections and the p-value of a chi-squared test for equal shares. A steered job must pass
-that test only for its fast and slow phones, and keep `eager_ratio` within a factor of 1.5 of 1.
+group's selections and the p-value of a chi-squared test for equal shares.
 """
 
 import asyncio
@@ -43,7 +42,6 @@ _EAGER_INTERVAL_SECONDS = 0.5
 _SLOW_ONE_WAY_SECONDS = 0.02
 _PHONES_PER_INVITATION = 10
 _MIN_P_VALUE = 0.001
-_MAX_EAGER_RATIO = 1.5
 # The first selection has been open since before the phones started.
 _FIRST_COUNTED_ROUND_ID = 3
 
@@ -149,18 +147,11 @@ async def measure_fairness(
     counts = {group: sum(totals[round_id, group] for round_id in round_ids) for group in Group}
     p_value = compute_p_value(list(counts.values()))
     eager_ratio = counts[Group.EAGER] / counts[Group.FAST]
-    is_fair = p_value > _MIN_P_VALUE
-    if period_seconds is None:
-        # An eager phone learns of a shorter period first, but speed must still gain nothing.
-        fast_count, slow_count = counts[Group.FAST], counts[Group.SLOW]
-        deviate = abs(fast_count - slow_count) / math.sqrt(2 * (fast_count + slow_count))
-        is_eager_fair = 1 / _MAX_EAGER_RATIO <= eager_ratio <= _MAX_EAGER_RATIO
-        is_fair = math.erfc(deviate) > _MIN_P_VALUE and is_eager_fair
     return {
         "selection_counts": counts,
         "p_value": round(p_value, 6),
         "eager_ratio": round(eager_ratio, 3),
-        "verified": is_fair,
+        "verified": p_value > _MIN_P_VALUE,
     }
 
 

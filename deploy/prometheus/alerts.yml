@@ -140,8 +140,8 @@ groups:
       - alert: RookflUpdatesRefused
         expr: |
           sum by (code) (rate(rookfl_request_errors_total{code=~"non_finite_update|malformed_update|wrong_tensor_.*|invalid_encoding"}[15m]))
-          > 0.05 * scalar(sum(rate(rookfl_downloads_total[15m])))
+          > 0.05 * scalar(sum(rate(rookfl_check_ins_total{status="assigned"}[15m])))
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Over 5% of the updates are refused as {{ $labels.code }}. Check the app's release."
+          summary: "Over 5% of the assignments end in an update that is refused as {{ $labels.code }}. Check the app's release."

@@ -14,7 +14,9 @@ tests:
       - {series: 'rookfl_job_state{job_id="paused",state="running"}', values: 0x60}
       - {series: 'rookfl_job_version{job_id="paused"}', values: 7x60}
       - {series: 'rookfl_rounds_total{job_id="model",outcome="abandoned"}', values: 0x20 1x40}
-      - {series: rookfl_downloads_total, values: 0+2000x60}
+      - {series: 'rookfl_check_ins_total{status="assigned"}', values: 0+2000x60}
+      # A cache serves almost all downloads.
+      - {series: rookfl_downloads_total, values: 0+20x60}
       - {series: 'rookfl_last_round_outliers{job_id="model",app_version="2.1",cause="norm"}', values: 2x60}
       - {series: 'rookfl_last_round_updates{job_id="model"}', values: 3600x60}
       - {series: 'rookfl_request_errors_total{code="non_finite_update"}', values: 0+10x60}
@@ -52,7 +54,7 @@ tests:
       - {series: 'rookfl_job_version{job_id="model"}', values: 7x60}
       - {series: 'rookfl_job_state{job_id="other",state="blocked"}', values: 1x60}
       - {series: 'rookfl_rounds_total{job_id="model",outcome="abandoned"}', values: 0+1x60}
-      - {series: rookfl_downloads_total, values: 0+2000x60}
+      - {series: 'rookfl_check_ins_total{status="assigned"}', values: 0+2000x60}
       - {series: 'rookfl_last_round_outliers{job_id="model",app_version="2.1",cause="norm"}', values: 36x60}
       - {series: 'rookfl_last_round_updates{job_id="model"}', values: 3600x60}
       - {series: 'rookfl_request_errors_total{code="wrong_tensor_shape"}', values: 0+500x60}
