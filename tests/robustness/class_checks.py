@@ -15,6 +15,8 @@ _SPEED_KEYS = ("download_bytes_per_second", "upload_bytes_per_second", "examples
 _OLD_CLIENT_CLASS, _UNREPORTED_CLASS = 0, 15
 _PRIVATE_CLASS_LIMIT = 16**2
 _BATCH_SIZE = 16
+# A device with time to spare gets up to this many steps, unless the job sets `max_step_count`.
+_MAX_EXTENDED_STEP_COUNT = 8
 
 
 def check_device_classes(index: HistoryIndex) -> Violations:
@@ -81,7 +83,8 @@ def _compute_step_count(manifest: Manifest, entry: UpdateEntry, example_count: i
         return 1
     max_step_count = manifest.config.assigned_training["max_step_count"]
     planned_count = entry.device_class // 16**4 or max_step_count
-    return min(math.ceil(example_count / _BATCH_SIZE), planned_count)
+    step_limit = manifest.config.training.get("max_step_count", _MAX_EXTENDED_STEP_COUNT)
+    return min(math.ceil(example_count / _BATCH_SIZE), planned_count, step_limit)
 
 
 def _is_class_possible(

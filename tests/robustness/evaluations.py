@@ -81,8 +81,9 @@ class EvaluationLoad:
             content = await operator.get_model(job_id, result.candidate.version)
             difference = math.sin(decode_tensors(content)["value"].item() - 1)
             violations += check_result(result, self._outcomes, self._config.quorum, difference)
-        if not completed:
-            violations.append(("E2", f"no evaluation has a result: {results}"))
+        # An evaluation fails only after three abandoned attempts, or without a quorum of devices.
+        if 2 * len(completed) < max(1, len(results)):
+            violations.append(("E2", f"most evaluations have no result: {results}"))
         for promise, message in violations:
             writer.write_event(Finding(promise=promise, message=f"job {job_id}: {message}"))
         counts = Counter(f"{result.state}_evaluation" for result in results)
