@@ -9,6 +9,9 @@ These tensors shared the rounding and normalization of the trained ones, with on
 three limbs in a plain sum, and two tail words in a masked report. A factor per value was rejected, because it would give honest
 updates heavy-tailed norms.
 
+The first version of the tail words let servers isolate a device: with crafted weights, the low bits of the exact sum were its values. A device
+now adds noise of its base value's float32 precision (`test_crafted_weights_do_not_isolate_a_device_in_the_exact_sum`).
+
 A masked upload grows by 16 bytes per averaged value, and needs a current client. Secure jobs that 0.5.0 created, and values
 beyond the first 262,144, therefore keep the shared sum.
 

@@ -10,12 +10,14 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from rookfl.core.aggregation.tensor_scales import list_exact_indices
 from rookfl.core.masking.descriptor import WORD_BITS
 from rookfl.core.records.manifest import ExactValues
 from rookfl.core.records.outliers import OutlierLimits, OutlierRule
-from rookfl.core.secure.encoding import compute_max_body_norm, encode_update
+from rookfl.core.secure.encoding import compute_max_body_norm, encode_update, flatten_update
 from rookfl.core.secure.parameters import decode_parameters
 from rookfl.core.secure.slices import Segment
+from rookfl.core.secure.tail import count_tail_words, decode_limbs
 from rookfl.protocol.secure import envelopes, masks
 from rookfl.protocol.secure.reports import parse_report
 from rookfl.tensors import encode_tensors
@@ -150,7 +152,22 @@ def test_report_unmasks_to_the_words_of_the_python_encoder(run_cases):
         assert np.abs(errors).max() <= 1, descriptor.plan
         assert abs(errors.mean()) < 3 / math.sqrt(errors.size)
         assert tail[0] == pytest.approx(expected.tail[0], rel=1e-6)
-        assert tail[1:].tolist() == expected.tail[1:].tolist()
+        count = count_tail_words(len(METRIC_RANGES))
+        assert tail[1:count].tolist() == expected.tail[1:count].tolist()
+        assert tail.size == expected.tail.size
+        if (parameters := decode_parameters(descriptor)).exact:
+            check_limbs(parameters, tail[count:], expected.tail[count:])
+
+
+def check_limbs(parameters, limbs, expected_limbs):
+    """`expected_limbs` has no dither, and that of `limbs` must fill its documented range."""
+    indices, unit = list_exact_indices(parameters.exact), 8 / 12 / parameters.exact.clip_norm
+    values, expected = decode_limbs(limbs) / unit, decode_limbs(expected_limbs) / unit
+    assert not values[expected == 0].any()
+    magnitudes = np.abs(flatten_update(parameters, BASE)[indices]) + np.abs(expected)
+    noise = ((values - expected) / (2**-24 * magnitudes))[expected != 0]
+    assert -1.001 < noise.min() < -0.5
+    assert 0.5 < noise.max() < 1.001
 
 
 def test_values_below_one_word_survive_on_average(run_cases):

@@ -8,10 +8,11 @@ import pytest
 
 from rookfl.client import AsyncDeviceClient, TrainingResult
 from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.access import OperatorRole
 from rookfl.protocol.disclosure import DISCLOSURES, Audience, can_disclose
 from testkit.jobs import Device, Job, create_config, send_request
-from testkit.waiting import wait_until
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.test_access import create_named_client
 from tests.integration.test_openapi import OPERATIONS
 from tests.integration.test_outliers import DELTA, MODEL
@@ -124,3 +125,28 @@ async def test_each_audience_gets_only_the_data_that_the_table_allows(
         # The markers must also find what is allowed. No webhook event has counts.
         expected = allowed - {"totals"} - ({"group_counts"} if audience == "webhook" else set())
         assert found.keys() == expected, audience
+
+
+@pytest.mark.parametrize("is_private", [False, True])
+async def test_strata_of_an_evaluation_follow_the_jobs_of_its_devices(create_job, is_private):
+    entry = await create_job(1, 1, MODEL, min_metric_group_size=1)
+    settings = {"targeting": TargetingConfig(entry_job=entry.job_id, locales=(LOCALE,))}
+    if is_private:
+        settings["privacy"] = PrivacyConfig(1000, 1e-3)
+    await create_job(2, 2, MODEL, **settings)
+    await entry.operator.start_evaluation(entry.job_id, 0)
+    arguments = entry.cluster.device_urls, entry.job_id, entry.devices[0].token, entry.transport
+    client = AsyncDeviceClient(*arguments, locale=LOCALE)
+    await client.run_round(lambda model, _: TrainingResult(model, 1, metrics={"loss": 1.0}))
+    await entry.operator.wait_for_evaluation(entry.job_id, 1)
+    url = f"{entry.cluster.operator_urls[0]}/dashboard/content?job={entry.job_id}"
+
+    async def read_page(role):
+        return (await send_request(entry.transport, "GET", url, tokens[role])).body.decode()
+
+    tokens = {role: (await create_named_client(entry, role))[1] for role in ("viewer", "trainer")}
+    row = f'id="stratum-{LOCALE.lower()}'
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while row not in (await read_page("trainer")).lower():  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+    assert (row in (await read_page("viewer")).lower()) != is_private

@@ -8,6 +8,7 @@ import yaml
 from rookfl.cluster.directory import ClusterDirectory
 from rookfl.cluster.inventory import Inventory, write_deployment
 from rookfl.system.serialization.config_files import read_config
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.chart_pods import CHART_ARGUMENTS
 from tests.programs import require_program
 
@@ -58,3 +59,13 @@ def test_pods_get_the_tokens_of_the_inventorys_key_holders(tmp_path):
     items = render_coordinator_pod(option)["spec"]["volumes"][1]["projected"]["sources"][0]
     paths = {tmp_path / "files" / item["path"] for item in items["secret"]["items"]}
     assert len({holder.token_file for holder in config.key_holders} & paths) == 4
+
+
+@mark_known_bug("pods-read-other-tls-keys")
+def test_pod_mounts_only_its_own_tls_key():
+    pod = render_coordinator_pod()["spec"]
+    [mount] = [m for m in pod["containers"][0]["volumeMounts"] if m["name"] == "node-files"]
+    sources = pod["volumes"][1]["projected"]["sources"]
+    keys = [item["key"] for source in sources for item in source["secret"]["items"]]
+    with expect_bug():
+        assert keys.count("node.key") == 1 or "subPathExpr" in mount

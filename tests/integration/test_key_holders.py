@@ -39,10 +39,10 @@ def holder_cluster(tmp_path_factory):
 class Harness:
     def __init__(self, cluster, client):
         self.cluster, self.client = cluster, client
-        self.job_id = secrets.token_hex(4)
+        self.job_id, self.base_digest = secrets.token_hex(4), secrets.token_hex(32)
 
     async def open_attempt(self, round_id=1, base_version=0, **options):
-        attempt = Attempt(self.job_id, round_id, base_version, "digest")
+        attempt = Attempt(self.job_id, round_id, base_version, self.base_digest)
         created = await self.client.create_attempt_keys(attempt, POLICY["min_update_count"])
         return create_descriptor(attempt, created.keys, **options)
 
@@ -242,6 +242,47 @@ async def test_count_rises_with_an_endorsement_and_with_a_lost_disk(holders):
     changes = await read_counts(3) - initial_counts
     assert list(changes[:3]) == [1, 0, 0]
     assert changes[3] > 1
+
+
+@pytest.mark.parametrize(
+    ("weights", "effective_size"),
+    [
+        ([1] * 11, 1),
+        ([1] * 14, 2),
+        ([5] * 11, 1),
+        ([1] * 11 + [2], 1),
+        ([1] * 9, None),
+        ([1] * 12, None),
+        ([5] * 12, None),
+    ],
+)
+async def test_second_sum_of_a_model_must_not_isolate_a_device(holders, weights, effective_size):
+    first = await holders.open_attempt()
+    await holders.check_unmasking(first, holders.create_reports(first, 12))
+    await holders.restart_holders(0)
+    holders.job_id += "-other"
+    second = await holders.open_attempt(base_version=7)
+    reports = [holders.create_report(second, f"d{i}", weight=w) for i, w in enumerate(weights)]
+    if effective_size:
+        await holders.check_refusal(second, reports, f"by an effective size of {effective_size}.0")
+        # Nothing was endorsed, so enough other devices still make the list acceptable.
+        reports += [holders.create_report(second, f"new{i}", weight=weights[0]) for i in range(3)]
+    await holders.check_unmasking(second, reports)
+
+
+async def test_holder_that_is_restored_from_a_copy_states_no_earlier_count(holders, tmp_path):
+    directory = holders.cluster.directory / "key-holder-0/data"
+    first = await holders.open_attempt()
+    shutil.copytree(directory, tmp_path / "copy")
+    await holders.send_list(0, first, holders.create_reports(first))
+    holders.cluster.stop_node("key-holder-0")
+    shutil.copytree(tmp_path / "copy", directory, dirs_exist_ok=True)
+    await asyncio.to_thread(holders.cluster.start)
+    await asyncio.gather(*map(holders.client.fetch_status, range(4)))
+
+    key = (await holders.open_attempt(2)).attempt_keys[0]
+    assert key.holder_index == 0
+    assert key.endorsement_count > first.attempt_keys[0].endorsement_count + 1
 
 
 async def test_holder_that_cannot_store_a_count_signs_nothing_and_is_not_ready(holders):

@@ -20,6 +20,7 @@ from rookfl.node.key_holders.client import open_key_holder_client
 from rookfl.protocol.device import MASKED_ENCODING, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.secure_jobs import (
     MODEL,
     SIZE,
@@ -29,6 +30,7 @@ from testkit.secure_jobs import (
     wait_for_blocked_reason,
 )
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.test_access import create_named_client
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import get_text, run_rounds
 
@@ -312,3 +314,47 @@ async def test_restored_job_verifies_and_continues(create_job, tmp_path, lost_co
     assert (await job.operator.verify_version(job.job_id, 1)).is_rederived
     await job.operator.resume_job(job.job_id)
     await publish_round(job, status.latest.version + 1)
+
+
+async def test_restored_job_names_the_rollback_if_devices_decline_its_base(create_job, tmp_path):
+    job = await create_job(3, 3, reject_outliers=False)
+    await publish_round(job, 1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await job.open_round()
+    # This sum is released, but is too small for the clip norm.
+    await job.report_updates(*[({"w": [1e-9] * SIZE}, 1)] * 3)
+    assert "rounding error" in (await job.wait_for_round_end())[1].abandon_reason
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, 1, 99)
+    await job.operator.resume_job(job.job_id)
+
+    for device in await job.open_round():
+        with pytest.raises(RefusalError, match="may be in a released sum"):
+            await device.upload_values({"w": [1] * SIZE})
+    await job.report_updates()
+    await wait_for_blocked_reason(job, "`rookfl job rollback --to 1`")
+    await job.operator.roll_back_job(job.job_id, 1)
+    await publish_round(job, 3)
+
+
+async def test_only_an_administrator_reads_a_sum(create_job):
+    job = await create_job(3, 3)
+    await publish_round(job, 1)
+    digest = (await job.operator.get_version(job.job_id, 1)).sum_digest
+    trainer, _ = await create_named_client(job, "trainer")
+    with pytest.raises(RefusalError, match="needs the role administrator"):
+        await trainer.get_blob(job.job_id, 1, digest)
+    assert await trainer.get_manifest(job.job_id, 1)
+    assert await job.operator.get_blob(job.job_id, 1, digest)
+
+
+@mark_known_bug("secure-job-needs-rollback")
+async def test_job_continues_after_a_released_sum_was_unusable(create_job):
+    job = await create_job(3, 3)
+    await job.open_round()
+    await job.report_updates(*[({"w": [1e-9] * SIZE}, 1)] * 3)
+    assert "rounding error" in (await job.wait_for_round_end())[1].abandon_reason
+    uploads = (device.upload_values({"w": [1] * SIZE}) for device in await job.open_round())
+    results = await asyncio.gather(*uploads, return_exceptions=True)
+    with expect_bug():
+        assert not any(isinstance(result, RefusalError) for result in results)

@@ -17,11 +17,11 @@ from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.masking.policy import HolderPolicy, sum_weights
 from rookfl.core.privacy.rules import find_forbidden_change
 from rookfl.core.quality.histograms import compute_trimmed_mean
-from rookfl.core.records.manifest import decode_manifest, encode_manifest
+from rookfl.core.records.manifest import ExactValues, decode_manifest, encode_manifest
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.secure import encoding, rotation, slices, sums
 from rookfl.core.secure.parameters import decode_parameters
-from rookfl.core.secure.tail import NORM_BINS, split_tail
+from rookfl.core.secure.tail import NORM_BINS, decode_limbs, split_tail
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import VerificationError, verify_version
@@ -367,4 +367,28 @@ def test_unequal_weights_do_not_isolate_a_device(monkeypatch):
 
     assert abs(compute_correlation()) < 0.06
     monkeypatch.setattr(encoding, "MAX_WORD_RMS", math.inf)
+    assert compute_correlation() > 0.999
+
+
+def test_crafted_weights_do_not_isolate_a_device_in_the_exact_sum(monkeypatch):
+    exact = ExactValues(((0, 4096),), 128.0)
+    parameters = create_parameters(4096, max_weight=2**31, exact=exact)
+    generator, base = np.random.default_rng(0), np.ones(4096, np.float32)
+    deltas = base + generator.uniform(0, 0.5, (150, 4096)).astype(np.float32) - base
+    weights = [1] + [2**24] * 149
+
+    def compute_correlation():
+        tails = [
+            encoding.encode_vector(parameters, base, delta, 0, weight, {}, generator).tail
+            for delta, weight in zip(deltas, weights, strict=True)
+        ]
+        total = decode_limbs(sum(tails)[-2 * 4096 :]) * 2**31 * 128
+        # Each other device adds a multiple of 2**24 times the precision of its base, 2**-23.
+        return np.corrcoef(total % 2, deltas[0])[0, 1]
+
+    assert abs(compute_correlation()) < 0.06
+    heavier = structs.replace(parameters, max_weight=2**33)
+    with pytest.raises(MaskingError, match="max_weight"):
+        encoding.encode_vector(heavier, base, deltas[0], 0, 1, {}, generator)
+    monkeypatch.setattr(encoding, "_DITHER_FRACTION", 0)
     assert compute_correlation() > 0.999

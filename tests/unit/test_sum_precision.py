@@ -120,8 +120,11 @@ def test_each_tensor_gets_the_weighted_mean(settings, seed):
         weights = np.minimum(example_counts, job.config.max_example_count)
         clip_norm = job.config.clip_norm if plan.is_normalized else plan.clip_norm
         mean = compute_clipped_mean(deltas, weights, plan.tensor_scales, clip_norm)
+        counter_error = 2.0**-24 if plan.secure else 0
         for name in AVERAGED_NAMES:
-            tolerance = {"atol": 0.501, "rtol": 0} if name == "token_count" else {"rtol": 1e-5}
+            tolerance = (
+                {"atol": 0.501, "rtol": counter_error} if name == "token_count" else {"rtol": 1e-5}
+            )
             np.testing.assert_allclose(job.model[name], base[name] + mean[name], **tolerance)
         assert plan.is_normalized == (event != "none" and device_count >= 20)
         if not plan.is_normalized:

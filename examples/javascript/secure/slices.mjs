@@ -13,6 +13,8 @@ const MAX_WEIGHTS_NORM_RATIO = 3;
 const NORM_TOLERANCE = 1 + 2 ** -12;
 // The low bits of larger floats are 0, so a sum would show the device with the least weight.
 const MAX_WORD_RMS = 2 ** 22;
+// A weight that is smaller by more would put its device below the last bit of the others' noise.
+const MAX_EXACT_WEIGHT = 2 ** 32;
 // A plan with another field may need another encoding, and a wrong report ruins the whole sum.
 const PLAN_FIELDS = (
   "segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private exact " +
@@ -38,6 +40,10 @@ function parsePlan(descriptor) {
   const plan = JSON.parse(descriptor.plan);
   const unknownFields = Object.keys(plan).filter((key) => !PLAN_FIELDS.includes(key));
   checkSafety(!unknownFields.length, `the plan has the unknown fields ${unknownFields}`);
+  checkSafety(
+    !plan.exact || plan.max_weight <= MAX_EXACT_WEIGHT,
+    `max_weight is ${plan.max_weight}; the limit with exact is 2^32`,
+  );
   const isPositive = (value) => Number.isInteger(value) && value > 0;
   checkSafety(plan.segments.flat().every(isPositive), "a segment is not two positive integers");
   const counts = plan.segments.map(([length, stride]) => Math.ceil(length / stride));
@@ -156,7 +162,8 @@ export async function encodeSlice(secure, base, delta, { exampleCount, metrics }
     `weight is ${weight}; expected an integer from 1 to ${plan.max_weight}`,
   );
   const vector = flattenTensors(plan, delta);
-  const measurement = measureDelta(vector, flattenTensors(plan, base));
+  const baseVector = flattenTensors(plan, base);
+  const measurement = measureDelta(vector, baseVector);
   checkOutlierRule(plan.outlier_rule, measurement);
   const values = selectSlice(plan, secure, vector);
   const norm = plan.is_private ? Math.sqrt(computeProduct(values, values)) : measurement.norm;
@@ -169,12 +176,13 @@ export async function encodeSlice(secure, base, delta, { exampleCount, metrics }
     name,
     plan.metric_ranges[name],
   ]);
+  const weightFraction = weight / plan.max_weight;
   const tail = createTail(
     measurement,
     clippedNorm / plan.clip_norm,
-    weight / plan.max_weight,
+    weightFraction,
     metrics ?? {},
     ranges,
-  ).concat(encodeLimbs(plan.exact, vector, measurement.norm, weight / plan.max_weight));
+  ).concat(encodeLimbs(plan.exact, baseVector, vector, measurement.norm, weightFraction));
   return { weight, words: roundValues(plan, values), tail };
 }

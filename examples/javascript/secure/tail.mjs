@@ -4,6 +4,9 @@
 const TAIL_UNIT = 2 ** 30;
 // The limbs of 2^16 devices add up to at most 2^62.
 const LIMB_RADIX = 2 ** 46;
+// A delta is a multiple of its base value's precision. Without noise of that size, servers could
+// choose weights with which the low bits of an exact sum are those of one device.
+const DITHER_FRACTION = 2 ** -23;
 const BINS_PER_OCTAVE = 4;
 const DENSITY_BIN_COUNT = 32;
 const METRIC_SCALAR_COUNT = 4;
@@ -46,13 +49,17 @@ function encodeMetric(value, [minimum, maximum], weight) {
   ];
 }
 
-/** Returns two words for each value of `vector` that the plan's `exact` field selects. */
-export function encodeLimbs(exact, vector, norm, weightFraction) {
+/** Returns two words for each value of `delta` that the plan's `exact` field selects. */
+export function encodeLimbs(exact, base, delta, norm, weightFraction) {
   if (!exact) return [];
   const factor = weightFraction / Math.max(norm, exact.clip_norm);
-  const values = exact.spans.flatMap(([start, stop]) => Array.from(vector.subarray(start, stop)));
-  return values.flatMap((value) => {
-    const scaled = value * factor * LIMB_RADIX;
+  const selectValues = (vector) =>
+    exact.spans.flatMap(([start, stop]) => Array.from(vector.subarray(start, stop)));
+  const baseValues = selectValues(base);
+  return selectValues(delta).flatMap((value, index) => {
+    const magnitude = value && Math.abs(baseValues[index]) + Math.abs(value);
+    const noise = (Math.random() - 0.5) * DITHER_FRACTION * magnitude;
+    const scaled = (value + noise) * factor * LIMB_RADIX;
     // Adding 0 turns -0 into 0.
     return [Math.trunc(scaled) + 0, Math.trunc((scaled % 1) * LIMB_RADIX) + 0];
   });

@@ -50,6 +50,8 @@ class _Registration(NamedTuple):
 class _CheckedList(NamedTuple):
     headers: frozenset[bytes]
     message: bytes
+    # By device ID.
+    weights: dict[str, int]
 
 
 class AttemptState:
@@ -97,7 +99,9 @@ class AttemptState:
         _check_device_id(registration.device_id, device_id)
         return registration.residual
 
-    def check_list(self, headers: Sequence[bytes], sealed: Mapping[int, bytes]) -> list[int]:
+    def check_list(
+        self, headers: Sequence[bytes], sealed: Mapping[int, bytes], counts: EndorsementCounts
+    ) -> list[int]:
         """Return the indices of the headers whose envelopes are missing, or raise a refusal."""
         if len(set(headers)) < len(headers):
             raise create_violation("the list has a report twice")
@@ -108,7 +112,9 @@ class AttemptState:
                     return missing
                 for index in missing:
                     self.register_report(headers[index], sealed[index], None)
-            self._get_checked_list(headers)
+            checked = self._get_checked_list(headers)
+            if self._endorsed_list is None:
+                counts.check_overlap(self.descriptor.attempt, checked.weights)
         return []
 
     def endorse_list(self, headers: Sequence[bytes], counts: EndorsementCounts) -> bytes:
@@ -117,7 +123,8 @@ class AttemptState:
             checked = self._get_checked_list(headers)
             if self._endorsed_list is None:
                 # Devices reported under the stated count, and a rise would have made them refuse.
-                if not counts.increment_count(self.descriptor.attempt, self.key.endorsement_count):
+                attempt, count = self.descriptor.attempt, self.key.endorsement_count
+                if not counts.increment_count(attempt, count, checked.weights):
                     raise create_violation("another list is endorsed for the same base version")
                 with self._lock:
                     self._endorsed_list = checked
@@ -180,8 +187,10 @@ class AttemptState:
             return checked
         if self._endorsed_list:
             raise create_violation("another list is endorsed for this attempt")
-        message = self._compute_message([self._registrations[header] for header in listed])
-        self._last_checked_list = _CheckedList(listed, message)
+        registrations = [self._registrations[header] for header in listed]
+        weights = {item.device_id: item.header.update.weight for item in registrations}
+        message = self._compute_message(registrations)
+        self._last_checked_list = _CheckedList(listed, message, weights)
         return self._last_checked_list
 
     def _compute_message(self, registrations: Sequence[_Registration]) -> bytes:

@@ -1,13 +1,16 @@
-"""A key holder's only durable state: how many lists it has endorsed for each base version."""
+"""A key holder's only durable state: the lists that it has endorsed for each base version."""
 
 import contextlib
 import shutil
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from rookfl.core.masking.descriptor import Attempt
+import msgspec
+
+from rookfl.core.masking.descriptor import Attempt, MaskingError
+from rookfl.core.masking.policy import HolderPolicy
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.hashing import hash_parts
 
@@ -15,22 +18,37 @@ DATABASE_FILE = "endorsements.sqlite"
 
 _INITIAL_COUNT_KEY = b""
 _MIN_FREE_BYTES = 2**20
+# A list takes about 8 bytes per device.
+_RETAINED_LIST_COUNT = 10_000
+_DEVICE_TAG_SIZE = 4
 
 
 class EndorsementCounts:
     """A count starts at the database's creation time in milliseconds.
 
     After the loss of the disk, every count is therefore higher than any that was stated before.
+    A copy of the database may lack endorsements, so its counts start anew too.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, policy: HolderPolicy) -> None:
         self._path = path
+        self._policy = policy
         with self._open_transaction() as database:
             database.execute(
                 "CREATE TABLE IF NOT EXISTS counts (key BLOB PRIMARY KEY, count INTEGER NOT NULL)"
             )
+            database.execute("CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB)")
+            database.execute("CREATE INDEX IF NOT EXISTS lists_by_base ON lists (base_digest)")
+            database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
+            file_id = _read_file_id(path)
+            # A database of release 0.5.0 has no ID.
+            is_copy = database.execute(
+                "DELETE FROM file_ids WHERE file_id != ?", (file_id,)
+            ).rowcount
+            database.execute("DELETE FROM file_ids")
+            database.execute("INSERT INTO file_ids VALUES (?)", (file_id,))
             database.execute(
-                "INSERT OR IGNORE INTO counts VALUES (?, ?)",
+                f"INSERT OR {'REPLACE' if is_copy else 'IGNORE'} INTO counts VALUES (?, ?)",
                 (_INITIAL_COUNT_KEY, time.time_ns() // 10**6),
             )
 
@@ -45,15 +63,42 @@ class EndorsementCounts:
         with self._open_transaction() as database:
             return _select_count(database, attempt)
 
-    def increment_count(self, attempt: Attempt, expected_count: int) -> bool:
-        """Return True after the fsync, or False if the count is not `expected_count`."""
+    def check_overlap(self, attempt: Attempt, weights: Mapping[str, int]) -> None:
+        """Raise `MaskingError` if a list with `weights`, by device ID, nearly repeats another."""
+        with self._open_transaction() as database:
+            self._check_earlier_lists(database, attempt, _tag_devices(attempt, weights))
+
+    def increment_count(
+        self, attempt: Attempt, expected_count: int, weights: Mapping[str, int]
+    ) -> bool:
+        """Return True after the fsync, or False if the count is not `expected_count`.
+
+        Raises like `check_overlap`, and otherwise stores the list.
+        """
+        tagged_weights = _tag_devices(attempt, weights)
         with self._open_transaction() as database:
             if _select_count(database, attempt) != expected_count:
                 return False
+            self._check_earlier_lists(database, attempt, tagged_weights)
+            row = attempt.base_digest, msgspec.msgpack.encode(tagged_weights)
+            database.execute("INSERT INTO lists VALUES (?, ?)", row)
+            database.execute(
+                "DELETE FROM lists WHERE rowid <= last_insert_rowid() - ?", (_RETAINED_LIST_COUNT,)
+            )
             database.execute(
                 "REPLACE INTO counts VALUES (?, ?)", (_compute_key(attempt), expected_count + 1)
             )
         return True
+
+    def _check_earlier_lists(
+        self, database: sqlite3.Connection, attempt: Attempt, weights: dict[int, int]
+    ) -> None:
+        """A rollback or another job can have the same model, so only its digest selects them."""
+        query = "SELECT weights FROM lists WHERE base_digest = ?"
+        for (content,) in database.execute(query, (attempt.base_digest,)):
+            earlier_weights = msgspec.msgpack.decode(content, type=dict[int, int])
+            if violation := self._policy.find_overlap_violation(earlier_weights, weights):
+                raise MaskingError(violation)
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -78,3 +123,21 @@ def _select_count(database: sqlite3.Connection, attempt: Attempt) -> int:
 
 def _compute_key(attempt: Attempt) -> bytes:
     return hash_parts("subject", *attempt.subject)
+
+
+def _tag_devices(attempt: Attempt, weights: Mapping[str, int]) -> dict[int, int]:
+    """The disk holds no device ID, and a device has another tag for each model."""
+    return {
+        int.from_bytes(
+            hash_parts("device-tag", attempt.base_digest, key)[:_DEVICE_TAG_SIZE]
+        ): weight
+        for key, weight in weights.items()
+    }
+
+
+def _read_file_id(path: Path) -> str:
+    """No copy keeps the change time of the marker file, which is never modified."""
+    marker = path.with_suffix(".marker")
+    if not marker.exists():
+        marker.touch()
+    return f"{path.stat().st_ino}/{marker.stat().st_ctime_ns}"

@@ -123,7 +123,7 @@ class KeyHolder:
 
     def _endorse_list(self, request: messages.EndorseList) -> bytes | list[int]:
         state = self._open_attempt(request.descriptor, len(request.envelopes))
-        missing_indices = state.check_list(request.headers, request.envelopes)
+        missing_indices = state.check_list(request.headers, request.envelopes, self._counts)
         if missing_indices or request.is_dry_run:
             return missing_indices
         was_endorsed = state.is_endorsed

@@ -38,8 +38,10 @@ DISCLOSURES: dict[DataKind, Disclosure] = {
 }
 
 
-def get_required_audience(kind: DataKind, is_private: bool) -> Audience:
-    return DISCLOSURES[kind].private_job if is_private else DISCLOSURES[kind].plain_job
+def get_required_audience(kind: DataKind, is_private: bool, is_secure: bool = False) -> Audience:
+    # The sum of a secure job has the metrics that its manifest omits for too few devices.
+    is_restricted = is_private or (is_secure and kind == "sums")
+    return DISCLOSURES[kind].private_job if is_restricted else DISCLOSURES[kind].plain_job
 
 
 def includes_audience(audience: Audience, required_audience: Audience) -> bool:

@@ -49,7 +49,7 @@ def create_access_middleware(
         job = await view.get_job(request.match_info["job_id"])
         record = await versions.read_version(job, version)
         return get_required_audience(
-            get_blob_kind(record, request.match_info["digest"]), job.is_private
+            get_blob_kind(record, request.match_info["digest"]), job.is_private, job.is_secure
         )
 
     @web.middleware

@@ -27,7 +27,7 @@ from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import Gate, get_release_state, get_served_percentage
-from rookfl.core.records.rounds import Phase
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import format_budget
 from rookfl.core.settings.source import describe_source
@@ -154,7 +154,7 @@ class DashboardPage:
             evaluations=await self._list_evaluations(job, query, role) if job else [],
             disk=(await self._forecaster.forecast_jobs([job]))[0] if job else None,
             **access,
-            **(await self._describe_attempts(job, query) if job else {}),
+            **(await self._describe_attempts(job, query, role) if job else {}),
         )
 
     async def _list_evaluations(
@@ -185,7 +185,9 @@ class DashboardPage:
         self._view.check_connection()
         return (await read_audit_page(self._view.store, head, _AUDIT_QUERY)).entries
 
-    async def _describe_attempts(self, job: Job, query: PageQuery) -> dict[str, object]:
+    async def _describe_attempts(
+        self, job: Job, query: PageQuery, role: OperatorRole | None
+    ) -> dict[str, object]:
         archiver, archive_error, requested = self._archiver, None, []
         now, progress = self._view.clock.get_time(), self._view.snapshot.get_progress(job.job_id)
         rounds = filter(None, [job.active_round, *reversed(job.ended_rounds)])
@@ -205,14 +207,26 @@ class DashboardPage:
         detailed = selected
         if query.round is None:
             detailed = next((funnel for funnel in candidates if funnel.has_ended), selected)
+        are_strata_hidden = detailed and not await self._can_show_strata(job, detailed.round, role)
         return {
             "funnels": [create_funnel(r, now, progress) for r in listed[:_ATTEMPTS_PER_PAGE]],
             "has_older_attempts": len(listed) > _ATTEMPTS_PER_PAGE,
             "archive_error": archive_error,
             "selected": selected,
             "detailed": detailed,
+            "are_strata_hidden": are_strata_hidden,
             **(await self._describe_strata(job, detailed, query) if detailed else {"strata": []}),
         }
+
+    async def _can_show_strata(self, job: Job, round_: Round, role: OperatorRole | None) -> bool:
+        """An evaluation may invite a private job's devices. Only its result records whether."""
+        if round_.evaluation_id is None or can_disclose("group_counts", role or "monitoring", True):
+            return True
+        with contextlib.suppress(UnavailableError):
+            self._view.check_connection()
+            evaluations = await read_evaluations(self._view.store, job, [round_.evaluation_id])
+            return round_.phase is Phase.EVALUATED and any(not e.is_private for e in evaluations)
+        return False
 
     async def _describe_strata(
         self, job: Job, funnel: Funnel, query: PageQuery

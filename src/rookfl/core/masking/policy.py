@@ -1,8 +1,9 @@
 """The smallest sums that a key holder unmasks. Only its own node file sets them."""
 
 import operator
+import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Annotated
 
 from msgspec import Meta, Struct, structs
@@ -60,6 +61,31 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
                 f"min_effective_size is {self.min_effective_size}"
             )
         return None
+
+    def find_overlap_violation(
+        self, earlier_weights: Mapping[int, int], weights: Mapping[int, int]
+    ) -> str | None:
+        """Check the difference of two sums of one model, whose weights are by device.
+
+        A device sends nearly the same delta twice, so that difference is a weighted sum too.
+        """
+        shared = weights.keys() & earlier_weights.keys()
+        if not shared:
+            return None
+        # Scaling the sums by this pair of weights cancels the typical device.
+        _, key = statistics.median_low((weights[k] / earlier_weights[k], k) for k in shared)
+        differences = [
+            abs(weights.get(k, 0) * earlier_weights[key] - earlier_weights.get(k, 0) * weights[key])
+            for k in weights.keys() | earlier_weights.keys()
+        ]
+        square, square_sum = sum(differences) ** 2, sum(item * item for item in differences)
+        if square >= self.min_effective_size * square_sum:
+            return None
+        return (
+            "the list differs from an earlier one of the same model by an effective size of "
+            f"{square / square_sum:.1f}; min_effective_size is {self.min_effective_size}, so lower "
+            "cohort_size"
+        )
 
 
 def combine_policies(policies: Iterable[HolderPolicy]) -> HolderPolicy:

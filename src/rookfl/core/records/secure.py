@@ -36,6 +36,9 @@ class BaseCounts(Struct, frozen=True):
     counts: tuple[int | None, ...]
     # Whether the last attempt has another count, so that the devices of earlier ones decline it.
     has_changed: bool = False
+    # The job was restored or created again, and no round has published since. Devices may then have
+    # reports that it has no record of.
+    is_inherited: bool = False
 
 
 class SecureRecord(Struct, frozen=True):

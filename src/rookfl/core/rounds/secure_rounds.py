@@ -7,7 +7,7 @@ from msgspec import UNSET, UnsetType
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
 from rookfl.core.masking.policy import SliceTotals
 from rookfl.core.records.manifest import RoundPlan
-from rookfl.core.records.rounds import Progress
+from rookfl.core.records.rounds import Phase, Progress
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.secure.parameters import create_descriptor, create_encoding_parameters
@@ -43,9 +43,16 @@ def select_attempt_keys(
             counts[key.holder_index] = key.endorsement_count
     unchanged = [key for key in keys if key.endorsement_count == counts[key.holder_index]]
     has_changed = len(unchanged) < HOLDER_QUORUM
-    return tuple(keys if has_changed else unchanged), BaseCounts(
-        version, tuple(counts), has_changed
-    )
+    base_counts = BaseCounts(version, tuple(counts), has_changed, _is_base_inherited(job))
+    return tuple(keys if has_changed else unchanged), base_counts
+
+
+def _is_base_inherited(job: Job) -> bool:
+    if not job.ended_rounds or job.ended_rounds[-1].phase is Phase.PUBLISHED:
+        return False
+    # Only the marker of `skip_round_ids` has no invitations.
+    is_first_attempt = job.ended_rounds[-1].invited_count == 0
+    return is_first_attempt or bool(job.base_counts and job.base_counts.is_inherited)
 
 
 def find_slice_shortage(planned: PlannedRound, heads: Sequence[ShardHead]) -> str | None:
@@ -69,5 +76,9 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
         f"too many devices decline version {version}, because the key holders may have released "
         f"a sum with their updates; `rookfl job rollback --to {version}` lets them train it again"
     )
-    is_declined = progress.update_count + progress.abort_count >= job.config.quorum
-    return reason if job.base_counts and job.base_counts.has_changed and is_declined else None
+    counts = job.base_counts
+    if not counts or progress.update_count + progress.abort_count < job.config.quorum:
+        return None
+    if counts.is_inherited and job.generation:
+        return f"{reason}, unless they trained a later version of a deleted job with this ID"
+    return reason if counts.has_changed or counts.is_inherited else None

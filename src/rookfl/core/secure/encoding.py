@@ -26,6 +26,11 @@ _MIN_FLOAT32_SQUARE, _MAX_FLOAT32_SQUARE = 1e-20, 1e30
 _NORM_TOLERANCE = 1 + 2**-12
 # The low bits of larger float32 values are 0, so a sum would show the device with the least weight.
 MAX_WORD_RMS = 2**22
+# A delta is a multiple of its base value's precision. Without noise of that size, servers could
+# choose weights with which the low bits of an exact sum are those of one device.
+_DITHER_FRACTION = 2.0**-23
+# A weight that is smaller by more would put its device below the last bit of the others' noise.
+_MAX_EXACT_WEIGHT = 2**32
 
 
 class UnusableUpdateError(ValueError):
@@ -110,12 +115,12 @@ def _encode_parts(
     """Empties `base` and `delta` as soon as it has read them."""
     _check_arguments(parameters, sum(part.size for part in delta), slice_index, weight)
     measurement = _measure_delta(delta, base)
+    limbs = _encode_exact_values(parameters, base, delta, measurement.norm, weight, generator)
     base.clear()
     if cause := outlier_verdicts.find_outlier_cause(parameters.outlier_rule, measurement):
         message = outlier_verdicts.format_outlier(parameters.outlier_rule, cause, measurement)
         raise UnusableUpdateError(message, cause)
     values = _select_slice(parameters, delta, slice_index)
-    limbs = _encode_exact_values(parameters, delta, measurement.norm, weight)
     delta.clear()
 
     norm, clip_norm = measurement.norm, parameters.clip_norm
@@ -177,16 +182,29 @@ def _select_slice(
 
 
 def _encode_exact_values(
-    parameters: EncodingParameters, delta: list[FloatVector], norm: float, weight: int
+    parameters: EncodingParameters,
+    base: list[FloatVector],
+    delta: list[FloatVector],
+    norm: float,
+    weight: int,
+    generator: np.random.Generator,
 ) -> IntVector:
-    """A span may cover several parts of `delta`."""
     if not (exact := parameters.exact):
         return np.zeros(0, np.int64)
+    if parameters.max_weight > _MAX_EXACT_WEIGHT:
+        raise MaskingError(f"max_weight is {parameters.max_weight}; the limit with exact is 2^32")
     indices = np.concatenate([np.arange(*span) for span in exact.spans])
-    starts = np.cumsum([0, *(part.size for part in delta[:-1])])
-    groups = zip(delta, starts, np.split(indices, indices.searchsorted(starts[1:])), strict=True)
-    values = np.concatenate([part[group - start] for part, start, group in groups], dtype=float)
+    values = _select_values(delta, indices)
+    magnitudes = np.where(values, np.abs(_select_values(base, indices)) + np.abs(values), 0)
+    values += (generator.random(values.size) - 0.5) * _DITHER_FRACTION * magnitudes
     return encode_limbs(values * (weight / parameters.max_weight / max(norm, exact.clip_norm)))
+
+
+def _select_values(parts: list[FloatVector], indices: IntVector) -> NDArray[np.float64]:
+    """`indices` ascend, and refer to the joined `parts`."""
+    starts = np.cumsum([0, *(part.size for part in parts[:-1])])
+    groups = zip(parts, starts, np.split(indices, indices.searchsorted(starts[1:])), strict=True)
+    return np.concatenate([part[group - start] for part, start, group in groups], dtype=float)
 
 
 def _measure_delta(delta: list[FloatVector], base: list[FloatVector]) -> Measurement:

@@ -99,7 +99,7 @@ internal class SliceEncoder(
         val weight = correction * min(result.exampleCount, plan.getLong("max_example_count"))
         checkSafety(weight in 1..maxWeight) { "weight is $weight; expected 1 to $maxWeight" }
         val values = FloatArray(descriptor.valueCount)
-        val exact = plan.optJSONObject("exact")?.let(::ExactValues)
+        val exact = plan.optJSONObject("exact")?.let { ExactValues(it, maxWeight) }
         val measurement = selectSlice(result.model, values, exact)
         measurement.checkOutlierRule(plan.optJSONObject("outlier_rule"))
         val isPrivate = plan.getBoolean("is_private")
@@ -140,7 +140,7 @@ internal class SliceEncoder(
             val scale = plan.getJSONObject("tensor_scales").optDouble(name, 1.0).toFloat()
             base.readDelta(name, trained) { delta, baseBlock, count ->
                 measurement.addBlock(delta, baseBlock, count, scale)
-                exact?.addBlock(delta, blockStart, count, scale)
+                exact?.addBlock(delta, baseBlock, blockStart, count, scale)
                 while (cursor.index < blockStart + count) {
                     values[valueCount++] = delta[(cursor.index - blockStart).toInt()] * scale
                     cursor.advanceIndex()
