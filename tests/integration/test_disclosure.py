@@ -132,7 +132,7 @@ async def test_strata_of_an_evaluation_follow_the_jobs_of_its_devices(create_job
     entry = await create_job(1, 1, MODEL, min_metric_group_size=1)
     settings = {"targeting": TargetingConfig(entry_job=entry.job_id, locales=(LOCALE,))}
     if is_private:
-        settings["privacy"] = PrivacyConfig(1000, 1e-3)
+        settings |= {"privacy": PrivacyConfig(1000, 1e-3), "clip_norm": 1e-3}
     await create_job(2, 2, MODEL, **settings)
     await entry.operator.start_evaluation(entry.job_id, 0)
     arguments = entry.cluster.device_urls, entry.job_id, entry.devices[0].token, entry.transport

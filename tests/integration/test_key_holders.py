@@ -19,10 +19,11 @@ from rookfl.auth.tokens import issue_device_token
 from rookfl.core.masking.descriptor import Attempt
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.client import AttemptLostError, open_key_holder_client
+from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.protocol.secure.masks import compute_residual
 from testkit.key_holders import HolderCluster, create_descriptor, create_device_report
-from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 
 POLICY = {"min_update_count": 8, "min_slice_update_count": 4, "min_effective_size": 3}
 ANY_REPLY = msgspec.msgpack.Decoder()
@@ -176,6 +177,24 @@ async def test_uncertified_device_is_refused(holders):
         await holders.check_refusal(descriptor, [*reports, report], message)
 
 
+async def test_holder_that_refuses_every_device_is_not_ready(holders):
+    descriptor, monitor = await holders.open_attempt(), KeyHolderMonitor(holders.client)
+    polling = asyncio.create_task(monitor.run())
+
+    def list_problems():
+        return [status.problem for status in monitor.list_statuses() if not status.is_ready]
+
+    for index in range(8):
+        report = create_device_report(descriptor, create_signing_key(), f"d{index}")
+        with pytest.raises(RefusalError, match="enrollment_keys"):
+            await holders.register_reports(descriptor, [report])
+    await wait_until(lambda: len(list_problems()) == 4)
+    assert all("enrollment_keys" in problem for problem in list_problems())
+    await holders.register_reports(descriptor, holders.create_reports(descriptor))
+    await wait_until(lambda: not list_problems())
+    polling.cancel()
+
+
 async def test_report_of_another_device_is_refused(holders):
     descriptor = await holders.open_attempt()
     report = holders.create_report(descriptor, "owner")
@@ -258,7 +277,9 @@ async def test_count_rises_with_an_endorsement_and_with_a_lost_disk(holders):
 )
 async def test_second_sum_of_a_model_must_not_isolate_a_device(holders, weights, effective_size):
     first = await holders.open_attempt()
-    await holders.check_unmasking(first, holders.create_reports(first, 12))
+    first_reports = holders.create_reports(first, 12)
+    for index in range(4):
+        await holders.send_list(index, first, first_reports)
     await holders.restart_holders(0)
     holders.job_id += "-other"
     second = await holders.open_attempt(base_version=7)

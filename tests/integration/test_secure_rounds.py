@@ -341,7 +341,7 @@ async def test_only_an_administrator_reads_a_sum(create_job):
     job = await create_job(3, 3)
     await publish_round(job, 1)
     digest = (await job.operator.get_version(job.job_id, 1)).sum_digest
-    trainer, _ = await create_named_client(job, "trainer")
+    trainer = (await create_named_client(job, "trainer"))[2]
     with pytest.raises(RefusalError, match="needs the role administrator"):
         await trainer.get_blob(job.job_id, 1, digest)
     assert await trainer.get_manifest(job.job_id, 1)

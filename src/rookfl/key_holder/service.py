@@ -20,6 +20,8 @@ _MAX_ATTEMPT_COUNT = 1024
 # A deposed leader may ask for keys too, which must not erase those of the current one.
 _MAX_UNUSED_KEYS_PER_JOB = 8
 _MAX_IDENTIFIER_LENGTH = 256
+# Fewer devices in a row may be faulty themselves.
+_MAX_REFUSED_DEVICE_COUNT = 8
 
 _logger = logging.getLogger(__name__)
 
@@ -36,6 +38,9 @@ class KeyHolder:
         self._signing_key = signing_key
         self._counts = counts
         self._lock = threading.Lock()
+        # Both describe the reports since the last accepted one.
+        self._refused_device_ids: set[str] = set()
+        self._problem: str | None = None
         # Both are by encryption key.
         self._unused_keys: dict[bytes, UnusedKey] = {}
         self._attempts: dict[bytes, AttemptState] = {}
@@ -61,7 +66,9 @@ class KeyHolder:
                     with self._lock:
                         keys = [*self._unused_keys, *self._attempts]
                     index, policy = self.config.holder_index, self.config.policy
-                    return messages.HolderStatus(index, self.public_key, policy, keys)
+                    return messages.HolderStatus(
+                        index, self.public_key, policy, keys, self._problem
+                    )
         except MaskingError as error:
             raise create_violation(str(error)) from error
 
@@ -119,7 +126,16 @@ class KeyHolder:
             result = messages.RegistrationResult(b"", str(error))
         with self._lock:
             self.report_counts["refused" if result.refusal else "accepted"] += 1
+            self._update_problem(report.device_id, result.refusal)
         return result
+
+    def _update_problem(self, device_id: str, refusal: str | None) -> None:
+        if not refusal:
+            self._refused_device_ids, self._problem = set(), None
+        elif not self._problem:
+            self._refused_device_ids.add(device_id)
+            if (count := len(self._refused_device_ids)) >= _MAX_REFUSED_DEVICE_COUNT:
+                self._problem = f"it has refused the reports of {count} devices in a row: {refusal}"
 
     def _endorse_list(self, request: messages.EndorseList) -> bytes | list[int]:
         state = self._open_attempt(request.descriptor, len(request.envelopes))

@@ -88,6 +88,8 @@ class HolderStatus(Struct, frozen=True):
     policy: HolderPolicy
     # The `encryption_key` of each attempt that it can serve.
     encryption_keys: list[bytes]
+    # Set while it refuses the reports of every device.
+    problem: str | None = None
 
 
 HolderRequest = (

@@ -41,8 +41,14 @@ class KeyHolderMonitor:
     async def _fetch_status(self, index: int) -> KeyHolderStatus:
         address = self._client.connections[index].address
         try:
-            key = (await self._client.fetch_status(index)).signing_key.hex()
+            status = await self._client.fetch_status(index)
         except ProtocolError as error:
             problem = str(error).removeprefix(f"{error.code}: ")
             return KeyHolderStatus(address.name, address.url, is_ready=False, problem=problem)
-        return KeyHolderStatus(address.name, address.url, is_ready=True, public_key=key)
+        return KeyHolderStatus(
+            address.name,
+            address.url,
+            is_ready=status.problem is None,
+            problem=status.problem,
+            public_key=status.signing_key.hex(),
+        )
