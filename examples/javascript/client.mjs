@@ -114,7 +114,7 @@ export class DeviceClient {
     this.#jobId = jobId;
     this.#jobPath = `/v1/jobs/${encodeURIComponent(jobId)}`;
     this.#profile = { locale, link_class: linkClass, can_evaluate: true, attributes, encodings };
-    if (secureDevice) this.#profile.encodings = [...encodings, "masked"];
+    if (secureDevice) this.#profile.encodings = [...encodings, "masked", "masked_exact"];
     this.#secureDevice = secureDevice;
     this.#profile.can_prefetch = profile.canPrefetch ?? true;
     this.#profile.other_job_ids = profile.otherJobIds ?? [];

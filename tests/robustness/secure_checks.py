@@ -17,6 +17,7 @@ from rookfl.protocol import device as wire
 from tests.robustness.deltas import create_metrics
 from tests.robustness.history import Decline, Endorsement, MaskedReport, UnmaskedSum
 from tests.robustness.index import HistoryIndex
+from tests.robustness.secure_reports import compute_fingerprint
 from tests.robustness.update_checks import Violations
 
 _METRIC_TOLERANCE = 2.0**-16
@@ -42,7 +43,9 @@ def check_sums(index: HistoryIndex) -> Violations:
         for item in listed:
             fingerprints[item.slice_index] += item.fingerprint
             tail[list(item.tail)] += list(item.tail.values())
-        if (fingerprints % 2**descriptor.bits).tolist() != sums[manifest.version].fingerprints:
+        tail, limbs = np.split(tail, [len(manifest.secure.tail)])
+        expected = [*(fingerprints % 2**descriptor.bits).tolist(), compute_fingerprint(limbs, 63)]
+        if expected != sums[manifest.version].fingerprints:
             yield "P1", f"the unmasked sum of {subject} is not that of its listed reports"
         min_count = manifest.config.min_metric_group_size
         if suppress_small_metrics(tail.tolist(), min_count) != manifest.secure.tail:

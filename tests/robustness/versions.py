@@ -2,9 +2,11 @@
 
 from pathlib import Path
 
+import numpy as np
+
 from rookfl.client.operator import OperatorClient
-from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.secure import SecureRecord
 from rookfl.core.versions.verification import VerificationError
 from rookfl.protocol.errors import ProtocolError
 from rookfl.tensors import decode_tensors
@@ -12,11 +14,15 @@ from tests.robustness.history import Finding, HistoryWriter, NoiseKey, UnmaskedS
 from tests.robustness.secure_reports import compute_fingerprint
 
 
-def _fingerprint_sum(descriptor: Descriptor, content: bytes) -> list[list[int]]:
-    tensors = decode_tensors(content)
+def _fingerprint_sum(record: SecureRecord, content: bytes) -> list[list[int]]:
+    """Return that of each slice, and then that of the exact values' limbs."""
+    descriptor, tensors = record.descriptor, decode_tensors(content)
     masks = tensors["mask_words"]
     slices = tensors["sum"][: masks.size].reshape(masks.shape) - masks
-    return [compute_fingerprint(words, descriptor.bits) for words in slices]
+    low, high = tensors["sum"][masks.size :].reshape(2, -1)
+    tail = low + (high << 32) - tensors["mask_tails"].reshape(-1, low.size).sum(0).view(np.int64)
+    fingerprints = [compute_fingerprint(words, descriptor.bits) for words in slices]
+    return [*fingerprints, compute_fingerprint(tail[len(record.tail) :], 63)]
 
 
 class VersionArchive:
@@ -39,7 +45,7 @@ class VersionArchive:
             manifest = decode_manifest(blobs[0])
             if manifest.secure and record.sum_digest:
                 content = await self._operator.get_blob(self._job_id, version, record.sum_digest)
-                fingerprints = _fingerprint_sum(manifest.secure.descriptor, content)
+                fingerprints = _fingerprint_sum(manifest.secure, content)
                 self._writer.write_event(UnmaskedSum(version=version, fingerprints=fingerprints))
             if record.privacy and record.sum_digest:
                 content = await self._operator.get_blob(self._job_id, version, record.sum_digest)

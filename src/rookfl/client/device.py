@@ -424,7 +424,8 @@ class AsyncDeviceClient:
 
     def _list_encodings(self) -> tuple[str, ...]:
         differences = [wire.DIFFERENCE_ENCODING] if self.accepts_differences else []
-        return *CODE_BITS, *differences, *([wire.MASKED_ENCODING] if self._secure else [])
+        masked = [wire.MASKED_ENCODING, wire.MASKED_EXACT_ENCODING] if self._secure else []
+        return *CODE_BITS, *differences, *masked
 
     def _get_remaining_seconds(self, assignment: Assignment) -> float:
         return max(0, self._assigned_at + assignment.remaining_seconds - time.monotonic())

@@ -40,6 +40,8 @@ SCORES_UPDATE_ID = "0" * 32
 DIFFERENCE_ENCODING = "difference"
 # In `CheckIn.encodings`: the device accepts an assignment with `secure`.
 MASKED_ENCODING = "masked"
+# In `CheckIn.encodings`, beside "masked": the device accepts a plan with `exact`.
+MASKED_EXACT_ENCODING = "masked_exact"
 HIGHEST_RELEASE_PARAMETER = "highest_release"
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.

@@ -43,7 +43,7 @@ def expand_mask(descriptor: Descriptor, seed: bytes) -> CheckedVector:
 
 def mask_values(descriptor: Descriptor, values: Vector, seeds: Iterable[bytes]) -> CheckedVector:
     """Return `values` and their checksum, plus the mask of each seed."""
-    checksum = _compute_checksum(_get_device_coefficients(descriptor), values)
+    checksum = _compute_checksum(_create_coefficients(descriptor), values)
     words, tail = map(np.concatenate, zip(values, checksum, strict=True))
     for seed in seeds:
         mask = _expand_vector(descriptor, "mask", seed)
@@ -80,20 +80,19 @@ def get_packed_size(descriptor: Descriptor) -> int:
     return word_size + (descriptor.tail_count + 1) * TAIL_DTYPE.itemsize
 
 
-def pack_vector(descriptor: Descriptor, vector: CheckedVector) -> bytes:
-    """Write the tail, then byte 0 of every word, byte 1 and so on, then the remaining bits."""
-    words = np.concatenate([vector.values.words, vector.checksum.words])
+def pack_vector(descriptor: Descriptor, vector: CheckedVector) -> list[memoryview]:
+    """Return the tail, then byte 0 of every word, byte 1 and so on, then the remaining bits."""
+    columns = [part.words.view(np.uint8).reshape(len(part.words), -1).T for part in vector]
     byte_count, width = divmod(descriptor.bits, 8)
-    planes = list(words.view(np.uint8).reshape(len(words), -1).T[: byte_count + bool(width)].copy())
-    del words
+    indices = range(byte_count + bool(width))
+    planes = [np.concatenate([part[index] for part in columns]) for index in indices]
     if width:
         rows = planes.pop().reshape(8 // width, -1)
         rows &= 2**width - 1
         for index in range(1, len(rows)):
             rows[0] |= rows[index] * 2 ** (width * index)
         planes.append(rows[0])
-    parts = vector.values.tail, vector.checksum.tail, *planes
-    return b"".join(part.data for part in parts)
+    return [part.data for part in (vector.values.tail, vector.checksum.tail, *planes)]
 
 
 def unpack_vector(descriptor: Descriptor, content: bytes | memoryview) -> CheckedVector:
@@ -135,8 +134,7 @@ def _create_coefficients(descriptor: Descriptor) -> Vector:
     return Vector(words.reshape(-1, CHECKSUM_LENGTH), np.bitwise_or(tail, 1))
 
 
-# An entry is up to half the size of the model, and a device has one round at a time.
-_get_device_coefficients = lru_cache(maxsize=1)(_create_coefficients)
+# An entry is up to the size of the model, so a device keeps none.
 _get_server_coefficients = lru_cache(maxsize=4)(_create_coefficients)
 
 

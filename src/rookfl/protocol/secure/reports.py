@@ -55,13 +55,17 @@ def create_report(
         seed = seeds[get_seed_index(key.holder_index)]
         content = envelopes.EnvelopeContent(seed, signature, token)
         sealed.append(envelopes.seal_envelope(key, message, content))
-    vector = masks.Vector(
-        values.astype(masks.get_word_dtype(descriptor.bits)), tail.astype(masks.TAIL_DTYPE)
+    # Each of these arrays can be as large as the model (journal/device-memory.md).
+    dtype = masks.get_word_dtype(descriptor.bits)
+    words = values.view(dtype) if values.itemsize == dtype.itemsize else values.astype(dtype)
+    masked = masks.mask_values(
+        descriptor, masks.Vector(words, tail.astype(masks.TAIL_DTYPE)), seeds
     )
-    masked = masks.mask_values(descriptor, vector, seeds)
-    del vector
+    del words
+    parts = masks.pack_vector(descriptor, masked)
+    del masked
     prefix = b"".join([MAGIC, header.encode(), len(sealed[0]).to_bytes(2, "little"), *sealed])
-    return prefix + _compute_crc(prefix) + masks.pack_vector(descriptor, masked)
+    return b"".join([prefix, _compute_crc(prefix), *parts])
 
 
 def read_update_id(content: bytes) -> str | None:

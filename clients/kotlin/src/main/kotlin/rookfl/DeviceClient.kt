@@ -164,7 +164,8 @@ constructor(
     }
 
     private fun Session.sendCheckIn(prefetcher: Prefetcher, isExpected: Boolean): JSONObject {
-        val extensions = listOfNotNull("difference", options.secureDevice?.let { "masked" })
+        val masked = options.secureDevice?.let { listOf("masked", "masked_exact") }
+        val extensions = listOf("difference") + masked.orEmpty()
         val encodings = Encoding.entries.map { it.wireName } + extensions
         val message =
             JSONObject()
