@@ -12,7 +12,7 @@ updates heavy-tailed norms.
 The first version of the tail words let servers isolate a device: with crafted weights, the low bits of the exact sum were its values. A device
 now adds noise of its base value's float32 precision (`test_crafted_weights_do_not_isolate_a_device_in_the_exact_sum`).
 
-A masked upload grows by 16 bytes per averaged value, and needs a current client. Secure jobs that 0.5.0 created, and values
-beyond the first 262,144, therefore keep the shared sum.
+A masked upload grows by 16 bytes per averaged value, and needs a current client; an older one is refused at its check-in. Secure jobs
+that 0.5.0 created, and values beyond the first 262,144, keep the shared sum.
 
 The test is `test_each_tensor_gets_the_weighted_mean` in `tests/unit/test_sum_precision.py`.

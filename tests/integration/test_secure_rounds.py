@@ -167,6 +167,31 @@ async def test_devices_without_support_or_a_bound_key_are_not_selected(create_jo
     await publish_round(job, 1)
 
 
+async def test_app_without_exact_values_is_refused_only_where_they_are_needed(create_job):
+    job = await create_job(1, 1, model=MODEL | {"bn.running_var": [1e-6, 1e6]})
+    other = await create_job(1, 1)
+
+    async def check_in(*other_job_ids):
+        url = f"{job.cluster.device_urls[0]}/v1/jobs/{job.job_id}/check-in"
+        body = json.encode(CheckIn(encodings=(MASKED_ENCODING,), other_job_ids=other_job_ids))
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                reply = await send_request(job.transport, "POST", url, token, body=body)
+                if reply.json.get("status") not in ("rejected", "pending"):
+                    return reply
+                await asyncio.sleep(0.05)
+
+    token = Device(job, "old-app").token
+    for other_job_ids in [(), ("unknown",)]:
+        (await check_in(*other_job_ids)).assert_refusal(400, "invalid_request", "'masked_exact'")
+    assert (await check_in(other.job_id)).json["job_id"] == other.job_id
+
+    await job.open_round()
+    await job.report_updates(({"w": [0.1] * SIZE, "bn.running_var": [1e-7, 1e5]}, 1))
+    variances = (await job.wait_for_values(1))["bn.running_var"]
+    assert variances == pytest.approx([1.1e-6, 1.1e6], rel=1e-6, abs=0)
+
+
 async def test_outlier_is_counted_by_its_cause_alone(create_job):
     model = {"w": np.random.default_rng(0).normal(size=SIZE).tolist()}
     job = await create_job(3, 2, model=model)

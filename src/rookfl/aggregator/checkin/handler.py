@@ -5,6 +5,7 @@ from typing import NamedTuple
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
+from rookfl.aggregator.checkin.masking_support import MaskingSupport
 from rookfl.aggregator.checkin.pacing import CheckInPacer
 from rookfl.aggregator.checkin.replies import MemberReplies, Membership, has_prefetched
 from rookfl.aggregator.checkin.routing import JobRouter, matches_check_in
@@ -48,6 +49,7 @@ class CheckInService:
         self.pacer = CheckInPacer(view)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
+        self.masking_support = MaskingSupport(view, caches)
         self._view = view
         self._caches = caches
         self._models = models
@@ -146,6 +148,7 @@ class CheckInService:
         """Call it within `hold_limit`."""
         _, job_id, device_id, request, route = target
         transaction_count = self._view.transaction_count
+        await self.masking_support.check_device(await self._view.get_job(job_id), request)
         job = await self._view.get_job(job_id)
         # A finished job can be continued or restored, and its refusal is final for the device.
         if request.highest_version > job.latest.version or is_finished(job, request):

@@ -105,6 +105,7 @@ class MultiJobService:
                 with contextlib.suppress(RefusalError):
                     target = await self._check_ins.find_target(entry_id, device_id, entry_request)
                     job = await self._caches.rounds.load_cohorts(target.job_id)
+                    await self._check_ins.masking_support.check_device(job, request)
                     is_listed = any(item.job is job for item in states)
                     if not is_listed and (state := self._get_state(target, job)):
                         states.append(state)
