@@ -168,8 +168,8 @@ async def test_devices_without_support_or_a_bound_key_are_not_selected(create_jo
 
 
 async def test_app_without_exact_values_is_refused_only_where_they_are_needed(create_job):
-    job = await create_job(1, 1, model=MODEL | {"bn.running_var": [1e-6, 1e6]})
-    other = await create_job(1, 1)
+    job = await create_job(2, 2, model=MODEL | {"bn.running_var": [1e-6, 1e6]})
+    other = await create_job(1, 1, secure_aggregation=None)
 
     async def check_in(*other_job_ids):
         url = f"{job.cluster.device_urls[0]}/v1/jobs/{job.job_id}/check-in"
@@ -187,7 +187,7 @@ async def test_app_without_exact_values_is_refused_only_where_they_are_needed(cr
     assert (await check_in(other.job_id)).json["job_id"] == other.job_id
 
     await job.open_round()
-    await job.report_updates(({"w": [0.1] * SIZE, "bn.running_var": [1e-7, 1e5]}, 1))
+    await job.report_updates(*[({"w": [0.1] * SIZE, "bn.running_var": [1e-7, 1e5]}, 1)] * 2)
     variances = (await job.wait_for_values(1))["bn.running_var"]
     assert variances == pytest.approx([1.1e-6, 1.1e6], rel=1e-6, abs=0)
 

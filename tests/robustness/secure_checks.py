@@ -12,7 +12,6 @@ import numpy as np
 from rookfl.core.masking import endorsements
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.records.manifest import Manifest
-from rookfl.core.secure.tail import suppress_small_metrics
 from rookfl.protocol import device as wire
 from tests.robustness.deltas import create_metrics
 from tests.robustness.history import Decline, Endorsement, MaskedReport, UnmaskedSum
@@ -21,6 +20,8 @@ from tests.robustness.secure_reports import compute_fingerprint
 from tests.robustness.update_checks import Violations
 
 _METRIC_TOLERANCE = 2.0**-16
+# The layout of a tail, from docs/protocol.md.
+_METRIC_OFFSET, _METRIC_WORD_COUNT = 2 + 322 + 32, 70
 
 
 def check_sums(index: HistoryIndex) -> Violations:
@@ -48,7 +49,7 @@ def check_sums(index: HistoryIndex) -> Violations:
         if expected != sums[manifest.version].fingerprints:
             yield "P1", f"the unmasked sum of {subject} is not that of its listed reports"
         min_count = manifest.config.min_metric_group_size
-        if suppress_small_metrics(tail.tolist(), min_count) != manifest.secure.tail:
+        if _hide_small_metrics(tail, min_count) != manifest.secure.tail:
             yield "P1", f"the statistics of {subject} are not those of its listed reports"
         yield from _check_signatures(index, manifest, listed)
 
@@ -138,3 +139,10 @@ def check_metrics(index: HistoryIndex) -> Violations:
                 has_strata = summary.strata.keys() - {"other"}
                 if not is_close or summary.device_count != len(values) or has_strata:
                     yield "E1", f"{subject} is {summary}; expected {mean} of {len(values)}"
+
+
+def _hide_small_metrics(tail: np.ndarray, min_count: int) -> list[int]:
+    """A metric with fewer than `min_count` valid values keeps only its count of invalid ones."""
+    rows = tail[_METRIC_OFFSET:].reshape(-1, _METRIC_WORD_COUNT)
+    is_shown = (rows[:, :1] >= min_count) | (np.arange(_METRIC_WORD_COUNT) == 1)
+    return [*tail[:_METRIC_OFFSET].tolist(), *(rows * is_shown).ravel().tolist()]
