@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import structs
 
 from rookfl.client.training_profile import round_example_count
-from rookfl.core.aggregation.convergence import get_work_level
+from rookfl.core.aggregation.convergence import get_work_level, should_cover_slow_groups
 from rookfl.core.devices.readiness import Member, ReadyReport
 from rookfl.core.devices.work_plan import plan_full_work, plan_work
 from rookfl.core.records import rounds
@@ -198,7 +198,8 @@ class VirtualRound:
         if config.rules.has_time_budget:
             level, history = get_work_level(config, parent), timeline.get_history()
             sizes = download.slow_size, upload_size
-            budget = choose_budget(config, self.members, level, history, *sizes)
+            covers_slow_groups = should_cover_slow_groups(parent)
+            budget = choose_budget(config, self.members, level, history, *sizes, covers_slow_groups)
             self.budget = add_copy_spacing(config, budget, self.members, level, download.model_size)
         for phone in self._phones:
             catch_up_size, size = download.get_sizes(phone.can_prefetch, phone.report)

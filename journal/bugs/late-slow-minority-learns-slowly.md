@@ -1,13 +1,13 @@
-# A slow group that joins late can leave the model over 3 points behind 20 rounds later
+# A slow group that joined late left the model over 3 points behind 20 rounds later
 
-Status: open
+Status: fixed
 
 A developer (a model) found this when rerunning the population of [the slow minority](slow-minority-is-never-counted.md) after its fix.
-The group joins at round 31, and versions 51 to 60 are scored. The mean and worst gaps were 2.05 and 3.17 on a real cluster, which ended at 1.28, and 3.16 and 4.38, and 1.86 and 4.03,
-on two other seeds of the virtual clock. The real cluster's seed had gaps of 0 on the virtual clock, before the optimizer's bounds were added.
-A group that is present from the start has a gap of 0.
+The group joins at round 31, and the worst of versions 51 to 60 was 3.17 points behind on a real cluster, and 4.38 and 4.03 on two seeds of the virtual clock.
 
-The budget covers the group only as the work level nears 1, and the real cluster counted 71% of its finishers. In all three misses the level reached 1 only after round 50, and the gap fell as it did.
-Covering the group at every level would also lengthen early rounds for 2% of false reports, which `test_fault_does_not_slow_later_rounds` forbids.
+The budget covered the group only as the work level neared 1, which took until round 50 or later. That level follows the reported loss, which omits the very devices that are left out.
+From version 30 on, a round now covers slow groups at every level. The gaps of both virtual seeds are 0.
 
-`test_short_round_covers_a_slow_group` in `tests/unit/test_open_learning_bugs.py` shows it.
+The cost is longer rounds from version 30 while the loss still falls: 10 s instead of 4 s in that population. Earlier rounds are unchanged.
+
+`test_slow_group_is_counted_from_version_30_at_the_lowest_work_level` in `tests/unit/test_slow_groups.py` shows it.

@@ -22,7 +22,7 @@ Two first attempts failed existing tests:
 - A row of 8 values that had overshot was parallel to its gradient by chance, so its correction was taken for decay. The allowed noise now shrinks
   with the row's length, and a decay cannot be much faster than the whole tensor's change.
 
-[Narrow quantized tables](decay-of-narrow-tables.md) remain open.
+[Narrow quantized tables](decay-of-narrow-tables.md) needed a further rule. The three original cases pass on a real cluster.
 
 ## Tests
 

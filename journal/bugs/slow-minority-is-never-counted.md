@@ -16,7 +16,7 @@ The close for apps without a plan covers the same share of their arrivals. No st
 
 ## Cost
 
-On the virtual clock, that population's converged rounds last 22 s. Short rounds, at work level 0, are unchanged and still omit the group.
+On the virtual clock, that population's converged rounds last 22 s. Short rounds omit the group [until version 30](late-slow-minority-learns-slowly.md).
 Over 0.5% of a cohort that falsely report slow links now lengthen converged rounds, at most to the deadline. Before, that took 1% in one stratum.
 Confirming reports by late arrivals was not built: a group that gives up when it sees the round closed would never be confirmed.
 

@@ -1,8 +1,11 @@
-# A job that starts from a model of a few steps can reject every honest update
+# A job that started from a model of a few steps rejected every honest update
 
-Status: open
+Status: fixed
 
-An independent tester (a model) started a job from version 1 of a model that began at zero. Honest deltas resembled the model, so all were rejected as `weights`.
-A new job's model age is 0, which `choose_relaxation` does not treat as young. No fix was tried; the source's age would have to be inherited. `reject_outliers = false` turns the test off.
+An independent tester (a model) started a job from version 1 of a model that began at zero. Honest deltas resembled the model, so all were rejected as `weights`, for good.
+A new job's model age was 0, which `choose_relaxation` does not treat as young.
 
-`test_job_from_a_young_source_accepts_honest_updates` in `tests/unit/test_open_learning_bugs.py` shows it.
+Version 0 now inherits the age of a young `source`, and a rollback to it stays young. The first attempt can still be abandoned.
+A model file has no age. From it, a fleet of such deltas cannot be told from a fleet that uploads its weights, so the job still waits, and docs/outliers.md names the remedy.
+
+`tests/integration/test_young_source.py` shows it.

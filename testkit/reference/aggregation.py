@@ -149,7 +149,10 @@ class ReferenceModel:
         factors = 1 if noise else self._get_factors(plan)
         unit_scale = compute_reference_unit_scale(manifest)
         mean = total / (total_weight * unit_scale) / factors
-        norms = [entry.norm * entry.scale / unit_scale for entry in entries]
+        norms = [
+            math.sqrt(max(0, entry.norm**2 - entry.averaged_norm**2)) * entry.scale / unit_scale
+            for entry in entries
+        ]
         mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
         metrics = {name: summary.mean for name, summary in manifest.evaluation.items()}
         statistics = (count, mean_norm, metrics, self._config.format_version)
@@ -268,6 +271,11 @@ class ReferenceModel:
             ratio = plan.clip_norm / norm
             scale = plan.unit_scale * (ratio if plan.is_normalized else min(1.0, ratio))
             errors += check_entry(entry, delta, norm)
+            if plan.averaged_spans:
+                parts = [delta[self._spans[name]] for name in plan.tensor_scales]
+                expected = _compute_norm(np.concatenate(parts))
+                if not math.isclose(entry.averaged_norm, expected, rel_tol=_SCALE_TOLERANCE):
+                    errors.append(f"{entry.update_id} lacks the averaged_norm {expected}")
             if plan.directions:
                 errors += check_direction_class(plan, entry, self._split_whole_tensors(sent, delta))
             example_count = min(sent.example_count, self._config.max_example_count)

@@ -140,7 +140,12 @@ class _AdaptiveReference:
         self.state["is_untrained"] = self._is_untrained(tensors)
         is_bounded = has_bounds and not self.state["is_untrained"]
         device_decays = {
-            name: has_bounds * delta * _find_device_decay(delta, tensors[name])
+            name: has_bounds
+            * delta
+            * (
+                _find_device_decay(delta, tensors[name])
+                | _find_noisy_decay(delta, tensors[name], len(shapes[name]))
+            )
             for name, delta in deltas.items()
         }
         deltas = {name: delta - device_decays[name] for name, delta in deltas.items()}
@@ -324,17 +329,31 @@ def _compute_decay_floors(delta):
     return 0.01 * np.mean(delta**2, axis=1, keepdims=True) ** 0.5 + 1e-100
 
 
+def _find_common_factor(factors, ratio):
+    ordered = np.sort(factors[(factors > 0) & (factors < 0.05)])
+    stops = np.searchsorted(ordered, ratio * ordered)
+    common = max((ordered[i:stop] for i, stop in enumerate(stops)), key=len, default=())
+    return math.nan if len(common) < 8 + 0.2 * len(ordered) else common[len(common) // 2]
+
+
+def _find_noisy_decay(delta, tensor, axis_count):
+    """Return where values shrink by about a common factor, if hardly any grow by it."""
+    if axis_count < 2 or (axis_count == 2 and min(delta.shape) >= 8):
+        return False
+    with np.errstate(divide="ignore", invalid="ignore"):
+        factors = -delta / tensor
+        factors /= _find_common_factor(factors.ravel()[:: 1 + 2 * (delta.size >> 16)], 3)
+        is_near = np.abs(np.log(np.abs(factors))) < math.log(3)
+    is_shrinking = is_near & (factors > 0)
+    return is_shrinking & (np.sum(is_near & (factors < 0)) < 0.1 * np.sum(is_shrinking))
+
+
 def _find_device_decay(delta, tensor):
     """Return where `delta` only shrinks `tensor`: by rows and columns, or by a common factor."""
     with np.errstate(divide="ignore", invalid="ignore"):
         if min(delta.shape) < 8:
             factors = -delta / tensor
-            ordered = np.sort(factors[(factors > 0) & (factors < 0.05)])
-            stops = np.searchsorted(ordered, 1.1 * ordered)
-            common = max((ordered[i:stop] for i, stop in enumerate(stops)), key=len, default=())
-            if len(common) < 8 + 0.2 * len(ordered):
-                return False
-            return np.abs(np.log(factors / common[len(common) // 2])) < math.log(1.1)
+            return np.abs(np.log(factors / _find_common_factor(factors, 1.1))) < math.log(1.1)
         max_factor = min(0.05, 2 * np.linalg.norm(delta) / np.linalg.norm(tensor))
         is_decayed = np.zeros(delta.shape, bool)
         for axis, length in enumerate(delta.shape):

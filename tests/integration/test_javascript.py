@@ -121,7 +121,7 @@ async def test_both_clients_declare_their_stratum(create_job):
     attributes = {"tier": "low", "model": "SM-A105F/DS é edge 5G UW (2021)", "unused": "\t" * 200}
     report = await run_round(job, locale="en-US-u-mu-celsius", linkClass=2, attributes=attributes)
     strata = [entry.stratum for entry in await get_entries(job, report)]
-    assert strata == ["he-il/0//iPhone14,2", "en-us/2/low/SM-A105F_DS _ edge 5G UW"]
+    assert strata == ["he-il/0//iPhone14,2", "en-us/2/low/SM-A105F_DS é edge 5G U~437285d2"]
 
 
 async def test_float32_update_has_the_digest_of_the_python_update(create_job):

@@ -52,6 +52,7 @@ class Faulty:
             "shape": (np.zeros(1), {}),
             "nan": (np.nan * inputs.mean_delta, {}),
             "state": (inputs.mean_delta, {"velocity": object()}),
+            "nan_state": (inputs.mean_delta, {"velocity": np.full(3, np.nan, np.float32)}),
             "none": (inputs.mean_delta, {}),
         }[self.fault]
 """
@@ -132,6 +133,7 @@ async def test_invalid_plugin_is_refused_at_creation(create_job, name, options, 
         ("shape", "expected (3,)"),
         ("nan", "NaN"),
         ("state", "failed"),
+        ("nan_state", "'velocity' holds NaN"),
     ],
 )
 async def test_failing_plugin_only_abandons_the_round(create_job, fault, reason):

@@ -21,7 +21,7 @@ from rookfl.core.aggregation.outliers import (
     measure_update,
 )
 from rookfl.core.aggregation.planning import create_plan
-from rookfl.core.config import FORMAT_VERSION, AdamConfig, AverageConfig, JobConfig
+from rookfl.core.config import FORMAT_VERSION, AdamConfig, AverageConfig, JobConfig, SourceConfig
 from rookfl.core.records.manifest import decode_manifest, encode_manifest
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.records.outliers import (
@@ -263,6 +263,22 @@ def test_relaxed_round_does_not_make_weights_ordinary():
     deltas = HONEST_DELTAS[:26] + 12 * [job.values]
     assert [job.run_attempt(deltas) for _ in range(2)] == [{"weights": 12}, {}]
     assert job.run_attempt(HONEST_DELTAS[:26] + 12 * [job.values]) == {"weights": 12}
+
+
+def test_young_model_rejects_the_weights_of_a_new_build():
+    job = Job()
+    job.run_attempt(HONEST_DELTAS, 1, 38 * ["1"])
+    arguments = HONEST_DELTAS[:26] + 12 * [job.values], 1, 26 * ["1"] + 12 * ["2"]
+    assert [job.run_attempt(*arguments) for _ in range(3)] == 3 * [{"weights": 12}]
+
+
+def test_rollback_to_the_model_of_a_young_source_keeps_training():
+    job = Job(quorum=3, source=SourceConfig("trial", 1))
+    model = {"w": NOISE.astype(np.float32)}
+    job.latest = initial = create_initial_version("job", job.config, model, model_age=1)
+    for _ in ("first rounds", "rounds after a rollback"):
+        assert [job.run_attempt(3 * [NOISE]) for _ in range(3)] == [{"weights": 3}, {}, {}]
+        job.roll_back(initial)
 
 
 def test_fleet_that_sends_weights_from_the_start_never_changes_the_model():

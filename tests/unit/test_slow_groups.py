@@ -1,4 +1,4 @@
-"""At full work a round counts a small slow group, and does not wait for a few stragglers."""
+"""From version 30 on a round counts a small slow group, and does not wait for a few stragglers."""
 
 import numpy as np
 import pytest
@@ -32,6 +32,14 @@ def test_stragglers_and_devices_that_miss_the_deadline_do_not_change_the_budget(
     assert choose_full_budget(create_members("en/0", slow_count, speed)) == choose_full_budget([])
 
 
+@pytest.mark.parametrize("is_old_client", [False, True])
+def test_slow_group_is_counted_from_version_30_at_the_lowest_work_level(is_old_client):
+    trait = Trait(0.03, is_old_client=is_old_client, report_factor=0.1, delay_seconds=20)
+    rounds = run_rounds(trait, Trait(is_old_client=is_old_client), step_count=30)
+    shares = [item.get_counted_share(lambda _, other: other == trait) for item in rounds[4:]]
+    assert np.mean(shares) > 0.6
+
+
 def test_slow_group_without_reports_is_counted():
     trait = Trait(0.03, is_old_client=True, delay_seconds=40)
     rounds = run_rounds(trait, Trait(is_old_client=True), step_count=100)
@@ -40,8 +48,11 @@ def test_slow_group_without_reports_is_counted():
 
 
 @pytest.mark.parametrize("is_old_client", [False, True])
-def test_few_stragglers_do_not_lengthen_rounds(is_old_client):
+@pytest.mark.parametrize("step_count", [30, 100])
+def test_few_stragglers_do_not_lengthen_rounds(is_old_client, step_count):
     fleet = Trait(is_old_client=is_old_client)
     stragglers = Trait(0.003, is_old_client=is_old_client, report_factor=0.03, delay_seconds=90)
-    expected = get_mean_seconds(run_rounds(fleet, step_count=100)[4:])
-    assert get_mean_seconds(run_rounds(stragglers, fleet, step_count=100)[4:]) < 1.15 * expected
+    expected = get_mean_seconds(run_rounds(fleet, step_count=step_count)[4:])
+    assert (
+        get_mean_seconds(run_rounds(stragglers, fleet, step_count=step_count)[4:]) < 1.15 * expected
+    )

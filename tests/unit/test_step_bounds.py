@@ -8,13 +8,14 @@ from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import flatten_tensors, get_schema, split_vector
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.optimizers import compute_reference_step
 
 DEVICE_COUNT = 20
 CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
 # A table's shape, and the axis that indexes its entries.
 LAYOUTS = [((200, 32), 0), ((48, 64), 0), ((32, 200), 1), ((400,), 0)]
+# Here an unused entry is no row or column of 8 or more values.
+LAYOUTS += [((300, 4), 0), ((6, 12, 20), 1), ((10, 12, 9), 1)]
 
 
 def train_rounds(model, compute_delta, round_count, metrics=None):
@@ -58,7 +59,7 @@ def fine_tune_table(shape, axis, device_decay, metrics=None):
 
 
 @pytest.mark.parametrize("metrics", [None, CHANCE_METRICS], ids=["pretrained", "untrained"])
-@pytest.mark.parametrize(("shape", "axis"), [*LAYOUTS, ((300, 4), 0), ((6, 12, 20), 1)], ids=str)
+@pytest.mark.parametrize(("shape", "axis"), LAYOUTS, ids=str)
 def test_values_that_no_device_changes_stay_equal_in_every_layout(shape, axis, metrics):
     unused_change, used_error = fine_tune_table(shape, axis, 0.0, metrics)
     assert unused_change == 0
@@ -71,14 +72,6 @@ def test_weight_decay_on_devices_is_not_amplified(shape, axis, device_decay):
     unused_change, used_error = fine_tune_table(shape, axis, device_decay)
     assert unused_change < 30 * device_decay + 0.03
     assert used_error < 0.6
-
-
-@mark_known_bug("decay-of-narrow-tables")
-def test_weight_decay_of_a_narrow_quantized_table_is_not_amplified():
-    unused_change, _ = fine_tune_table((300, 4), 0, 4e-5)
-    assert unused_change < 0.1
-    with expect_bug():
-        assert unused_change < 30 * 4e-5 + 0.03
 
 
 @pytest.mark.parametrize("units", [[3000] * 16, [3000, 1] * 8], ids=["all", "half"])

@@ -73,6 +73,11 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     has_stable_roles: bool
     # The entries of a secure round have app versions.
     lists_secure_app_versions: bool
+    # Distinct attribute values have distinct strata, and a known share can be that of a script.
+    has_distinct_strata: bool
+    rejects_nan_state: bool
+    # A plain round measures controls and statistics apart from the trained tensors.
+    separates_norms: bool
 
 
 _FORMAT_2_RULES = FormatRules(
@@ -106,6 +111,9 @@ _FORMAT_2_RULES = FormatRules(
     has_exact_sums=False,
     has_stable_roles=False,
     lists_secure_app_versions=False,
+    has_distinct_strata=False,
+    rejects_nan_state=False,
+    separates_norms=False,
 )
 _FORMAT_3_RULES = structs.replace(
     _FORMAT_2_RULES,
@@ -147,6 +155,9 @@ _FORMAT_5_RULES = structs.replace(
     has_exact_sums=True,
     has_stable_roles=True,
     lists_secure_app_versions=True,
+    has_distinct_strata=True,
+    rejects_nan_state=True,
+    separates_norms=True,
 )
 
 # A record of format 1 is converted to format 2 when it is read.

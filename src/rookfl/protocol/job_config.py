@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from rookfl.core.config import MANAGED_KEYS, JobConfig, compute_default_quorum, merge_config
-from rookfl.core.devices.locales import normalize_locale
+from rookfl.core.devices.locales import normalize_language_range
 from rookfl.system.serialization.config_files import ConfigError, convert_config
 
 
@@ -36,7 +36,10 @@ def _normalize_share_keys(changes: Mapping[str, Any], source: str) -> Mapping[st
     shares = changes.get("population_shares")
     if not (isinstance(shares, dict) and isinstance(locales := shares.get("locale"), dict)):
         return changes
-    normalized = {normalize_locale(key): share for key, share in locales.items()}
+    try:
+        normalized = {normalize_language_range(key): share for key, share in locales.items()}
+    except ValueError as error:
+        raise ConfigError(f"{source}: population_shares.locale: {error}") from error
     if len(normalized) < len(locales):
         raise ConfigError(f"{source}: population_shares.locale has two spellings of one locale")
     return {**changes, "population_shares": shares | {"locale": normalized}}

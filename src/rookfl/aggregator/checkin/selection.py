@@ -146,7 +146,8 @@ class CandidateService:
             return False
         pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
         values = map((request.attributes or {}).get, job.config.stratum_attributes)
-        stratum = format_stratum(request.locale, request.link_class, values)
+        is_ascii = not job.config.rules.has_distinct_strata
+        stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
         routed_job_id = route.job.job_id if route else ""
         tag = slots.tag if self.has_usable_slot(job, slots) else 0
         has_other_jobs = any(key != job.job_id for key in request.other_job_ids)

@@ -87,6 +87,7 @@ class JobCommands:
         config: JobConfig,
         model: Tensors,
         metadata: Metadata | None = None,
+        model_age: int | None = None,
         *,
         is_stopped: bool = False,
     ) -> None:
@@ -109,7 +110,7 @@ class JobCommands:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
         try:
             publication = await asyncio.to_thread(
-                create_initial_version, job_id, config, model, metadata
+                create_initial_version, job_id, config, model, metadata, model_age
             )
         except InvalidModelError as error:
             raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error

@@ -5,6 +5,7 @@ import asyncio
 from msgspec import structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.aggregation.outliers import get_early_age
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.migrations import have_equal_settings
@@ -33,8 +34,8 @@ async def is_created_with(replicator: BlobReplicator, job: Job | None, config: J
 
 async def load_source_model(
     view: ClusterView, replicator: BlobReplicator, config: JobConfig, source: SourceConfig
-) -> tuple[JobConfig, Tensors, Metadata]:
-    """Return `config` with the provenance of `source`, and the model and metadata of version 0."""
+) -> tuple[JobConfig, Tensors, Metadata, int | None]:
+    """Return `config` with the provenance of `source`, and version 0's model, metadata and age."""
     job = await view.read_job(source.job_id)
     record = await replicator.versions.read_version(job, source.version)
     if record.model_digest not in job.get_retained_digests(record):
@@ -48,7 +49,11 @@ async def load_source_model(
     except InvalidModelError as error:
         raise RefusalError(ErrorCode.INVALID_CONFIG, f"source: {error}") from error
     config = structs.replace(config, source=_add_provenance(source, job, record))
-    return config, model, get_metadata(content)
+    manifest = await replicator.read_blob(
+        job.create_blob_id(record.version, record.manifest_digest)
+    )
+    age = get_early_age(await asyncio.to_thread(decode_manifest, manifest))
+    return config, model, get_metadata(content), age
 
 
 def _check_privacy(config: JobConfig, source: SourceConfig, job: Job) -> None:

@@ -8,7 +8,7 @@ import msgspec
 
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.core.aggregation.convergence import get_work_level
+from rookfl.core.aggregation.convergence import get_work_level, should_cover_slow_groups
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.placement.impairment import remove_impaired_rounds
@@ -121,7 +121,15 @@ class BudgetPlanner:
         plain_size, upload_size = await self._load_sizes(job) if has_reports else (0, 0)
         download_size = estimate_download_size(config, job.recent_versions, plain_size)
         level, history = get_work_level(config, parent), self._collector.get_history()
-        budget = choose_budget(config, members, level, history, download_size, upload_size)
+        budget = choose_budget(
+            config,
+            members,
+            level,
+            history,
+            download_size,
+            upload_size,
+            should_cover_slow_groups(parent),
+        )
         return add_copy_spacing(config, budget, members, level, job.latest.model_size)
 
     async def _load_sizes(self, job: Job) -> tuple[int, int]:

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType, structs
 
-from rookfl.core.aggregation import kernels, packing, sketches
+from rookfl.core.aggregation import delta_parts, kernels, packing, sketches
 from rookfl.core.aggregation.clipping import compute_scale, get_max_amplification
 from rookfl.core.aggregation.masked_updates import MaskedUpdate, SealedSeeds
 from rookfl.core.aggregation.outliers import BaseVector, measure_update
@@ -79,6 +79,8 @@ class Accumulator:
         self._queued: dict[str, tuple[UpdateEntry, Delta]] = {}
         # By pseudonym: the plan's exact values, and the bits of a limb.
         self._queued_exact: dict[str, tuple[ExactValues, int]] = {}
+        # By pseudonym: the controls and their scale.
+        self._queued_controls: dict[str, tuple[Delta, float]] = {}
         self._queued_masked: list[tuple[UpdateEntry, MaskedUpdate]] = []
         self._is_frozen = False
 
@@ -139,9 +141,14 @@ class Accumulator:
         metric_weight = compute_weight(*weight_inputs)
         metric_sums = create_metric_sums(config, stratum, metric_weight, metrics or {})
         histograms = create_histograms(config, stratum, metric_weight, metrics or {}, app_version)
-        measurement = measure_update(delta, self._base, get_max_amplification(config))
+        amplification, control_norm, control_count = get_max_amplification(config), 0.0, 0
+        if plan.control_span:
+            delta, controls = delta_parts.split_delta(delta, plan.control_span)
+            control_norm = measure_update(controls, None, amplification).norm
+            control_count = len(range(*plan.control_span))
+        measurement = measure_update(delta, self._base, amplification, control_count)
         norm, density, base_projection, sample_norm = measurement
-        if not math.isfinite(norm):
+        if not math.isfinite(norm + control_norm):
             raise NonFiniteUpdateError("the update holds NaN or infinity")
         if cause := find_outlier_cause(plan.outlier_rule, measurement):
             outlier = OutlierEntry(
@@ -172,12 +179,17 @@ class Accumulator:
             text_class=text_class,
             sample_norm=sample_norm,
             direction_class=direction_class,
+            averaged_norm=delta_parts.measure_averaged_norm(plan, delta),
+            control_norm=control_norm,
         )
         if plan.outlier_rule:
             entry = structs.replace(entry, density=density, base_projection=base_projection)
             if config.rules.isolates_changed_devices and not config.privacy:
                 entry = structs.replace(entry, app_version=app_version)
         self._queued[pseudonym] = entry, delta
+        if control_norm:
+            control_scale = delta_parts.compute_control_scale(config, plan, control_norm)
+            self._queued_controls[pseudonym] = controls, control_scale
         if plan.exact:
             self._queued_exact[pseudonym] = plan.exact, config.fixed_point_bits
         add_metric_sums(self.metric_sums, metric_sums)
@@ -208,6 +220,13 @@ class Accumulator:
             checksum = kernels.add_exact_values(self.total, delta.dense, *arguments, entry.weight)
             self._queued[pseudonym] = structs.replace(entry, checksum=checksum), delta
             del self._queued_exact[pseudonym]
+        for pseudonym, (controls, scale) in list(self._queued_controls.items()):
+            entry, delta = self._queued[pseudonym]
+            factors = [scale], [entry.weight]
+            checksum = entry.checksum + add_samples(self.total, [controls], *factors)[0]
+            checksum += kernels.add_fixed_point(self.total, [controls.dense], *factors)[0]
+            self._queued[pseudonym] = structs.replace(entry, checksum=checksum), delta
+            del self._queued_controls[pseudonym]
         if not self._queued:
             return
         entries, deltas = zip(*self._queued.values(), strict=True)

@@ -51,3 +51,8 @@ def get_work_level(config: JobConfig, parent: Manifest) -> float:
         return convergence.level
     level = (parent.optimizer_step_count - _FAST_STEP_COUNT) / _GROWTH_ROUND_COUNT
     return min(1.0, max(0.0, level))
+
+
+def should_cover_slow_groups(parent: Manifest) -> bool:
+    """The loss cannot decide this, because it omits the devices that a short round leaves out."""
+    return parent.version >= _FAST_STEP_COUNT

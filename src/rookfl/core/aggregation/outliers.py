@@ -78,13 +78,15 @@ def create_base_vector(plan: RoundPlan, model: Tensors) -> BaseVector | None:
     values = np.concatenate([model[name].ravel() for name in schema], dtype=np.float32)
     if plan.tensor_scales:
         values *= expand_tensor_scales(plan.tensor_scales, schema)
+    if plan.control_span:
+        values[slice(*plan.control_span)] = 0
     if not is_distinctive(values):
         return None
     return BaseVector(values, kernels.compute_norm(kernels.wrap_vector(values)))
 
 
 def measure_update(
-    delta: Delta, base: BaseVector | None, max_amplification: float = 1.0
+    delta: Delta, base: BaseVector | None, max_amplification: float = 1.0, omitted_count: int = 0
 ) -> Measurement:
     """`UpdateEntry` defines the measurements. The norm of a non-finite delta is not finite."""
     l1_norm, norm, estimated_norm = delta.compute_norms()
@@ -92,7 +94,8 @@ def measure_update(
     if estimated_norm is not None and math.isfinite(norm):
         # A device declares its probabilities, so they alone must not decide how it is clipped.
         sample_norm, norm = norm, max(estimated_norm, norm / max_amplification)
-    density, base_projection = compute_density(l1_norm, norm, delta.dense.size), None
+    density = compute_density(l1_norm, norm, delta.dense.size - omitted_count)
+    base_projection = None
     if base and can_contain_base(norm, base.norm):
         base_projection = round(delta.compute_dot_product(base.values) / base.norm**2, 3)
     return Measurement(norm, density, base_projection, sample_norm)
@@ -190,12 +193,19 @@ def choose_relaxation(config: JobConfig, latest: Manifest, previous: Round | Non
     counts, missing_count = previous.outlier_counts, config.quorum - previous.update_count
     if not 0 < missing_count <= sum_outlier_counts(counts):
         return "none"
+    limits = latest.learning_state.outlier_limits
     limit_counts = [item for item in counts if item.cause != "weights"]
     if missing_count <= sum_outlier_counts(limit_counts):
-        is_new_build = _is_new_build(latest.learning_state.outlier_limits, limit_counts)
-        return "none" if is_new_build else "limits"
-    age = _get_model_age(latest)
-    return "all" if age and age < _EARLY_STEP_COUNT else "none"
+        return "none" if _is_new_build(limits, limit_counts) else "limits"
+    has_same_training = limits and limits.training_digest == digest_training(config)
+    is_new_build = has_same_training and _is_new_build(limits, counts)
+    return "all" if get_early_age(latest) and not is_new_build else "none"
+
+
+def get_early_age(manifest: Manifest) -> int | None:
+    """Return the model's age if an honest delta can still equal the model."""
+    age = _get_model_age(manifest)
+    return age if age and age < _EARLY_STEP_COUNT else None
 
 
 def advance_model_age(
@@ -219,7 +229,10 @@ def restore_model_age(
     """Return `Manifest.model_age` for a rollback. No model is older than its version."""
     if not config.rules.tracks_model_age:
         return UNSET
-    return None if parent.model_age is None else restored_version
+    if parent.model_age is None:
+        return None
+    # The version 0 of a job with a `source` can have taken steps in that job.
+    return max(restored_version, int(bool(config.source and parent.model_age)))
 
 
 def _is_new_build(limits: OutlierLimits | None, counts: Collection[OutlierCount]) -> bool:

@@ -11,6 +11,7 @@ from msgspec import UNSET, UnsetType, structs
 
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
+from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
     create_outlier_rule,
@@ -90,7 +91,12 @@ def derive_plan(
     rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
     strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
     plan = RoundPlan(
-        clip_norm, unit_scale, strata, tensor_scales=state.tensor_scales, outlier_rule=rule
+        clip_norm,
+        unit_scale,
+        strata,
+        tensor_scales=state.tensor_scales,
+        outlier_rule=rule,
+        control_clip_norm=plan_control_clip_norm(config, state),
     )
     match config.rules.weighting:
         case "reports":
@@ -170,6 +176,7 @@ def advance_learning_state(
     state = structs.replace(
         state,
         clip_norm=compute_next_clip_norm(plan, references),
+        control_clip_norm=advance_control_clip_norm(plan, references),
         outlier_limits=limits,
         secure=advance_encoding(config, plan, measured, secure),
         convergence=advance_convergence(config, state.convergence, evaluation or {}),

@@ -6,6 +6,7 @@ unscaled norm would either clip both a hundredfold, or leave the weights unbound
 
 import functools
 import math
+from collections.abc import Container
 
 import numpy as np
 from msgspec import UNSET, UnsetType, structs
@@ -34,9 +35,17 @@ def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: R
     if not config.rules.has_tensor_roles:
         return plan
     summed = {name: tensor for name, tensor in base.items() if roles[name] != "frozen"}
+    scales = compute_tensor_scales(config, summed, roles)
+    if config.rules.separates_norms and not (config.privacy or config.secure_aggregation):
+        controls = _list_spans(summed, set(filter(is_control, summed)))
+        plan = structs.replace(
+            plan,
+            averaged_spans=_list_spans(summed, scales) or UNSET,
+            control_span=controls[0] if controls else UNSET,
+        )
     return structs.replace(
         plan,
-        tensor_scales=compute_tensor_scales(config, summed, roles),
+        tensor_scales=scales,
         frozen_tensors=select_tensors(roles, "frozen") or UNSET,
         exact=_plan_exact_values(plan, config, summed, roles),
     )
@@ -46,7 +55,8 @@ def remove_tensor_rules(plan: RoundPlan, config: JobConfig) -> RoundPlan:
     """Return the plan that an invitation stores."""
     if not config.rules.has_tensor_roles:
         return plan
-    return structs.replace(plan, tensor_scales={}, frozen_tensors=UNSET, exact=UNSET)
+    names = "frozen_tensors", "exact", "averaged_spans", "control_span"
+    return structs.replace(plan, tensor_scales={}, **dict.fromkeys(names, UNSET))
 
 
 def get_sum_schema(plan: RoundPlan, schema: Schema) -> Schema:
@@ -80,15 +90,20 @@ def _select_exact_tensors(config: JobConfig, model: Tensors, roles: Roles) -> se
 def _plan_exact_values(
     plan: RoundPlan, config: JobConfig, summed: Tensors, roles: Roles
 ) -> ExactValues | UnsetType:
-    names = _select_exact_tensors(config, summed, roles)
+    spans = _list_spans(summed, _select_exact_tensors(config, summed, roles))
+    # The clip norm of a normalized round is only a unit, and may be far below the updates' norms.
+    clip_norm = config.clip_norm if plan.is_normalized else plan.clip_norm
+    return ExactValues(spans, clip_norm) if spans else UNSET
+
+
+def _list_spans(summed: Tensors, names: Container[str]) -> tuple[tuple[int, int], ...]:
+    """Return the indices of `names` in the flat delta, with adjacent tensors in one range."""
     spans: list[tuple[int, int]] = []
     for name, span in tensors.iterate_slices(tensors.get_schema(summed)):
         if name in names:
             start = spans.pop()[0] if spans and spans[-1][1] == span.start else span.start
             spans.append((start, span.stop))
-    # The clip norm of a normalized round is only a unit, and may be far below the updates' norms.
-    clip_norm = config.clip_norm if plan.is_normalized else plan.clip_norm
-    return ExactValues(tuple(spans), clip_norm) if spans else UNSET
+    return tuple(spans)
 
 
 def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> dict[str, float]:

@@ -24,8 +24,12 @@ AttributeValue = Annotated[str, Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]{0,128}\Z"
 # Every shard head in etcd lists the strata by name, so a value is shortened there.
 _MAX_STRATUM_VALUE_LENGTH = 24
 _STRATUM_CHARACTERS = "A-Za-z0-9 _.,+()-"
-STRATUM_VALUE_PATTERN = rf"\A[{_STRATUM_CHARACTERS}]{{0,{_MAX_STRATUM_VALUE_LENGTH}}}\Z"
+STRATUM_VALUE_PATTERN = rf"\A[^\x00-\x1f\x7f-\x9f]{{0,{_MAX_STRATUM_VALUE_LENGTH}}}\Z"
 _OTHER_CHARACTER = re.compile(f"[^{_STRATUM_CHARACTERS}]")
+# The ranges omit the controls of line breaks and text direction, which would garble a table.
+_UNSAFE_CHARACTER = re.compile(f"[^\xa1-\u061b\u061d-\u1fff\u2070-\ud7ff{_STRATUM_CHARACTERS}]")
+_DIGEST_SEPARATOR = "~"
+_VALUE_DIGEST_SIZE = 4
 
 _MEMBER_SIZE = PSEUDONYM_SIZE + 1
 
@@ -72,12 +76,36 @@ class Cohort(Struct, frozen=True, omit_defaults=True):
 
 
 def format_stratum(
-    locale: str, link_class: int, attribute_values: Iterable[str | None] = ()
+    locale: str,
+    link_class: int,
+    attribute_values: Iterable[str | None] = (),
+    is_ascii: bool = False,
 ) -> str:
     """`attribute_values` follow the job's `stratum_attributes`, with None if undeclared."""
-    prefixes = ((value or "")[:_MAX_STRATUM_VALUE_LENGTH] for value in attribute_values)
-    values = (_OTHER_CHARACTER.sub("_", prefix) for prefix in prefixes)
+    format_value = format_ascii_value if is_ascii else format_stratum_value
+    values = (format_value(value or "") for value in attribute_values)
     return "/".join((normalize_locale(locale), str(link_class), *values))
+
+
+def format_stratum_value(value: str) -> str:
+    """Return a short name for the prefix of `value`. If it loses characters, a digest follows."""
+    prefix = value[:_MAX_STRATUM_VALUE_LENGTH]
+    content = _UNSAFE_CHARACTER.sub("_", prefix).encode()
+    name = content[:_MAX_STRATUM_VALUE_LENGTH].decode(errors="ignore")
+    if name == prefix:
+        return name
+    digest = hashlib.blake2b(prefix.encode(errors="surrogatepass"), digest_size=_VALUE_DIGEST_SIZE)
+    return name + _DIGEST_SEPARATOR + digest.hexdigest()
+
+
+def format_ascii_value(value: str) -> str:
+    """Return the name of `value` before format 5, which distinct values can share."""
+    return _OTHER_CHARACTER.sub("_", value[:_MAX_STRATUM_VALUE_LENGTH])
+
+
+def convert_to_ascii_name(name: str) -> str:
+    """`name` is from `format_stratum_value`."""
+    return format_ascii_value(name.partition(_DIGEST_SEPARATOR)[0])
 
 
 def split_stratum(stratum: str) -> list[str]:

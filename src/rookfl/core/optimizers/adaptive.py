@@ -148,7 +148,8 @@ class _StepComputation:
     def _separate_device_decays(self) -> None:
         """Weight decay is all that changes an unused row, and normalized it would erase the row."""
         for name, delta in self._deltas.items():
-            is_decayed = step_bounds.find_decayed_values(delta, self._copy_parameters(name))
+            parameters, axis_count = self._copy_parameters(name), self._inputs.model[name].ndim
+            is_decayed = step_bounds.find_decayed_values(delta, parameters, axis_count)
             if is_decayed.any():
                 self._device_decays[name] = np.where(is_decayed, delta, 0.0)
                 self._deltas[name] = delta - self._device_decays[name]

@@ -80,7 +80,7 @@ def create_optimizer(
         case AverageConfig():
             return AverageOptimizer(config)
         case PluginConfig():
-            return PluginOptimizer(config)
+            return PluginOptimizer(config, get_format_rules(format_version).rejects_nan_state)
 
 
 def compute_step(

@@ -24,8 +24,8 @@ def check_plugin(config: PluginConfig) -> None:
 class PluginOptimizer:
     """Raises `OptimizerError` for every failure of the plugin."""
 
-    def __init__(self, config: PluginConfig) -> None:
-        self._name = config.name
+    def __init__(self, config: PluginConfig, rejects_nan_state: bool = True) -> None:
+        self._name, self._rejects_nan_state = config.name, rejects_nan_state
         with self._convert_errors("cannot be loaded"):
             entry_points = importlib.metadata.entry_points(group=ENTRY_POINT_GROUP)
         if config.name not in entry_points.names:
@@ -52,7 +52,11 @@ class PluginOptimizer:
                     f"the step has shape {step.shape}; expected {inputs.mean_delta.shape}"
                 )
             # A state that cannot be read back would fail every later round.
-            return step, decode_tensors(encode_tensors(state))
+            state = decode_tensors(encode_tensors(state))
+            for name, tensor in state.items():
+                if self._rejects_nan_state and np.isnan(tensor).any():
+                    raise ValueError(f"the state's tensor {name!r} holds NaN")
+            return step, state
 
     @contextlib.contextmanager
     def _convert_errors(self, description: str) -> Iterator[None]:

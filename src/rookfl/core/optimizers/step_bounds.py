@@ -33,6 +33,11 @@ _MIN_DECAY_VALUE_COUNT = 8
 # In a tensor with shorter rows, this share of the shrinking values must agree within the ratio.
 _MIN_COMMON_DECAY_SHARE = 0.2
 _COMMON_DECAY_RATIO = 1.1
+# Quantization spreads the values' decays this far. A gradient would make about as many values grow
+# by those fractions, so those must be under this share of the shrinking ones.
+_NOISY_DECAY_RATIO = 3.0
+_MAX_GROWING_SHARE = 0.1
+_MAX_NOISY_SAMPLE_SIZE = 2**16
 
 
 def compute_max_amplification(update_count: float) -> float:
@@ -40,22 +45,49 @@ def compute_max_amplification(update_count: float) -> float:
     return _MAX_DEVICE_STEP_RATIO * math.sqrt(update_count)
 
 
-def find_decayed_values(delta: Matrix, parameters: Matrix) -> NDArray[np.bool_]:
-    """Return where the tall matrix `delta` is only the devices' weight decay of `parameters`."""
-    if delta.shape[1] < _MIN_DECAY_VALUE_COUNT:
-        return _find_common_decay(delta, parameters)
-    rows, columns = _find_decayed_lines(delta, parameters)
-    return rows[:, None] | columns
+def find_decayed_values(delta: Matrix, parameters: Matrix, axis_count: int) -> NDArray[np.bool_]:
+    """Return where the tall matrix `delta` is only the devices' weight decay of `parameters`.
+
+    `axis_count` is that of the tensor. From 3 on, an unused slice may be neither row nor column.
+    """
+    is_narrow = delta.shape[1] < _MIN_DECAY_VALUE_COUNT
+    if is_narrow:
+        is_decayed = _find_common_decay(_compute_decays(delta, parameters))
+    else:
+        rows, columns = _find_decayed_lines(delta, parameters)
+        is_decayed = rows[:, None] | columns
+    if axis_count > 2 or (axis_count == 2 and is_narrow):
+        is_decayed |= _find_noisy_decay(_compute_decays(delta, parameters))
+    return is_decayed
 
 
-def _find_common_decay(delta: Matrix, parameters: Matrix) -> NDArray[np.bool_]:
-    decays = np.divide(-delta, parameters, np.zeros(delta.shape), where=parameters != 0)
+def _compute_decays(delta: Matrix, parameters: Matrix) -> Matrix:
+    return np.divide(-delta, parameters, np.zeros(delta.shape), where=parameters != 0)
+
+
+def _find_noisy_decay(decays: Matrix) -> NDArray[np.bool_]:
+    stride = 1 + 2 * (decays.size // _MAX_NOISY_SAMPLE_SIZE)
+    median = _estimate_common_decay(decays.ravel()[::stride], _NOISY_DECAY_RATIO)
+    is_shrinking, is_growing = (_is_near(d, median, _NOISY_DECAY_RATIO) for d in (decays, -decays))
+    return is_shrinking & bool(is_growing.sum() < _MAX_GROWING_SHARE * is_shrinking.sum())
+
+
+def _find_common_decay(decays: Matrix) -> NDArray[np.bool_]:
+    median = _estimate_common_decay(decays, _COMMON_DECAY_RATIO)
+    return _is_near(decays, median, _COMMON_DECAY_RATIO)
+
+
+def _estimate_common_decay(decays: Matrix, ratio: float) -> float:
+    """Return the median of the largest set of `decays` within `ratio`, or 0 if it is small."""
     ordered = np.sort(decays[(decays > 0) & (decays < _MAX_DEVICE_DECAY)])
-    counts = np.searchsorted(ordered, _COMMON_DECAY_RATIO * ordered) - np.arange(len(ordered))
+    counts = np.searchsorted(ordered, ratio * ordered) - np.arange(len(ordered))
     if counts.max(initial=0) < _MIN_DECAY_VALUE_COUNT + _MIN_COMMON_DECAY_SHARE * len(ordered):
-        return np.zeros(delta.shape, np.bool_)
-    median = float(ordered[counts.argmax() + counts.max() // 2])
-    return (decays > median / _COMMON_DECAY_RATIO) & (decays < median * _COMMON_DECAY_RATIO)
+        return 0.0
+    return float(ordered[counts.argmax() + counts.max() // 2])
+
+
+def _is_near(decays: Matrix, median: float, ratio: float) -> NDArray[np.bool_]:
+    return (decays > median / ratio) & (decays < median * ratio)
 
 
 def _find_decayed_lines(delta: Matrix, parameters: Matrix) -> list[NDArray[np.bool_]]:

@@ -47,6 +47,10 @@ class UpdateEntry(Struct, frozen=True, omit_defaults=True):
     direction_class: int = 0
     # Set only in a round whose updates can set outlier limits, from format 4 on.
     app_version: str = UNKNOWN_APP_VERSION
+    # Of the values in the plan's `averaged_spans`, which `norm` includes.
+    averaged_norm: float = 0.0
+    # Of the values in its `control_span`, which `norm` omits and `scale` does not apply to.
+    control_norm: float = 0.0
 
 
 class ClassPlan(Struct, frozen=True, array_like=True):
@@ -107,6 +111,10 @@ class RoundPlan(Struct, frozen=True):
     directions: DirectionPlan | UnsetType = UNSET
     secure: SecurePlan | UnsetType = UNSET
     exact: ExactValues | UnsetType = UNSET
+    # Ranges of indices in the flat delta (`aggregation/delta_parts.py`).
+    averaged_spans: tuple[tuple[int, int], ...] | UnsetType = UNSET
+    control_span: tuple[int, int] | UnsetType = UNSET
+    control_clip_norm: float | UnsetType = UNSET
 
     @property
     def invited_counts(self) -> dict[str, int]:
@@ -175,6 +183,7 @@ class LearningState(Struct, frozen=True):
     groups: GroupStatistics | msgspec.UnsetType = msgspec.UNSET
     directions: DirectionState | UnsetType = UNSET
     secure: SecureState | UnsetType = UNSET
+    control_clip_norm: float | UnsetType = UNSET
 
 
 class VersionRecord(ExtensibleRecord, frozen=True):

@@ -12,6 +12,7 @@ from msgspec import Struct, structs
 
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.devices.locales import normalize_locale
+from rookfl.core.devices.selection import format_ascii_value
 from rookfl.core.records.format_settings import (
     FORMAT_1_OPTIMIZER,
     create_stored_defaults,
@@ -87,6 +88,10 @@ def check_config_format(config: JobConfig) -> None:
     if config.format_version == 3 and locales:
         # Release 0.4.0 drops a likely script when it reads the record.
         names += [f"targeting.locales = {x!r}" for x in locales if normalize_locale(x) != x]
+    if not config.rules.has_distinct_strata:
+        for attribute, shares in config.population_shares.items():
+            convert_key = normalize_locale if attribute == "locale" else format_ascii_value
+            names += [f"population_shares.{attribute}.{x}" for x in shares if convert_key(x) != x]
     if names:
         raise ValueError(
             f"{', '.join(names)} cannot be set until every node is upgraded and the active round "

@@ -94,17 +94,20 @@ def choose_budget(
     history: Sequence[RoundArrivals],
     download_size: int,
     upload_size: int,
+    covers_slow_groups: bool = False,
 ) -> RoundBudget:
     """Return the budget of a training round. An evaluation round has `RoundBudget()`.
 
     `work_level` is from `get_work_level`, and `history` has the earlier rounds, oldest first.
+    With `covers_slow_groups`, a slow group's minimal update fits at every work level.
     """
     if config.goal_count is not None or config.close_tail_fraction == 0:
         return RoundBudget()
     recent = _select_recent_rounds(config, history)
-    unplanned_seconds = _estimate_unplanned_seconds(recent, work_level)
+    slow_level = 1.0 if covers_slow_groups else work_level
+    unplanned_seconds = _estimate_unplanned_seconds(recent, slow_level)
     reported_seconds, updates = _fit_reports(
-        config, members, work_level, download_size, upload_size
+        config, members, work_level, slow_level, download_size, upload_size
     )
     # A budget would let one device's data change the updates of others, which no noise covers.
     if reported_seconds is None or config.privacy:
@@ -179,12 +182,13 @@ def _fit_reports(
     config: JobConfig,
     members: Sequence[Member],
     work_level: float,
+    slow_level: float,
     download_size: int,
     upload_size: int,
 ) -> tuple[float | None, list[_MinimalUpdate]]:
     """Return the budget that the reports alone ask for, and the updates that fit the deadline.
 
-    The budget is None if no device follows a plan.
+    The budget is None if no device follows a plan. `slow_level` is the work level of slow groups.
     """
     updates: list[_MinimalUpdate] = []
     training = config.assigned_training
@@ -219,12 +223,13 @@ def _fit_reports(
         _cover_times(sampled_seconds, _FULL_WORK_MAJORITY),
     )
     minimal_seconds = (update.estimate_seconds(row_fractions[0]) for update in updates)
-    longest = max(
-        _cover_strata(full_seconds.values(), *_REPORT_COVERAGES),
-        _cover_slow_groups(minimal_seconds, len(updates)) / PLANNED_FRACTION,
+    slow_seconds = _cover_slow_groups(minimal_seconds, len(updates)) / PLANNED_FRACTION
+    longest = _cover_strata(full_seconds.values(), *_REPORT_COVERAGES)
+    seconds = max(
+        _interpolate_seconds(shortest, min(limit, config.deadline_seconds), level)
+        for limit, level in ((longest, work_level), (slow_seconds, slow_level))
     )
-    longest = min(longest, config.deadline_seconds)
-    return _interpolate_seconds(shortest, longest, work_level), updates
+    return seconds, updates
 
 
 def _cover_strata(

@@ -7,7 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from rookfl.core.devices.locales import DECLARED_LOCALE_PATTERN, normalize_locale
+from rookfl.core.devices.locales import DECLARED_LOCALE_PATTERN, normalize_language_range
 from rookfl.core.devices.selection import (
     BUILT_IN_ATTRIBUTES,
     LINK_CLASS_COUNT,
@@ -59,7 +59,7 @@ def _resolve_shares(attribute: str, shares: dict[str, float]) -> dict[str, float
             raise ValueError(f"{setting} has the key {value!r}; expected a match of {pattern}")
         if not 1e-6 <= share <= 1:
             raise ValueError(f"{setting}.{value} is {share}; expected a fraction from 1e-6 to 1")
-        name = normalize_locale(value) if attribute == "locale" else value
+        name = normalize_language_range(value) if attribute == "locale" else value
         if name in resolved:
             raise ValueError(f"{setting} has two spellings of {name!r}; keep one")
         resolved[name] = share

@@ -11,6 +11,11 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl import tensors
 from rookfl.core.aggregation.accumulator import is_checksum_valid
 from rookfl.core.aggregation.clipping import compute_unit_scale
+from rookfl.core.aggregation.delta_parts import (
+    compute_control_scale,
+    compute_trained_norm,
+    estimate_trained_norm,
+)
 from rookfl.core.aggregation.exact_sums import has_unchecked_outlier, split_exact_sum
 from rookfl.core.aggregation.outliers import advance_model_age, restore_model_age
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
@@ -105,9 +110,16 @@ def summarize_updates(
 
 
 def create_initial_version(
-    job_id: str, config: JobConfig, model: Tensors, metadata: Metadata | None = None
+    job_id: str,
+    config: JobConfig,
+    model: Tensors,
+    metadata: Metadata | None = None,
+    model_age: int | None = None,
 ) -> Publication:
-    """Every version of the job keeps `metadata`. Raises `InvalidModelError`."""
+    """Every version of the job keeps `metadata`. Raises `InvalidModelError`.
+
+    `model_age` is from `get_early_age` of the job's `source`.
+    """
     control_variates.check_tensor_names(model)
     check_roles(config, model, metadata or {})
     metadata = metadata if metadata and config.rules.has_tensor_roles else {}
@@ -128,6 +140,7 @@ def create_initial_version(
         config=config,
         plan=None,
         learning_state=create_learning_state(config, model),
+        model_age=model_age if model_age and config.rules.tracks_model_age else UNSET,
         privacy=accounting.open_account(config.privacy) if config.privacy else None,
         updates=[],
     )
@@ -179,7 +192,7 @@ def derive_version(
     secure: SecureRecord | UnsetType = UNSET
     values: Vector | IntVector = total
     update_fraction = 1.0
-    norm_total = math.fsum(entry.weight * entry.norm * entry.scale for entry in updates)
+    norm_total = math.fsum(e.weight * compute_trained_norm(e) * e.scale for e in updates)
     if plan.secure:
         assert unmasking is not None
         attempt = Attempt(parent_manifest.job_id, round_id, parent.version, parent.model_digest)
@@ -202,12 +215,17 @@ def derive_version(
         measured = list_measured_updates(config, updates, secure)
         divisor = sum(weights) * compute_unit_scale(config, plan, measured)
         mean_delta, norm = values / divisor, norm_total / divisor
+        if plan.control_span:
+            span = slice(*plan.control_span)
+            mean_delta[span] = values[span] / (sum(weights) * compute_control_scale(config, plan))
         if plan.exact:
             is_omitted = has_unchecked_outlier(config, plan, measured)
             exact_mean = 0 if is_omitted else exact_total / sum(weights) * plan.exact.clip_norm
             mean_delta[list_exact_indices(plan.exact)] = exact_mean
         if plan.tensor_scales:
             mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
+        if secure and config.rules.separates_norms:
+            norm = estimate_trained_norm(norm, plan, schema, base, mean_delta)
         count = dispatch.compute_effective_update_count(weights)
         count = max(min(1.0, count), update_fraction * count)
     else:
@@ -315,6 +333,7 @@ def derive_rollback(
         learning_state=structs.replace(
             parent_manifest.learning_state,
             clip_norm=config.clip_norm,
+            control_clip_norm=UNSET,
             outlier_limits=None,
             secure=UNSET,
         ),

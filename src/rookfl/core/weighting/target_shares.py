@@ -3,14 +3,17 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping
+from functools import partial
 from typing import TypeVar
 
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.locales import UNDETERMINED_LOCALE, get_language
+from rookfl.core.devices.locales import UNDETERMINED_LOCALE, get_language, list_language_ranges
 from rookfl.core.devices.selection import (
     BUILT_IN_ATTRIBUTES,
     MAX_STRATUM_COUNT,
     OTHER_LOCALE,
+    convert_to_ascii_name,
+    format_stratum_value,
     get_locale,
     split_stratum,
 )
@@ -89,8 +92,13 @@ def apply_known_shares(config: JobConfig, counts: Mapping[str, float]) -> dict[s
         unknown_values = [[], [OTHER_LOCALE]]
         if remainder < _SHARE_TOLERANCE:
             unknown_values += [[""], [UNDETERMINED_LOCALE]] if index == 0 else [[""]]
+        find_key = (
+            _create_key_finder(shares, index)
+            if config.rules.has_distinct_strata
+            else partial(find_share_key, shares, attribute_index=index)
+        )
         keys = {
-            name: find_share_key(shares, name, index)
+            name: find_key(name)
             for name in counts
             if split_stratum(name)[index : index + 1] not in unknown_values
         }
@@ -106,8 +114,26 @@ def apply_known_shares(config: JobConfig, counts: Mapping[str, float]) -> dict[s
     return result
 
 
+def _create_key_finder(shares: Mapping[str, float], index: int) -> Callable[[str], str | None]:
+    """Return a function from a stratum to the most specific key of `shares` that covers it."""
+    keys = {format_stratum_value(key) if index else key: key for key in shares}
+
+    def find_key(stratum: str) -> str | None:
+        value = split_stratum(stratum)[index]
+        if index:
+            # A key of an earlier format has "_" in place of each character outside ASCII.
+            names = [value, convert_to_ascii_name(value)]
+        else:
+            language = get_language(value)
+            scripts = list_language_ranges(value) - {value, language}
+            names = [*({value} - {language}), *scripts, language]
+        return next((keys[name] for name in names if name in keys), None)
+
+    return find_key
+
+
 def find_share_key(shares: Mapping[str, float], stratum: str, attribute_index: int) -> str | None:
-    """Return the key of `shares` that covers `stratum`. A language covers its locales."""
+    """Return the key of `shares` that covers `stratum`, before format 5."""
     values = split_stratum(stratum)[attribute_index : attribute_index + 1]
     if attribute_index == 0:
         values.append(get_language(values[0]))

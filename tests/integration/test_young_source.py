@@ -1,0 +1,29 @@
+"""A model of one step from zero equals the next honest delta, also in a job that copies it."""
+
+import numpy as np
+import pytest
+
+from rookfl.client import RefusalError
+from rookfl.core.config import SourceConfig
+from testkit.jobs import Device, Job, create_config
+
+DELTA = {"w": np.linspace(0.01, 0.02, 300, dtype=np.float32)}
+
+
+async def test_job_inherits_the_age_of_a_young_source(create_job):
+    source = await create_job(1, 1, {"w": np.zeros(300, np.float32)})
+    await source.open_round()
+    await source.report_updates((DELTA, 1))
+    await source.wait_for_values(1)
+    job = Job(source.cluster, source.transport)
+    config = create_config(1, 1, source=SourceConfig(source.job_id, 1))
+    await job.operator.create_job(job.job_id, config)
+    job.devices = [Device(job, "device")]
+    assert (await job.operator.get_manifest(job.job_id, 0)).model_age == 1
+    (device,) = await job.open_round()
+    with pytest.raises(RefusalError, match="holds trained weights"):
+        await device.upload_values(DELTA, 1)
+    await job.wait_for_round_end()
+    await job.open_round()
+    await job.report_updates((DELTA, 1))
+    assert (await job.wait_for_values(1))["w"] == pytest.approx(2 * DELTA["w"], rel=1e-5)

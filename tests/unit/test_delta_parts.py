@@ -1,0 +1,168 @@
+"""Controls and statistics change neither the verdict on an update nor the trained tensors' step."""
+
+import numpy as np
+import pytest
+from safetensors.numpy import load, save
+
+from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.core.aggregation.accumulator import Accumulator, NonFiniteUpdateError
+from rookfl.core.aggregation.outliers import create_base_vector
+from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.tensor_roles import decode_model
+from rookfl.core.versions import publication
+from rookfl.core.versions.verification import verify_version
+from rookfl.protocol.encodings import decode_quantized, encode_quantized
+from rookfl.protocol.job_config import convert_job_config
+from rookfl.tensors import get_schema
+from testkit.known_bugs import expect_bug, mark_known_bug
+from tests.unit.builders import STRATUM
+from tests.unit.test_sum_precision import SECURE, InProcessJob
+
+DEVICE_COUNT, SHAPE, RATE = 64, (128, 64), 0.002
+# The controls lie between these tensors in the flat delta.
+NAMES = "a", "w"
+MODEL = {name: np.random.default_rng(0).normal(size=SHAPE).astype(np.float32) for name in NAMES}
+ADAPTIVE = {"optimizer": {"kind": "adaptive"}}
+
+
+def draw_gradients(seed):
+    """They are sparse, and mostly differ between devices."""
+    generator = np.random.default_rng(seed)
+    values = generator.normal(0.002, 0.01, (DEVICE_COUNT, *SHAPE))
+    return np.float32(values * (generator.random(values.shape) < 0.2))
+
+
+def create_delta(model, gradient, has_controls=True):
+    delta = {name: np.zeros_like(tensor) for name, tensor in model.items()}
+    for name in NAMES:
+        delta[name] = -RATE * gradient
+        if has_controls and (key := f"rookfl.control/{name}") in model:
+            delta[key] = gradient - model[key]
+    return delta
+
+
+class PlainJob:
+    def __init__(self, **settings):
+        table = {"cohort_size": DEVICE_COUNT, "quorum": 10, "optimizer": {"kind": "average"}}
+        self.config = convert_job_config(table | {"control_variates": True} | settings)
+        self.set_latest(publication.create_initial_version("job", self.config, MODEL))
+
+    def set_latest(self, latest):
+        self.latest, self.content = latest, latest.blobs[latest.record.model_digest]
+        self.manifest = decode_manifest(latest.blobs[latest.record.manifest_digest])
+        self.model = load(self.content)
+
+    def publish_bodies(self, bodies):
+        """Return the change of each tensor and the causes of the rejections, after verification."""
+        config, parent, schema = self.config, self.latest, get_schema(self.model)
+        base, roles = decode_model(config, self.content)
+        plan = create_plan(config, self.manifest.learning_state, {STRATUM: DEVICE_COUNT})
+        plan = add_tensor_rules(plan, config, base, roles)
+        total = Accumulator(count_sum_values(plan, schema), create_base_vector(plan, base))
+        parser = UpdateParser(schema, plan.tensor_scales, accepts_samples=True)
+        for index, body in enumerate(bodies):
+            fields = {"pseudonym": f"{index:032x}", "update_id": "", "stratum": STRATUM}
+            delta = parser.parse_update(memoryview(body))
+            total.queue_update(delta, config, plan, example_count=1, **fields)
+        total.flush_updates()
+        inputs = {"round_id": parent.record.round_id + 1, "config": config, "plan": plan}
+        inputs |= {"entries": total.entries.values(), "outliers": total.outliers.values()}
+        self.set_latest(
+            publication.derive_version(parent.record, parent.blobs, total=total.total, **inputs)
+        )
+        blobs = parent.blobs | self.latest.blobs
+        assert verify_version(self.latest.record, parent.record, blobs).is_rederived
+        changes = {name: self.model[name] - base[name] for name in base}
+        return changes, [entry.cause for entry in self.manifest.outliers]
+
+    def publish_deltas(self, deltas):
+        return self.publish_bodies(map(save, deltas))
+
+
+def compute_relative_error(values, expected):
+    return np.linalg.norm(values - expected) / np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("control_count", [0, 2, 8, 56, 64])
+def test_trained_tensors_get_the_same_steps_whichever_devices_send_controls(control_count):
+    job, plain_job = PlainJob(**ADAPTIVE), PlainJob(control_variates=False, **ADAPTIVE)
+    for seed in range(3):
+        (changes, causes), (expected, _) = (
+            item.publish_deltas(
+                create_delta(item.model, gradient, index < control_count)
+                for index, gradient in enumerate(draw_gradients(seed))
+            )
+            for item in (job, plain_job)
+        )
+        assert causes == []
+        assert compute_relative_error(changes["w"], expected["w"]) < 1e-3
+
+
+@pytest.mark.parametrize(
+    ("encoding", "row_fraction"), [("float32", 1), ("int8", 1), ("int8", 0.5)], ids=str
+)
+def test_controls_get_the_mean_of_the_uploaded_values(encoding, row_fraction):
+    job, generator = PlainJob(min_row_fraction=0.25), np.random.default_rng(0)
+    for seed in range(3):
+        deltas = [create_delta(job.model, gradient) for gradient in draw_gradients(seed)]
+        bodies = [encode_quantized(d, encoding, (), generator, row_fraction) for d in deltas]
+        changes, _ = job.publish_bodies(bodies)
+        decoded = list(map(decode_quantized, bodies))
+        for name, change in changes.items():
+            expected = np.mean([delta[name] for delta in decoded], 0)
+            assert compute_relative_error(change, expected) < 0.05
+
+
+def test_faulty_controls_are_clipped_or_refused():
+    job, name = PlainJob(), "rookfl.control/w"
+    job.publish_deltas(create_delta(job.model, gradient) for gradient in draw_gradients(0))
+    deltas = [create_delta(job.model, gradient) for gradient in draw_gradients(1)]
+    max_norm = max(np.linalg.norm(delta[name]) for delta in deltas)
+    expected = np.mean([delta[name] for delta in deltas], 0)
+    deltas[0][name] = np.full(SHAPE, 1e30, np.float32)
+    changes, _ = job.publish_deltas(deltas)
+    assert np.linalg.norm(changes[name] - expected) < 3 * max_norm / DEVICE_COUNT
+    deltas[0][name][0, 0] = np.nan
+    with pytest.raises(NonFiniteUpdateError):
+        job.publish_deltas(deltas)
+
+
+def test_noise_without_controls_is_rejected():
+    job = PlainJob()
+    job.publish_deltas(create_delta(job.model, gradient) for gradient in draw_gradients(0))
+    deltas = [create_delta(job.model, gradient) for gradient in draw_gradients(1)]
+    noise = np.random.default_rng(0).normal(0, 0.01, SHAPE).astype(np.float32)
+    deltas[0] = create_delta(job.model, noise, has_controls=False)
+    assert job.publish_deltas(deltas)[1] == ["density"]
+
+
+@pytest.mark.parametrize("settings", [{}, SECURE], ids=["plain", "secure"])
+@pytest.mark.parametrize("extra", ["controls", "statistics"])
+def test_first_step_has_the_size_that_the_trained_deltas_justify(extra, settings):
+    def measure_step(extra):
+        model = MODEL | ({"bn.running_mean": np.zeros(64, np.float32)} if extra else {})
+        options = ADAPTIVE | settings | {"control_variates": extra == "controls"}
+        job = InProcessJob(model, DEVICE_COUNT, **options)
+        # The optimizer limits the norm to what the mean delta would be as pure sampling noise.
+        gradients = draw_gradients(0) + draw_gradients(1)[0]
+        deltas = [create_delta(job.model, gradient) for gradient in gradients]
+        for delta in deltas if extra == "statistics" else ():
+            delta["bn.running_mean"] += 0.05
+        job.publish_round(deltas, [1] * DEVICE_COUNT)
+        return np.linalg.norm(job.model["w"] - MODEL["w"])
+
+    # A secure round can only estimate the trained tensors' part of the norm.
+    assert measure_step(extra) / measure_step(None) == pytest.approx(
+        1, abs=0.25 if settings else 0.01
+    )
+
+
+@mark_known_bug("secure-job-rejects-devices-with-controls")
+def test_secure_job_accepts_a_minority_with_controls():
+    job = InProcessJob(MODEL, DEVICE_COUNT, control_variates=True, **SECURE)
+    deltas = [create_delta(job.model, g, index < 8) for index, g in enumerate(draw_gradients(0))]
+    job.publish_round(deltas, [1] * DEVICE_COUNT)
+    with expect_bug():
+        job.publish_round(deltas, [1] * DEVICE_COUNT)
