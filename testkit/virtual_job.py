@@ -25,7 +25,6 @@ from rookfl.core.config import TrainingSettings
 from rookfl.core.devices.selection import format_stratum
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.records import rounds
-from rookfl.core.records.evaluation import summarize_metrics
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.outliers import count_outliers
 from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
@@ -269,7 +268,7 @@ class VirtualJob:
             total=accumulator.total,
             entries=accumulator.entries.values(),
             outliers=accumulator.outliers.values(),
-            evaluation=summarize_metrics(self.config, accumulator.metric_sums),
+            evaluation=accumulator.summarize_metrics(self.config, plan)[0],
             sketch_sums=accumulator.sketch_sums,
             noise_key=derive_noise_key(str(self.seed), round_id, []),
             unmasking=unmasking,

@@ -93,7 +93,8 @@ async def test_new_job_has_no_attempt_of_a_deleted_job_with_its_id(create_job, p
     assert [round_.round_id for round_ in await job.operator.list_rounds(job.job_id)] == [2]
     for page in pages:
         await open_job(page, job)
-        await expect(page.locator("#funnel")).to_contain_text("belong to a deleted job")
+        await expect(page.locator("#summary")).to_be_visible()
+        await expect(page.locator("main")).not_to_contain_text("belong to a deleted job")
     await job.open_round()
     await job.report_updates(UPDATE)
     for page in pages:

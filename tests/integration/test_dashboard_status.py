@@ -148,3 +148,25 @@ async def test_links_and_tokens_as_users_copy_them(create_job, cluster, pages):
         await expect(page.get_by_role("alert")).not_to_contain_text("{")
         await page.get_by_role("link", name="Open the live view").click()
         await expect(page.locator("#funnel h2")).to_have_text("Round 2")
+
+
+async def test_pause_during_a_round_names_the_version_that_may_follow(create_job, page):
+    job = await create_job(1, 1)
+    await job.open_round()
+    await job.operator.pause_job(job.job_id)
+    await open_job(page, job)
+    await expect(page.locator("#events li > span", has_text=job.job_id)).to_contain_text(
+        "round 1 may still publish version 1"
+    )
+
+
+async def test_stale_banner_omits_a_coordinator_that_is_down(create_cluster, transport, page):
+    cluster = create_cluster(aggregator_count=2)
+    [job] = await create_jobs(cluster, transport, 1)
+    first, second, third = cluster.coordinator_names
+    await open_job(page, job)
+    await asyncio.to_thread(cluster.stop_node, third, signal.SIGKILL)
+    await expect(page.locator("#events")).to_contain_text(f"{third} stopped sending heartbeats")
+    await expect(page.locator("#source")).to_contain_text(second)
+    await asyncio.to_thread(cluster.stop_node, first, signal.SIGKILL)
+    await expect(page.get_by_role("alert").get_by_role("link")).to_have_text([second])

@@ -170,3 +170,14 @@ async def test_totals_by_locale_and_link_class_and_the_stages_of_a_round(create_
             "(cells) => cells.forEach((cell) => { cell.textContent = '60,000'; })"
         )
         await assert_no_horizontal_overflow(page)
+
+
+async def test_chart_drops_the_locales_of_an_earlier_series(create_job, page):
+    await open_job(page, await create_job(1, 1))
+    for locale in ("hi-in", "en-us"):
+        summary = VersionSummary(1, None, None, {"accuracy": MetricPoint(0.5, {locale: (0.5, 9)})})
+        body = msgspec.json.encode(SeriesPage(locale, [summary], 0))
+        await page.route("**/series?*", lambda route, _, body=body: route.fulfill(body=body))
+        await expect(locate_chart(page).locator(".series label")).to_have_text(
+            ["All devices 0.5", f"{locale} 0.5"]
+        )

@@ -383,3 +383,12 @@ async def test_job_continues_after_a_released_sum_was_unusable(create_job):
     results = await asyncio.gather(*uploads, return_exceptions=True)
     with expect_bug():
         assert not any(isinstance(result, RefusalError) for result in results)
+
+
+async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job):
+    metrics = {"loss": (0, 1e9)}
+    with pytest.raises(RefusalError, match=r"metrics.loss is \[0, 1e\+09\]"):
+        await create_job(5, 3, metrics=metrics)
+    job = await create_job(5, 3)
+    with pytest.raises(RefusalError, match=r"metrics.loss is \[0, 1e\+09\]"):
+        await job.operator.update_config(job.job_id, {"metrics": metrics})

@@ -5,6 +5,7 @@ import json
 import math
 from collections import defaultdict
 
+from rookfl.core.aggregation.metric_weights import compute_cell_factors
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest
 from rookfl.protocol import device as wire
@@ -114,7 +115,10 @@ def _group_reports(
 ) -> dict[str, list[tuple[int, float]]]:
     """Return the weights and values of each published group. The key of the total is empty."""
     config: JobConfig = manifest.config
-    strata = defaultdict(list)
+    strata, factors = (
+        defaultdict(list),
+        compute_cell_factors(config, manifest.plan, manifest.updates),
+    )
     for entry in manifest.updates:
         uploads = index.uploads_by_id.get(entry.update_id)
         headers = uploads[0].exchange.headers if uploads else {}
@@ -123,7 +127,9 @@ def _group_reports(
             minimum, maximum = config.metrics[name]
             if config.format_version < 3 or minimum <= value <= maximum:
                 weight = entry.weight
-                if manifest.plan.directions:
+                if config.rules.corrects_metrics_at_close:
+                    weight = factors[entry.stratum, entry.device_class] * entry.example_count
+                elif manifest.plan.directions:
                     planned = manifest.plan.strata[entry.stratum].classes[entry.device_class]
                     weight = planned.correction_weight * entry.example_count
                 strata[entry.stratum].append((weight, min(max(value, minimum), maximum)))

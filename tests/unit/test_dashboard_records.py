@@ -7,13 +7,20 @@ from hypothesis import strategies as st
 
 from rookfl.coordinator.dashboard.activity_store import MAX_EVENT_COUNT, ActivityStore
 from rookfl.coordinator.dashboard.events import find_changes
+from rookfl.coordinator.dashboard.health import assess_job
 from rookfl.coordinator.dashboard.page import PageQuery
 from rookfl.coordinator.dashboard.routes import parse_page_query
+from rookfl.coordinator.dashboard.series import compute_group_means
 from rookfl.coordinator.dashboard.strata import list_strata
+from rookfl.core.config import JobConfig
+from rookfl.core.records.evaluation import MetricMean, MetricSummary
+from rookfl.core.records.quality import Regression
+from rookfl.core.rounds import transitions
 from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.node.monitoring.activity import Activity, Attempt, Event, RequestCounts, StratumCounts
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.snapshot import Snapshot
+from tests.unit.test_last_good_version import create_record
 
 COUNTS = st.dictionaries(st.sampled_from("abc"), st.integers(1, 9))
 ATTEMPTS = st.builds(
@@ -116,3 +123,23 @@ def test_query_is_refused_or_is_reproduced_by_its_link(parameters):
         assert any(name in str(error) for name in parameters)
     else:
         assert parse_page_query(dict(parse_qsl(query.format_link()[1:]))) == query
+
+
+def test_finished_job_with_a_regression_is_no_problem_of_the_cluster():
+    for version, status in [(8, "regressed"), (9, "finished")]:
+        job = transitions.create_job(
+            "job", "salt", JobConfig(max_version=9), create_record(version), 0
+        )
+        job = msgspec.structs.replace(job, regression=Regression("loss", 1, 1.0, 7, 9.0))
+        assert assess_job(job, True, 0).status == status
+
+
+def test_locale_has_no_mean_if_much_of_it_is_pooled():
+    means = {"en/1": (1, 100), "en/2": (3, 100), "de/1": (5, 12), "other": (9, 11)}
+    strata = {name: MetricMean(*item) for name, item in means.items()}
+    shares = {"en/1": 0.6, "en/2": 0.2, "de/1": 0.1, "other": 0.1}
+    updates = {"en/1": (100, 1), "en/2": (100, 1), "en/3": (2, 1), "de/1": (12, 1), "de/2": (9, 1)}
+    [(name, item)] = compute_group_means(
+        MetricSummary(2.6, 223, strata, shares), updates, 0
+    ).items()
+    assert (name, round(item.mean, 9)) == ("en", (3 * 1 + 1 * 3) / 4)

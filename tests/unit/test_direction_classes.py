@@ -11,7 +11,7 @@ from rookfl.core.aggregation.accumulator import Accumulator, encode_checkpoint_r
 from rookfl.core.aggregation.sketches import create_classifier
 from rookfl.core.config import JobConfig, WhitenedConfig
 from rookfl.core.records.budgets import Convergence
-from rookfl.core.records.evaluation import MetricSummary, summarize_metrics
+from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import LearningState, decode_manifest, encode_manifest
 from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.settings.privacy import PrivacyConfig
@@ -78,7 +78,7 @@ class Fleet:
                 plan=self.plan,
                 total=accumulator.total,
                 entries=accumulator.entries.values(),
-                evaluation=summarize_metrics(self.config, accumulator.metric_sums),
+                evaluation=accumulator.summarize_metrics(self.config, self.plan)[0],
                 sketch_sums=accumulator.sketch_sums,
             )
         self.manifest = decode_manifest(self.latest.blobs[self.latest.record.manifest_digest])

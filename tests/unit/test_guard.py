@@ -17,13 +17,14 @@ CONFIG = JobConfig()
 
 
 def find_regression(rounds, config=CONFIG, metric="loss"):
-    """Each round is a list of (locale, value), optionally with a weight and an app version."""
+    """A round is a list of (locale or stratum, value), optionally with weight and app version."""
     trends = {}
     for version, reports in enumerate(rounds):
         histograms = {}
         for report in reports:
             locale, value, weight, app_version = (*report, *(1, "unknown")[len(report) - 2 :])
-            arguments = f"{locale}/0", weight, {metric: value}, app_version
+            stratum = locale if "/" in locale else f"{locale}/0"
+            arguments = stratum, weight, {metric: value}, app_version
             add_metric_sums(histograms, create_histograms(config, *arguments))
         trends, regression = advance_trends(config, trends, version, histograms)
         if regression:
@@ -179,3 +180,78 @@ def test_unusable_values_of_a_new_app_version_need_a_control_group(metric, unit)
     assert not find_regression(create_rollout([0.5] * 4, unit, [0, 60, 60, 60]), metric=metric)
     regression = find_regression(create_rollout([0.5] * 4, unit, [0, 100, 100, 100]), metric=metric)
     assert regression.last_good_version == 0
+
+
+def draw_fleet_rounds(sizes, app_versions, get_loss, round_count=8, sigma=0.1):
+    """`sizes` has each stratum's reports per app version. `get_loss` takes both and the version."""
+    generator = np.random.default_rng(0)
+    for version in range(round_count):
+        yield [
+            (stratum, get_loss(stratum, app, version) * generator.lognormal(0, sigma), 1, app)
+            for app in app_versions
+            for stratum, size in sizes.items()
+            for _ in range(generator.poisson(size))
+        ]
+
+
+MANY_LOCALES = {f"l{index}/0": 14 for index in range(12)}
+
+
+@pytest.mark.parametrize(
+    ("sizes", "version_count", "damaged", "expected_group"),
+    [
+        ({"en/0": 72, "de/0": 6}, 5, "de/0", "de"),
+        (MANY_LOCALES | {"de/0": 11}, 4, "de/0", "de"),
+        (MANY_LOCALES | {"de/0": 11}, 12, "de/0", "de"),
+        ({"en/0/high": 160, "en/0/low": 20}, 1, "en/0/low", "attributes.tier=low"),
+        ({"en/0": 6, "en/3": 60, "hi/3": 20}, 5, "en/0", "link_class=0"),
+        ({"en/0": 30, "hi/0": 30}, 12, "7", "app_version=7"),
+    ],
+)
+def test_harm_to_a_large_group_is_found(sizes, version_count, damaged, expected_group):
+    def get_loss(stratum, app_version, version):
+        return 5 if damaged in (stratum, app_version) and version > 3 else 2
+
+    rounds = draw_fleet_rounds(sizes, list(map(str, range(version_count))), get_loss)
+    regression = find_regression(rounds, JobConfig(stratum_attributes=("tier",)))
+    assert (regression.locale, regression.version) == (expected_group, 6)
+    assert regression.last_good_version in (2, 3)
+
+
+@pytest.mark.parametrize("sigma", [0.3, 2])
+@pytest.mark.parametrize("size", [1, 4, 10])
+def test_noise_in_many_small_groups_is_no_regression(size, sigma):
+    sizes = {f"l{index}/{link}": size for index in range(6) for link in range(4)}
+    rounds = draw_fleet_rounds(sizes, "1234", lambda stratum, *_: 1 + int(stratum[1]), 100, sigma)
+    assert find_regression(rounds) is None
+
+
+def test_small_locale_is_not_pooled_over_app_versions_with_other_units():
+    def create_round(new_count):
+        counts = {("1.0", 1): 6 - new_count, ("1.1", 1): 6, ("2.0", 40): new_count, ("2.1", 40): 6}
+        return [
+            (locale, unit, 1, app_version)
+            for (app_version, unit), count in counts.items()
+            for locale in ["de"] * count + ["en"] * 50
+        ]
+
+    assert find_regression(map(create_round, [0, 0, 0, 6, 6, 6, 6])) is None
+
+
+def test_shift_between_the_locales_of_a_link_class_is_no_regression():
+    rounds = [
+        [("en/0", 1)] * n + [("hi/0", 9)] * (40 - n) + [("en/3", 1), ("hi/3", 9)] * 200
+        for n in [35] * 5 + [5] * 5
+    ]
+    assert find_regression(rounds) is None
+
+
+@pytest.mark.parametrize("growth_factor", [1.005, 1.01, 1.018])
+def test_jump_after_a_gradual_decline_names_a_version_before_the_decline(growth_factor):
+    regression = find_regression(create_rounds([*growth_factor ** np.arange(35), 9, 9, 9]))
+    assert growth_factor**regression.last_good_version < 1.2
+
+
+def test_wide_range_does_not_hide_a_regression():
+    config = JobConfig(metrics={"loss": (0, 1e9)})
+    assert find_regression(create_rounds([0.4, 0.4, 1, 1, 1]), config).last_good_version == 1

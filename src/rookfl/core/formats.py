@@ -71,6 +71,10 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     has_exact_sums: bool
     # No role depends on values that training has changed.
     has_stable_roles: bool
+    # Metrics are weighted by their own round's dropout, and not as the updates are.
+    corrects_metrics_at_close: bool
+    # Their sums are not limited to 64 bits.
+    has_wide_metric_sums: bool
     # The entries of a secure round have app versions.
     lists_secure_app_versions: bool
     # Distinct attribute values have distinct strata, and a known share can be that of a script.
@@ -110,6 +114,8 @@ _FORMAT_2_RULES = FormatRules(
     bounds_secure_sums=False,
     has_exact_sums=False,
     has_stable_roles=False,
+    corrects_metrics_at_close=False,
+    has_wide_metric_sums=False,
     lists_secure_app_versions=False,
     has_distinct_strata=False,
     rejects_nan_state=False,
@@ -154,6 +160,8 @@ _FORMAT_5_RULES = structs.replace(
     bounds_secure_sums=True,
     has_exact_sums=True,
     has_stable_roles=True,
+    corrects_metrics_at_close=True,
+    has_wide_metric_sums=True,
     lists_secure_app_versions=True,
     has_distinct_strata=True,
     rejects_nan_state=True,

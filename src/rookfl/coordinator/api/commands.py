@@ -29,6 +29,7 @@ from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers.plugins import check_plugin
 from rookfl.core.privacy.floor import PrivacyFloor, find_floor_violation
 from rookfl.core.privacy.rules import find_forbidden_change, find_undeclared_start
+from rookfl.core.records.evaluation import find_unresolved_range
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import (
     check_config_format,
@@ -205,6 +206,8 @@ class JobCommands:
             _check_config(config, self._view.snapshot.privacy_floor)
             if _get_config_size(config) > _get_config_size(job.config):
                 check_job_capacity(self._view.snapshot)
+            if "metrics" in changes and (reason := find_unresolved_range(config)):
+                raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
             if reason := find_forbidden_change(job.config, config):
                 raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
             # An earlier release may have accepted the job with such settings.
@@ -379,6 +382,8 @@ def _check_new_job(
 ) -> None:
     """These checks omit a repeated request, whose job an earlier release may have accepted."""
     if reason := find_undeclared_start(requested) or find_precision_violation(requested):
+        raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+    if reason := find_unresolved_range(requested):
         raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
     if config is not requested:
         try:

@@ -46,6 +46,11 @@ class Funnel:
         return closed_at >= self.round.deadline
 
 
+def has_run(round_: Round) -> bool:
+    """A restored or re-created job starts with a record that only reserves round IDs."""
+    return bool(round_.shard_count or round_.invited_count)
+
+
 def create_funnel(record: AttemptRecord, now: float, progress: Progress) -> Funnel:
     """`progress` is that of the job's active round."""
     round_, counts = record.round, record.counts

@@ -74,6 +74,9 @@ def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterato
             message += f": {job.blocked_reason}"
         elif job.regression:
             message += f": {job.regression.summary}"
+        if job.state == "paused" and job.active_round and not job.active_round.evaluation_id:
+            version = job.latest.version + 1
+            message += f"; round {job.active_round.round_id} may still publish version {version}"
         yield Change(key, "job_state_changed", message, job_id)
     for subject, message in _find_model_changes(previous, job):
         key = f"job/{job_id}/{job.salt_digest[:16]}/{subject}"

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from rookfl.coordinator.dashboard.attempts import has_run
 from rookfl.core.rounds.jobs import Job
 from rookfl.storage.state.snapshot import Snapshot
 
@@ -39,7 +40,7 @@ def list_low_disk_names(snapshot: Snapshot) -> list[str]:
 
 
 def assess_job(job: Job, has_aggregator: bool, now: float) -> JobHealth:
-    if job.regression and not job.blocked_reason:
+    if job.regression and not (job.blocked_reason or job.is_finished):
         return JobHealth(job.job_id, "regressed", job.regression.summary)
     if job.state != "running":
         return JobHealth(job.job_id, job.state, job.blocked_reason)
@@ -51,7 +52,8 @@ def assess_job(job: Job, has_aggregator: bool, now: float) -> JobHealth:
         if selecting.wait_reason or now > idle_since + limit_seconds:
             reason = selecting.wait_reason or f"round {selecting.round_id} has not opened"
             return JobHealth(job.job_id, "waiting", reason)
-    reasons = [round_.abandon_reason for round_ in job.ended_rounds[-_FAILING_ATTEMPT_COUNT:]]
+    last_rounds = filter(has_run, job.ended_rounds[-_FAILING_ATTEMPT_COUNT:])
+    reasons = [round_.abandon_reason for round_ in last_rounds]
     if len(reasons) == _FAILING_ATTEMPT_COUNT and all(reasons):
         reason = f"its last {len(reasons)} attempts were abandoned ({reasons[-1]})"
         return JobHealth(job.job_id, "failing", reason)

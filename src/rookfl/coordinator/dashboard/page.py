@@ -16,7 +16,7 @@ from rookfl.coordinator.access.audit import MAX_LOG_SIZE
 from rookfl.coordinator.access.operators import get_operators
 from rookfl.coordinator.api.targeting import list_related_jobs
 from rookfl.coordinator.dashboard.archiver import AttemptArchiver
-from rookfl.coordinator.dashboard.attempts import STAGE_NAMES, Funnel, create_funnel
+from rookfl.coordinator.dashboard.attempts import STAGE_NAMES, Funnel, create_funnel, has_run
 from rookfl.coordinator.dashboard.health import list_job_health, list_low_disk_names
 from rookfl.coordinator.dashboard.history import SeriesPage, VersionHistory
 from rookfl.coordinator.dashboard.monitor import ActivityMonitor
@@ -113,6 +113,7 @@ class DashboardPage:
             get_served_percentage=get_served_percentage,
             list_gate_failures=list_gate_failures,
             default_gate=Gate(),
+            has_run=has_run,
             stage_names=STAGE_NAMES,
             disk_warning_seconds=DISK_WARNING_SECONDS,
         )
@@ -191,7 +192,9 @@ class DashboardPage:
         archiver, archive_error, requested = self._archiver, None, []
         now, progress = self._view.clock.get_time(), self._view.snapshot.get_progress(job.job_id)
         rounds = filter(None, [job.active_round, *reversed(job.ended_rounds)])
-        recent = [archiver.get_recent_attempt(job.job_id, round_) for round_ in rounds]
+        recent = [
+            archiver.get_recent_attempt(job.job_id, round_) for round_ in rounds if has_run(round_)
+        ]
         try:
             count = _ATTEMPTS_PER_PAGE + 1
             listed = await archiver.list_attempts(job, query.before, count, query.phase)
@@ -201,6 +204,8 @@ class DashboardPage:
                 listed.insert(0, recent[0])
         except UnavailableError as error:
             listed, archive_error = recent, str(error)
+        listed = [record for record in listed if has_run(record.round)]
+        requested = [record for record in requested if has_run(record.round)]
         candidates = [create_funnel(record, now, progress) for record in [*requested, *recent]]
         selected = next((f for f in candidates if query.round in (None, f.round.round_id)), None)
         # The figures of a round that has just opened say little, so an ended one is the default.
@@ -238,12 +243,12 @@ class DashboardPage:
             details = await self._history.load_details(job, funnel.round.base_version + 1)
         statistics = details.statistics if details else None
         if details:
-            mean_weights = {
-                row.name: row.weighted_share / max(1, row.update_count)
+            updates = {
+                row.name: (row.update_count, row.weighted_share)
                 for row in list_strata(funnel.counts, statistics)
             }
             for name, summary in list(details.evaluation.items())[:1]:
-                means[name] = compute_group_means(summary, mean_weights, index)
+                means[name] = compute_group_means(summary, updates, index)
         rows = list_strata(funnel.counts, statistics, index)
         rows.sort(key=attrgetter(query.sort), reverse=query.order == "descending")
         return {"attributes": attributes, "strata": rows, "statistics": statistics, "means": means}

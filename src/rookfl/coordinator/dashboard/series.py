@@ -2,16 +2,17 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Mapping
-from statistics import fmean
 
 import msgspec
 from msgspec import Struct
 
 from rookfl.coordinator.dashboard.strata import get_group_name
-from rookfl.core.records.evaluation import Evaluation, MetricMean, MetricSummary
+from rookfl.core.records.evaluation import POOLED_STRATUM, Evaluation, MetricMean, MetricSummary
 from rookfl.core.records.manifest import VersionRecord
 
 _LOCALE_INDEX = 0
+# Of a group's updates. If more are pooled, the mean of the others does not represent the group.
+_MAX_POOLED_SHARE = 0.05
 
 
 class _WeightedUpdate(Struct, frozen=True, gc=False):
@@ -44,10 +45,10 @@ def summarize_version(record: VersionRecord, manifest_content: bytes) -> Version
     weights = defaultdict(list)
     for entry in manifest.updates:
         weights[entry.stratum].append(entry.weight)
-    mean_weights = {stratum: fmean(values) for stratum, values in weights.items()}
+    totals = {stratum: (len(values), sum(values)) for stratum, values in weights.items()}
     metrics = {}
     for name, summary in manifest.evaluation.items():
-        groups = compute_group_means(summary, mean_weights, _LOCALE_INDEX)
+        groups = compute_group_means(summary, totals, _LOCALE_INDEX)
         locales = {key: (float(f"{g.mean:.6g}"), g.device_count) for key, g in groups.items()}
         metrics[name] = MetricPoint(summary.mean, locales)
     return VersionSummary(
@@ -56,16 +57,24 @@ def summarize_version(record: VersionRecord, manifest_content: bytes) -> Version
 
 
 def compute_group_means(
-    summary: MetricSummary, mean_weights: Mapping[str, float], attribute_index: int | None
+    summary: MetricSummary, updates: Mapping[str, tuple[int, float]], attribute_index: int | None
 ) -> dict[str, MetricMean]:
-    """`mean_weights` has each stratum's mean update weight. The pooled strata are in no group."""
+    """`updates` has each stratum's update count and total update weight."""
     totals: defaultdict[str, float] = defaultdict(float)
     weights: defaultdict[str, float] = defaultdict(float)
-    device_counts: Counter[str] = Counter()
-    for stratum, item in summary.strata.items():
-        if weight := item.device_count * mean_weights.get(stratum, 0):
-            name = get_group_name(stratum, attribute_index)
+    device_counts, pooled_counts = Counter[str](), Counter[str]()
+    for stratum, (update_count, update_weight) in updates.items():
+        name = get_group_name(stratum, attribute_index)
+        if (item := summary.strata.get(stratum)) is None:
+            pooled_counts[name] += update_count if POOLED_STRATUM in summary.strata else 0
+            continue
+        weight = item.device_count * update_weight / max(1, update_count)
+        if weight := summary.weight_shares[stratum] if summary.weight_shares else weight:
             totals[name] += weight * item.mean
             weights[name] += weight
             device_counts[name] += item.device_count
-    return {name: MetricMean(totals[name] / weights[name], device_counts[name]) for name in totals}
+    return {
+        name: MetricMean(totals[name] / weights[name], count)
+        for name, count in device_counts.items()
+        if pooled_counts[name] <= _MAX_POOLED_SHARE * (count + pooled_counts[name])
+    }

@@ -25,7 +25,7 @@ from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.privacy.mechanism import derive_noise_key
-from rookfl.core.records.evaluation import MetricSums, count_invalid_values, summarize_metrics
+from rookfl.core.records.evaluation import Evaluation, MetricSums, count_invalid_values
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import Manifest, RoundPlan, decode_manifest
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
@@ -202,7 +202,11 @@ class VersionDeriver:
         reports_timer = StepTimer()
         inputs_task = start_task(self._load_inputs(job, round_id))
 
+        evaluation: Evaluation = {}
+        histograms: MetricSums = {}
+
         async def summarize_reports() -> RoundSummary | Unmasking:
+            nonlocal evaluation, histograms
             inputs = await inputs_task
             reports_timer.end_step("parent")
             accumulator = await reports
@@ -213,7 +217,9 @@ class VersionDeriver:
                     inputs.planned, inputs.descriptor, heads, seeds
                 )
             entries, outliers = accumulator.entries.values(), accumulator.outliers.values()
-            evaluation = summarize_metrics(config, accumulator.metric_sums)
+            evaluation, histograms = await asyncio.to_thread(
+                accumulator.summarize_metrics, config, inputs.plan
+            )
             arguments = config, inputs.manifest, inputs.plan, entries, outliers, evaluation
             return await asyncio.to_thread(summarize_updates, *arguments, accumulator.sketch_sums)
 
@@ -240,7 +246,7 @@ class VersionDeriver:
             outliers=list(accumulator.outliers.values()),
             invalid_metric_counts=count_invalid_values(accumulator.metric_sums),
             noise_key=derive_noise_key(job.salt, round_id, input_digests),
-            evaluation=summarize_metrics(config, accumulator.metric_sums),
+            evaluation=evaluation,
             sketch_sums=accumulator.sketch_sums,
             summary=summary if isinstance(summary, RoundSummary) else None,
             unmasking=summary if isinstance(summary, Unmasking) else None,
@@ -258,7 +264,7 @@ class VersionDeriver:
             reports_timer,
         )
         if not inputs.descriptor:
-            return Derivation(publication, accumulator.histograms)
+            return Derivation(publication, histograms)
         manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
         return Derivation(publication, get_guard_histograms(manifest))
 

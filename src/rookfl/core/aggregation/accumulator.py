@@ -13,6 +13,7 @@ from msgspec import UNSET, Struct, UnsetType, structs
 from rookfl.core.aggregation import delta_parts, kernels, packing, sketches
 from rookfl.core.aggregation.clipping import compute_scale, get_max_amplification
 from rookfl.core.aggregation.masked_updates import MaskedUpdate, SealedSeeds
+from rookfl.core.aggregation.metric_weights import correct_metrics, format_cell
 from rookfl.core.aggregation.outliers import BaseVector, measure_update
 from rookfl.core.aggregation.planning import compute_weight, estimate_work
 from rookfl.core.aggregation.sampled_rows import Delta, add_samples
@@ -22,7 +23,14 @@ from rookfl.core.outlier_verdicts import find_outlier_cause
 from rookfl.core.quality.histograms import create_histograms
 from rookfl.core.quality.scores import DeviceScores, encode_scores
 from rookfl.core.records.directions import SketchSums
-from rookfl.core.records.evaluation import MetricSums, add_metric_sums, create_metric_sums
+from rookfl.core.records.evaluation import (
+    Evaluation,
+    MetricSums,
+    add_metric_sums,
+    create_metric_sums,
+    export_metric_sums,
+    import_metric_sums,
+)
 from rookfl.core.records.manifest import ExactValues, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierEntry
 from rookfl.system.serialization.messagepack import encode_parts, resize_last_field
@@ -40,8 +48,8 @@ class _Checkpoint(Struct, frozen=True, kw_only=True):
     entries: list[UpdateEntry]
     aborted: list[str]
     outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
-    metric_sums: MetricSums = msgspec.field(default_factory=dict)
-    histograms: MetricSums = msgspec.field(default_factory=dict)
+    metric_sums: MetricSums | bytes = msgspec.field(default_factory=dict)
+    histograms: MetricSums | bytes = msgspec.field(default_factory=dict)
     scores: dict[str, bytes] = msgspec.field(default_factory=dict)
     # As int64 values.
     sketch_sums: bytes | UnsetType = UNSET
@@ -138,8 +146,11 @@ class Accumulator:
         limb_count = kernels.LIMB_COUNT * plan.exact.value_count if plan.exact else 0
         self._check_size(delta.dense.size + limb_count)
         weight_inputs = config, plan, stratum, example_count, arrival_seconds, device_class
-        metric_weight = compute_weight(*weight_inputs)
-        metric_sums = create_metric_sums(config, stratum, metric_weight, metrics or {})
+        capped_count = min(example_count, config.max_example_count)
+        metric_key, metric_weight = stratum, compute_weight(*weight_inputs)
+        if config.rules.corrects_metrics_at_close:
+            metric_key, metric_weight = format_cell(stratum, device_class), capped_count
+        metric_sums = create_metric_sums(config, metric_key, metric_weight, metrics or {})
         histograms = create_histograms(config, stratum, metric_weight, metrics or {}, app_version)
         amplification, control_norm, control_count = get_max_amplification(config), 0.0, 0
         if plan.control_span:
@@ -157,7 +168,6 @@ class Accumulator:
             self.outliers[pseudonym] = outlier
             return
         scale = compute_scale(plan, norm)
-        capped_count = min(example_count, config.max_example_count)
         step_count, text_class = estimate_work(config, example_count, device_class)
         direction_class = 0
         if self._classifier:
@@ -255,6 +265,13 @@ class Accumulator:
         self.scores[entry.pseudonym] = encode_scores(config, scores)
         self.entries[entry.pseudonym] = entry
 
+    def summarize_metrics(
+        self, config: JobConfig, plan: RoundPlan
+    ) -> tuple[Evaluation, MetricSums]:
+        """Return the means and the guard's histograms of a closed training round."""
+        entries = self.entries.values()
+        return correct_metrics(config, plan, entries, self.metric_sums, self.histograms)
+
     def add_abort(self, pseudonym: str) -> None:
         self._check_unreported([pseudonym])
         self.aborted.add(pseudonym)
@@ -279,8 +296,8 @@ class Accumulator:
             entries=list(self.entries.values()),
             aborted=sorted(self.aborted),
             outliers=list(self.outliers.values()),
-            metric_sums=self.metric_sums,
-            histograms=self.histograms,
+            metric_sums=export_metric_sums(self.metric_sums),
+            histograms=export_metric_sums(self.histograms),
             scores=self.scores,
             sketch_sums=self._sketch_sums.tobytes() if self._sketch_sums.any() else UNSET,
             sealed_seeds=self.sealed_seeds or UNSET,
@@ -311,8 +328,8 @@ class Accumulator:
         self.outliers.update(outliers)
         self.entries.update(entries)
         self.aborted.update(checkpoint.aborted)
-        add_metric_sums(self.metric_sums, checkpoint.metric_sums)
-        add_metric_sums(self.histograms, checkpoint.histograms)
+        add_metric_sums(self.metric_sums, import_metric_sums(checkpoint.metric_sums))
+        add_metric_sums(self.histograms, import_metric_sums(checkpoint.histograms))
         self.scores.update(checkpoint.scores)
         self.sealed_seeds.update(checkpoint.sealed_seeds or {})
         if checkpoint.sketch_sums:

@@ -2,34 +2,48 @@
 
 A group is a locale in one app version. It is compared with its own past, so neither a shift between
 locales nor an app with another unit changes anything. The changes are tested together, and each
-large locale's alone. A level is the logarithm of a trimmed mean, signed so that higher is worse.
+large locale's and app version's alone. A large link class or attribute value has groups of its own,
+which enter only its test. A level is the logarithm of a trimmed mean, signed so that higher is
+worse.
 """
 
 import math
-from collections.abc import Mapping
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
-from rookfl.core.quality.histograms import TrimmedMean, compute_group_means, compute_trimmed_mean
-from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSums
+from rookfl.core.quality.histograms import (
+    MIN_TESTED_SHARE,
+    TrimmedMean,
+    compute_attribute_means,
+    compute_group_means,
+    compute_trimmed_mean,
+)
+from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums, has_wide_sums
+from rookfl.core.records.outliers import POOLED_APP_VERSION
 from rookfl.core.records.quality import Regression
 
 _SUSTAINED_ROUND_COUNT = 3
 _STANDARD_ERROR_COUNT = 2
-# Of the reports. A few false reports can control a smaller locale.
-_MIN_LOCALE_SHARE = 0.03
 # The weight of a round in the recent level, if it is better than that level and if it is worse.
 _IMPROVEMENT_RATE = 0.5
 _WORSENING_RATE = 0.2
 # By sign: the fraction of the range that is added to a mean, since ratios near 0 are noise.
 _OFFSETS = {1: 0.02, -1: 1e-4}
+# A loss with a wider range gets the offset of this one. A larger one would hide its changes.
+_MAX_OFFSET_RANGE = 100
 # Up to this fraction of its range, an untrained model's accuracy can halve by chance.
 _MAX_CHANCE_FRACTION = 0.1
-# Every transition of a round writes the trends.
+# Every transition of a round writes the trends, so the references of each metric and of all are
+# limited. One round uses only a part, since its groups differ from those of the next.
+_MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
+_MAX_ATTRIBUTE_GROUP_COUNT = 48
 
 
 class _Limits(NamedTuple):
@@ -43,12 +57,14 @@ class _Limits(NamedTuple):
     recent_error_count: float
     total_error_count: float
     good_error_count: float
+    # Over the best level, for a good version. Small steps that each seem steady can exceed it.
+    good_total_increase: float
 
 
 # The tests are repeated in every round, so an alarm needs a wide margin.
-_OVERALL_LIMITS = _Limits(math.log(1.25), math.log(2), math.log(1.02), 3, 2, 2)
+_OVERALL_LIMITS = _Limits(math.log(1.25), math.log(2), math.log(1.02), 3, 2, 2, math.log(1.1))
 # There are many locales, and a dozen reports give a poor estimate of the standard error.
-_LOCALE_LIMITS = _Limits(math.log(1.5), math.log(2), math.log(1.1), 6, 6, 3)
+_LOCALE_LIMITS = _Limits(math.log(1.5), math.log(2), math.log(1.1), 6, 6, 3, math.log(1.25))
 
 
 class _Change(NamedTuple):
@@ -106,11 +122,13 @@ def advance_trends(
         definition = sign, minimum, maximum
         if name in trends and trends[name].definition == definition:
             advanced[name] = trends[name]
-        if means := compute_group_means(config, sign, histograms.get(name, {})):
+        if means := compute_group_means(config, sign, histograms.get(name, {}), _MAX_GROUP_COUNT):
             fraction = compute_trimmed_mean(config, sign, histograms[name].values()).fraction
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
-            advanced[name], found = _advance_trend(trend, name, means, current)
+            advanced[name], found = _advance_trend(
+                config, trend, name, means, histograms[name], current
+            )
             regressions += filter(None, [found])
     for item in [item for item in regressions if _is_chance_variation(item, advanced)]:
         regressions.remove(item)
@@ -147,16 +165,37 @@ def _is_chance_variation(regression: Regression, trends: Mapping[str, MetricTren
 
 
 def _advance_trend(
-    trend: MetricTrend, metric: str, means: Mapping[str, TrimmedMean], current: _Measurement
+    config: JobConfig,
+    trend: MetricTrend,
+    metric: str,
+    means: Mapping[str, TrimmedMean],
+    histogram: Mapping[str, MetricSum],
+    current: _Measurement,
 ) -> tuple[MetricTrend, Regression | None]:
     """Return the next trend, and the regression if the worsening is sustained."""
-    sign = trend.definition[0]
-    keys = sorted(means, key=lambda key: -means[key].device_count)[:_MAX_GROUP_COUNT]
-    counts = {key: means[key].device_count for key in keys}
-    levels = {key: _compute_level(sign, means[key]) for key in keys}
-    known = _find_references(trend, metric, {key: means[key] for key in keys})
+    sign, minimum, maximum = trend.definition
+    offset = _OFFSETS[sign]
+    if sign < 0 and has_wide_sums(config):
+        offset *= min(1, _MAX_OFFSET_RANGE / (maximum - minimum))
+    reference_count = _TOTAL_REFERENCE_COUNT // len(config.metric_signs)
+    reference_count = min(max(reference_count, _MIN_REFERENCE_COUNT), _MAX_REFERENCE_COUNT)
+    known = _find_references(trend, metric, means)
+    partition_keys, tested_groups = list(known), _list_tested_groups(means, known)
+    attribute_group_count = min(_MAX_ATTRIBUTE_GROUP_COUNT, reference_count - len(means))
+    means = dict(means)
+    for group, own in compute_attribute_means(
+        config, sign, histogram, attribute_group_count
+    ).items():
+        # The names of an attribute and its value would lengthen each key by up to 70 bytes.
+        own = {f"{zlib.crc32(group.encode()):x}|{key}": mean for key, mean in own.items()}
+        means |= own
+        if keys := [key for key in own if key in trend.references]:
+            known |= {key: trend.references[key] for key in keys}
+            tested_groups[group] = keys
+    counts = {key: mean.device_count for key, mean in means.items()}
+    levels = {key: _compute_level(sign, offset, mean) for key, mean in means.items()}
     changes = {key: _compute_change(reference, *levels[key]) for key, reference in known.items()}
-    overall = _average_changes(changes, counts)
+    overall = _average_changes({key: changes[key] for key in partition_keys}, counts)
     references = {}
     for key, (level, variance) in levels.items():
         if key in known:
@@ -166,28 +205,60 @@ def _advance_trend(
             best_level = level + _compute_noise(variance) - max(0.0, overall.total_increase)
             references[key] = _Reference(level, best_level, level, variance)
 
-    # By locale. None stands for all of them.
+    # By tested group. None stands for all of them.
     verdicts: dict[str | None, _Verdict] = {None: _test_change(overall, _OVERALL_LIMITS)}
-    for locale in dict.fromkeys(map(get_locale, changes)):
-        own_changes = {key: item for key, item in changes.items() if get_locale(key) == locale}
-        share = sum(counts[key] for key in own_changes) / sum(counts.values())
-        # The members of the pool change between rounds.
-        if share >= _MIN_LOCALE_SHARE and locale != POOLED_STRATUM:
-            verdicts[locale] = _test_change(_average_changes(own_changes, counts), _LOCALE_LIMITS)
+    for group, keys in tested_groups.items():
+        own_changes = {key: changes[key] for key in keys}
+        verdicts[group] = _test_change(_average_changes(own_changes, counts), _LOCALE_LIMITS)
     worse_groups = [group for group, verdict in verdicts.items() if verdict.is_worse]
     references |= {key: item for key, item in trend.references.items() if key not in references}
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
-        trend.references if worse_groups else dict(list(references.items())[:_MAX_GROUP_COUNT]),
+        trend.references if worse_groups else dict(list(references.items())[:reference_count]),
         current if all(verdict.is_steady for verdict in verdicts.values()) else trend.last_steady,
         current if all(verdict.is_best for verdict in verdicts.values()) else trend.last_best,
         trend.worse_round_count + 1 if worse_groups else 0,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
-    group = worse_groups[0]
-    return trend, _describe_regression(trend, metric, current, group, verdicts[group], means, known)
+    worse_group = worse_groups[0]
+    is_sudden = verdicts[worse_group].is_sudden
+    last_good = trend.last_steady if is_sudden else trend.last_best
+    regression = Regression(
+        metric, last_good.version, last_good.value, current.version, current.value
+    )
+    if worse_group is None:
+        return trend, regression
+    key = max(tested_groups[worse_group], key=lambda key: counts[key] * changes[key].total_increase)
+    good_level = known[key].recent_level if is_sudden else known[key].best_level
+    good_value, value = (
+        minimum + fraction * (maximum - minimum)
+        for fraction in (math.exp(-sign * good_level) - offset, means[key].fraction)
+    )
+    return trend, structs.replace(
+        regression, last_good_value=good_value, value=value, locale=worse_group
+    )
+
+
+def _list_tested_groups(
+    means: Mapping[str, TrimmedMean], known: Iterable[str]
+) -> dict[str, list[str]]:
+    """Return the keys in `known` of each large locale, and then of each large app version."""
+    locales, versions = defaultdict(list), defaultdict(list)
+    for key in known:
+        locale, _, version = key.partition("/")
+        # The members of a pool change between rounds.
+        if locale != POOLED_STRATUM:
+            locales[locale].append(key)
+            if version not in ("", POOLED_APP_VERSION) and not version.startswith("~"):
+                versions[f"app_version={version}"].append(key)
+    min_count = MIN_TESTED_SHARE * sum(mean.device_count for mean in means.values())
+    return {
+        group: keys
+        for group, keys in (locales | versions).items()
+        if sum(means[key].device_count for key in keys) >= min_count
+    }
 
 
 def _find_references(
@@ -210,9 +281,9 @@ def _find_references(
     }
 
 
-def _compute_level(sign: int, mean: TrimmedMean) -> tuple[float, float]:
+def _compute_level(sign: int, offset: float, mean: TrimmedMean) -> tuple[float, float]:
     """Return the level and its sampling variance."""
-    shifted = mean.fraction + _OFFSETS[sign]
+    shifted = mean.fraction + offset
     return -sign * math.log(shifted), (mean.standard_error / shifted) ** 2
 
 
@@ -242,35 +313,13 @@ def _test_change(change: _Change, limits: _Limits) -> _Verdict:
     is_worse = is_sudden or change.total_increase > total_limit
     # The recent levels lag behind a fast improvement, and would accept the first worse version.
     good_limit = limits.good_increase + limits.good_error_count * error
-    is_steady = max(change.last_increase, change.recent_increase) <= good_limit
+    good_total_limit = limits.good_total_increase + limits.good_error_count * error
+    is_steady = (
+        max(change.last_increase, change.recent_increase) <= good_limit
+        and change.total_increase <= good_total_limit
+    )
     is_best = is_steady and change.total_increase <= limits.good_increase
     return _Verdict(is_sudden, is_worse, is_steady, is_best)
-
-
-def _describe_regression(
-    trend: MetricTrend,
-    metric: str,
-    current: _Measurement,
-    locale: str | None,
-    verdict: _Verdict,
-    means: Mapping[str, TrimmedMean],
-    references: Mapping[str, _Reference],
-) -> Regression:
-    last_good = trend.last_steady if verdict.is_sudden else trend.last_best
-    if locale is None:
-        return Regression(
-            metric, last_good.version, last_good.value, current.version, current.value
-        )
-    sign, minimum, maximum = trend.definition
-    keys = [key for key in references if get_locale(key) == locale]
-    key = max(keys, key=lambda key: means[key].device_count)
-    reference = references[key]
-    good_level = reference.recent_level if verdict.is_sudden else reference.best_level
-    good_value, value = (
-        minimum + fraction * (maximum - minimum)
-        for fraction in (math.exp(-sign * good_level) - _OFFSETS[sign], means[key].fraction)
-    )
-    return Regression(metric, last_good.version, good_value, current.version, value, locale)
 
 
 def _compute_noise(variance: float) -> float:

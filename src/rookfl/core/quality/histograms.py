@@ -9,8 +9,8 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.selection import get_locale
-from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums
+from rookfl.core.devices.selection import get_locale, split_stratum
+from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums, get_fraction_bits
 from rookfl.core.records.outliers import POOLED_APP_VERSION, UNKNOWN_APP_VERSION
 
 # The share of the weight that a trimmed mean keeps. It omits the worst values.
@@ -19,6 +19,12 @@ _RETAINED_SHARE = 0.75
 _BUCKET_VARIANCE = 1 / 27
 # A smaller share of a bucket is a rounding error.
 _MIN_CUTOFF_SHARE = 1e-9
+# App versions whose means are within this factor, plus two standard errors, have the same unit.
+_MAX_UNIT_RATIO = 1.25
+# Of the reports. A few false reports can control a smaller group.
+MIN_TESTED_SHARE = 0.03
+
+Histogram = Mapping[str, MetricSum]
 
 
 class TrimmedMean(NamedTuple):
@@ -36,7 +42,7 @@ def create_histograms(
     values: Mapping[str, float],
     app_version: str = UNKNOWN_APP_VERSION,
 ) -> MetricSums:
-    """Return one device's sums by metric, then by locale, octave and app version.
+    """Return one device's sums by metric, then by stratum, octave and app version.
 
     One further entry per group has no weight, and its total is the sum of the squared weights.
     """
@@ -47,30 +53,90 @@ def create_histograms(
             fraction = (values[name] - minimum) / (maximum - minimum)
             # A model that has diverged gives NaN, which counts as the worst value.
             fraction = float(sign < 0) if math.isnan(fraction) else min(max(fraction, 0), 1)
-            value = round(fraction * 2**config.fixed_point_bits)
-            locale, octave = get_locale(stratum), value.bit_length()
+            value = round(fraction * 2 ** get_fraction_bits(config))
+            locale, *attributes = split_stratum(stratum)
+            octave, suffix = value.bit_length(), ":".join(["", *attributes]) + f"/{app_version}"
             # This scale gives it the bound of the other totals, which fit in 64 bits.
-            square = (weight**2 << config.fixed_point_bits) // config.max_weight
+            square = (weight**2 << get_fraction_bits(config)) // config.max_weight
             histograms[name] = {
-                f"{locale}/{octave}/{app_version}": MetricSum(1, weight, weight * value),
-                f"{locale}/squares/{app_version}": MetricSum(0, 0, square),
+                f"{locale}/{octave}{suffix}": MetricSum(1, weight, weight * value),
+                f"{locale}/squares{suffix}": MetricSum(0, 0, square),
             }
     return histograms
 
 
-def compute_group_means(
-    config: JobConfig, sign: int, histogram: Mapping[str, MetricSum]
-) -> dict[str, TrimmedMean]:
-    """Return the trimmed mean of each locale, or pool, within each app version, or pool.
+def scale_histograms(histograms: MetricSums, factors: Mapping[str, int]) -> MetricSums:
+    """Multiply each device's weight by the factor of its stratum."""
 
-    A key is `locale/app_version`, or only the locale if the app version is unknown.
+    def scale_bucket(key: str, bucket: MetricSum) -> MetricSum:
+        factor = factors["/".join([get_locale(key), *_get_attributes(key)])]
+        total = bucket.total * (factor if bucket.weight else factor**2)
+        return MetricSum(bucket.device_count, bucket.weight * factor, total)
+
+    return {
+        name: {key: scale_bucket(key, bucket) for key, bucket in histogram.items()}
+        for name, histogram in histograms.items()
+    }
+
+
+def compute_group_means(
+    config: JobConfig, sign: int, histogram: Histogram, max_group_count: int
+) -> dict[str, TrimmedMean]:
+    """Return the trimmed means of a partition of the devices.
+
+    A key is `locale/app_version`, or only the locale if the app version is unknown. Groups that are
+    too small, or too many, are pooled: first over the app versions of one unit, whose name starts
+    with `~`, and then over locales.
     """
+    units, min_size = _find_units(config, sign, histogram), config.min_metric_group_size
+    namers: list[Callable[[str], str]] = [
+        lambda key: _format_group(get_locale(key), units[_get_app_version(key)][0]),
+        lambda key: _format_group(get_locale(key), units[_get_app_version(key)][1]),
+        lambda key: _format_group(POOLED_STRATUM, units[_get_app_version(key)][0]),
+        lambda key: _format_group(POOLED_STRATUM, units[_get_app_version(key)][1]),
+    ]
+    partitions = [{key: get_group(key) for key in sorted(histogram)} for get_group in namers]
+    while True:
+        groups, remaining = defaultdict[str, list[MetricSum]](list), dict(histogram)
+        for names in partitions:
+            # Only the last pool can have fewer than `min_size` devices.
+            size = config.min_metric_group_size if names is partitions[-1] else min_size
+            for name, part in _list_large_groups(remaining, names.__getitem__, size).items():
+                groups[name] += [remaining.pop(key) for key in part]
+        if len(groups) <= max_group_count or min_size > _count_devices(histogram):
+            break
+        min_size *= 2
+    means = {name: compute_trimmed_mean(config, sign, part) for name, part in groups.items()}
+    return _select_largest(means, max_group_count)
+
+
+def compute_attribute_means(
+    config: JobConfig, sign: int, histogram: Histogram, max_group_count: int
+) -> dict[str, dict[str, TrimmedMean]]:
+    """Return the means of each large link class or attribute value, by its largest locales.
+
+    A mean over several locales would follow their time zones.
+    """
+    units, device_count = _find_units(config, sign, histogram), _count_devices(histogram)
+    dimensions = ["link_class", *(f"attributes.{name}" for name in config.stratum_attributes)]
+    parts = defaultdict[str, dict[str, MetricSum]](dict)
+    for key, bucket in histogram.items():
+        for dimension, value in zip(dimensions, _get_attributes(key), strict=False):
+            parts[f"{dimension}={value}"][key] = bucket
+    sizes = {name: _count_devices(parts[name]) for name in sorted(parts)}
+    names = [
+        n for n, size in sizes.items() if MIN_TESTED_SHARE * device_count <= size < device_count
+    ]
+    names = sorted(names, key=lambda name: -sizes[name])[:max_group_count]
+
+    def get_group(key: str) -> str:
+        return _format_group(get_locale(key), units[_get_app_version(key)][1])
+
     means = {}
-    versions = _split_histogram(config, histogram, _get_app_version, POOLED_APP_VERSION)
-    for app_version, part in versions.items():
-        for locale, buckets in _split_histogram(config, part, get_locale, POOLED_STRATUM).items():
-            key = locale if app_version == UNKNOWN_APP_VERSION else f"{locale}/{app_version}"
-            means[key] = compute_trimmed_mean(config, sign, buckets.values())
+    for name in names:
+        groups = _list_large_groups(parts[name], get_group, config.min_metric_group_size)
+        own = {key: compute_trimmed_mean(config, sign, g.values()) for key, g in groups.items()}
+        means[name] = _select_largest(own, max_group_count // len(names))
     return means
 
 
@@ -82,7 +148,7 @@ def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricS
     remaining_share, mean, mean_square, cutoff = 1.0, 0.0, 0.0, 0.0
     for bucket in ordered:
         share = min(remaining_share, bucket.weight / retained_weight)
-        fraction = bucket.total / (bucket.weight << config.fixed_point_bits)
+        fraction = bucket.total / (bucket.weight << get_fraction_bits(config))
         remaining_share -= share
         mean += share * fraction
         mean_square += share * fraction**2 * (1 + _BUCKET_VARIANCE)
@@ -90,7 +156,7 @@ def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricS
             cutoff = fraction
     device_count = sum(bucket.device_count for bucket in ordered)
     scaled_squares = sum(bucket.total for bucket in buckets if not bucket.weight)
-    square_sum = scaled_squares * config.max_weight / 2**config.fixed_point_bits
+    square_sum = scaled_squares * config.max_weight / 2 ** get_fraction_bits(config)
     # Unequal weights are worth fewer devices.
     effective_count = 1 / max(square_sum / total_weight**2, 1 / device_count)
     # The second term is the sampling error of the cutoff, as in the Winsorized variance.
@@ -99,23 +165,49 @@ def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricS
     return TrimmedMean(mean, math.sqrt(variance), device_count)
 
 
-def _split_histogram(
-    config: JobConfig,
-    histogram: Mapping[str, MetricSum],
-    get_group: Callable[[str], str],
-    pool_name: str,
+def _find_units(config: JobConfig, sign: int, histogram: Histogram) -> dict[str, tuple[str, str]]:
+    """Return each app version's name, or that of the pool of small ones, and that of its unit."""
+    large = _list_large_groups(histogram, _get_app_version, config.min_metric_group_size)
+    names = {v: v if v in large else POOLED_APP_VERSION for v in map(_get_app_version, histogram)}
+    parts = _list_large_groups(histogram, lambda key: names[_get_app_version(key)], 1)
+    means = {name: compute_trimmed_mean(config, sign, p.values()) for name, p in parts.items()}
+    units: dict[str, str] = {}
+    for name in sorted(means):
+        matches = (first for first in units.values() if _has_same_unit(means[first], means[name]))
+        units[name] = next(matches, name)
+    return {version: (name, f"~{units[name]}") for version, name in names.items()}
+
+
+def _has_same_unit(first: TrimmedMean, second: TrimmedMean) -> bool:
+    low, high = sorted([first.fraction, second.fraction])
+    margin = 2 * math.hypot(first.standard_error, second.standard_error)
+    return high <= _MAX_UNIT_RATIO * low + margin
+
+
+def _list_large_groups(
+    histogram: Histogram, get_group: Callable[[str], str], min_size: int
 ) -> dict[str, dict[str, MetricSum]]:
-    """Return the groups with `min_metric_group_size` devices. The smaller ones form a pool."""
-
-    def is_large(part: Mapping[str, MetricSum]) -> bool:
-        return sum(bucket.device_count for bucket in part.values()) >= config.min_metric_group_size
-
-    parts, groups = defaultdict[str, dict[str, MetricSum]](dict), dict[str, dict[str, MetricSum]]()
+    parts = defaultdict[str, dict[str, MetricSum]](dict)
     for key in sorted(histogram):
         parts[get_group(key)][key] = histogram[key]
-    for name, part in parts.items():
-        groups.setdefault(name if is_large(part) else pool_name, {}).update(part)
-    return {name: part for name, part in groups.items() if is_large(part)}
+    return {name: part for name, part in parts.items() if _count_devices(part) >= min_size}
+
+
+def _select_largest(means: Mapping[str, TrimmedMean], count: int) -> dict[str, TrimmedMean]:
+    return dict(sorted(means.items(), key=lambda item: -item[1].device_count)[:count])
+
+
+def _count_devices(histogram: Histogram) -> int:
+    return sum(bucket.device_count for bucket in histogram.values())
+
+
+def _format_group(locale: str, app_version: str) -> str:
+    return locale if app_version == UNKNOWN_APP_VERSION else f"{locale}/{app_version}"
+
+
+def _get_attributes(key: str) -> list[str]:
+    """Return the link class and the other attributes. The keys of release 0.5.0 have none."""
+    return key.split("/")[1].split(":")[1:]
 
 
 def _get_app_version(key: str) -> str:

@@ -1,12 +1,16 @@
 """Evaluation metrics that devices report for a round's base model.
 
-Only sums per stratum are kept. They are integers, so they do not depend on the order of arrival.
+Only sums per stratum and device class are kept. They are integers, so they do not depend on the
+order of arrival.
 """
 
 import math
 from collections.abc import Iterable, Mapping
+from fractions import Fraction
+from typing import Any
 
-from msgspec import Struct
+import msgspec
+from msgspec import UNSET, Struct, UnsetType
 
 from rookfl.core.config import JobConfig
 
@@ -14,6 +18,10 @@ from rookfl.core.config import JobConfig
 POOLED_STRATUM = "other"
 # In place of a stratum: counts the values that are out of range or not finite.
 INVALID_KEY = "invalid"
+# The widest range, 2e12, then has steps below 1e-16.
+_WIDE_FRACTION_BITS = 96
+# A secure job's devices round to steps of 0.001 in such a range.
+_MAX_SECURE_RANGE_WIDTH = 1e6
 
 
 class MetricSum(Struct, frozen=True, array_like=True):
@@ -34,10 +42,46 @@ class MetricMean(Struct, frozen=True):
 
 class MetricSummary(MetricMean, frozen=True):
     strata: dict[str, MetricMean]
+    # The part of each of `strata` in `mean`, from format 5 on. Unset with secure aggregation.
+    weight_shares: dict[str, float] | UnsetType = UNSET
 
 
 # By metric name.
 Evaluation = dict[str, MetricSummary]
+
+
+def find_unresolved_range(config: JobConfig) -> str | None:
+    """Return why a secure job would round a metric too coarsely."""
+    for name, (minimum, maximum) in config.metrics.items():
+        if config.secure_aggregation and maximum - minimum > _MAX_SECURE_RANGE_WIDTH:
+            return (
+                f"metrics.{name} is [{minimum:g}, {maximum:g}]; with secure_aggregation, expected "
+                f"a width of at most {_MAX_SECURE_RANGE_WIDTH:g}, because devices round each value "
+                "to a billionth of its range"
+            )
+    return None
+
+
+def has_wide_sums(config: JobConfig) -> bool:
+    """The devices of a secure job round their own values."""
+    return config.rules.has_wide_metric_sums and not config.secure_aggregation
+
+
+def get_fraction_bits(config: JobConfig) -> int:
+    """Return the fixed-point bits of a value's position within its range."""
+    return _WIDE_FRACTION_BITS if has_wide_sums(config) else config.fixed_point_bits
+
+
+def export_metric_sums(sums: MetricSums) -> MetricSums | bytes:
+    """Return JSON if an integer is too large for MessagePack."""
+    is_wide = any(item.total >= 2**64 for groups in sums.values() for item in groups.values())
+    return msgspec.json.encode(sums) if is_wide else sums
+
+
+def import_metric_sums(exported: MetricSums | bytes) -> MetricSums:
+    if isinstance(exported, bytes):
+        return msgspec.json.decode(exported, type=MetricSums)
+    return exported
 
 
 def create_metric_sums(
@@ -50,8 +94,10 @@ def create_metric_sums(
         if config.rules.rejects_invalid_metrics and not minimum <= value <= maximum:
             sums[name] = {INVALID_KEY: MetricSum(1, 0, 0)}
         elif math.isfinite(value):
-            fraction = (min(max(value, minimum), maximum) - minimum) / (maximum - minimum)
-            total = weight * round(fraction * 2**config.fixed_point_bits)
+            number: Any = Fraction if has_wide_sums(config) else float
+            clamped = number(min(max(value, minimum), maximum))
+            fraction = (clamped - number(minimum)) / (number(maximum) - number(minimum))
+            total = weight * round(fraction * 2 ** get_fraction_bits(config))
             sums[name] = {stratum: MetricSum(1, weight, total)}
     return sums
 
@@ -91,7 +137,10 @@ def summarize_metrics(config: JobConfig, sums: MetricSums) -> Evaluation:
             groups[POOLED_STRATUM] = _combine_sums(pooled)
         means = {key: _compute_mean(config, name, group) for key, group in groups.items()}
         mean = _compute_mean(config, name, overall).mean
-        evaluation[name] = MetricSummary(mean, overall.device_count, means)
+        shares = {key: group.weight / overall.weight for key, group in groups.items()}
+        evaluation[name] = MetricSummary(
+            mean, overall.device_count, means, shares if has_wide_sums(config) else UNSET
+        )
     return evaluation
 
 
@@ -119,5 +168,9 @@ def _combine_sums(sums: Iterable[MetricSum | None]) -> MetricSum:
 
 def _compute_mean(config: JobConfig, name: str, group: MetricSum) -> MetricMean:
     minimum, maximum = config.metrics[name]
+    if has_wide_sums(config):
+        width = Fraction(maximum) - Fraction(minimum)
+        offset = width * Fraction(group.total, group.weight << _WIDE_FRACTION_BITS)
+        return MetricMean(float(Fraction(minimum) + offset), group.device_count)
     fraction = group.total / (group.weight << config.fixed_point_bits)
     return MetricMean(minimum + fraction * (maximum - minimum), group.device_count)

@@ -139,6 +139,12 @@ class MetricChart extends HTMLElement {
     }
     this.#versions = points.get(OVERALL_LABEL).map((point) => point.x);
     this.#rollbackVersions = summaries.filter((s) => s.rollback_version !== null).map((s) => s.version);
+    // A new job with the same ID may lack the locales of the deleted one.
+    if ([...this.#lines.keys()].some((label) => !points.has(label))) {
+      this.#lines.clear();
+      this.#chart.data.datasets = [];
+      this.querySelector(".series").replaceChildren();
+    }
     for (const [label] of [...deviceCounts].sort((a, b) => b[1] - a[1])) {
       if (!this.#lines.has(label)) this.#addLine(label);
     }

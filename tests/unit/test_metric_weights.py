@@ -1,0 +1,55 @@
+"""A training round's metrics, from the accumulators to the manifest and the guard."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from rookfl.core.aggregation import planning
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.config import JobConfig
+from rookfl.core.quality.guard import advance_trends
+from rookfl.core.records.manifest import LearningState
+
+
+def run_rounds(config, rounds):
+    """Yield each round's results. A device is a stratum and a loss, or None if it drops out."""
+    state = LearningState(config.clip_norm)
+    for devices in rounds:
+        plan = planning.create_plan(config, state, Counter(stratum for stratum, _ in devices))
+        shard, total = Accumulator(1), Accumulator(1)
+        for index, (stratum, loss) in enumerate(devices):
+            if loss is not None:
+                fields = {"pseudonym": str(index), "update_id": str(index), "example_count": 5}
+                delta = np.ones(1, np.float32)
+                shard.add_update(
+                    delta, config, plan, stratum=stratum, metrics={"loss": loss}, **fields
+                )
+        total.add_checkpoint(shard.encode_checkpoint())
+        yield total.summarize_metrics(config, plan)
+        state = planning.advance_learning_state(config, state, plan, total.entries.values())
+
+
+def test_overall_mean_does_not_favor_a_small_locale():
+    devices = [("en-us/0", 2.0)] * 80 + [("de-de/0", 4.0)] * 20
+    for evaluation, _ in run_rounds(JobConfig(100), [devices] * 3):
+        assert evaluation["loss"].mean == pytest.approx(0.8 * 2 + 0.2 * 4)
+
+
+def test_dropout_changes_neither_the_mean_nor_the_verdict_of_the_guard():
+    config, trends = JobConfig(400), {}
+    rounds = [
+        [("en/0", 6.0)] * count + [("en/0", None)] * (200 - count) + [("en/3", 2.0)] * 200
+        for count in [50] * 4 + [190] * 4
+    ]
+    for version, (evaluation, histograms) in enumerate(run_rounds(config, rounds)):
+        assert evaluation["loss"].mean == pytest.approx((6 + 2) / 2, rel=0.03)
+        trends, _ = advance_trends(config, trends, version, histograms)
+        assert trends["loss"].worse_round_count == 0
+
+
+@pytest.mark.parametrize("bounds", [(0, 1e9), (-1e12, 1e12)])
+def test_mean_does_not_depend_on_the_range(bounds):
+    devices = [("en/0", 0.003), ("en/0", 0.005)] * 10
+    [(evaluation, _)] = run_rounds(JobConfig(20, metrics={"loss": bounds}), [devices])
+    assert evaluation["loss"].mean == pytest.approx(0.004, rel=1e-9)
