@@ -153,14 +153,18 @@ class _AdaptiveReference:
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
         total_slope, decays, scales = 1e-100, {}, {}
         for name, delta in deltas.items():
+            rms = _compute_rms(tensors[name])
+            if has_bounds:
+                weighted_rms = _compute_rms(delta * tensors[name]) / (_compute_rms(delta) + 1e-100)
+                rms = min(rms, max(1, 10 * weighted_rms))
             share = len(delta) / max(len(delta), row_count)
             scale = 0.38 * share**0.5
             if delta.shape[1] > 1:
-                scale = 0.85 * max(_compute_rms(tensors[name]), 0.12) ** 0.5 * share**0.375
+                scale = 0.85 * max(rms, 0.12) ** 0.5 * share**0.375
             width_factor = min(1, 32 / delta.shape[1]) ** 0.5
             scale = max(scale * width_factor, _compute_rms(delta))
             max_rms = amplification * _compute_rms(delta) if is_bounded else math.inf
-            scale = min(scale, 3 * _compute_rms(tensors[name]) + max_rms)
+            scale = min(scale, 3 * rms + max_rms)
             powers = np.sum(delta**2, axis=1)
             if self._format_version >= 4 and powers.any():
                 row_factor = np.clip(128 * np.sum((powers / powers.sum()) ** 2), 0.09, 1) ** 0.5

@@ -123,3 +123,22 @@ def test_new_output_layer_does_not_expose_a_pretrained_one_to_large_steps():
     last = train_rounds(model, compute_delta, 30, CHANCE_METRICS)[-1]
     assert np.linalg.norm(last["body"] - pretrained) < 0.05 * np.linalg.norm(pretrained)
     assert np.std(last["head"] - target) < 0.5
+
+
+@pytest.mark.parametrize("metrics", [None, CHANCE_METRICS], ids=["pretrained", "untrained"])
+def test_large_constants_do_not_change_the_steps_of_their_tensor(metrics):
+    """The forbidden transitions of a CRF have no gradient, however negative their score is."""
+    start, target, draws = np.random.default_rng(0).normal(size=(3, 12, 12))
+    is_allowed = draws < 0.5
+
+    def compute_delta(model, generator):
+        return {"scores": 0.05 * is_allowed * (generator.normal(target) - model["scores"])}
+
+    def train_scores(constant):
+        model = {"scores": np.float32(np.where(is_allowed, 0.1 * start, constant))}
+        return [
+            item["scores"][is_allowed] for item in train_rounds(model, compute_delta, 10, metrics)
+        ]
+
+    for constant in (-1e4, -1e9):
+        np.testing.assert_allclose(train_scores(constant), train_scores(-100), atol=0.05)

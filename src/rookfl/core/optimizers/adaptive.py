@@ -191,10 +191,13 @@ class _StepComputation:
         momentum_slope = compute_inner_product(delta, self.next_state[f"first/{name}"])
         momentum_slope = max(momentum_slope, _MIN_SLOPE_FRACTION * slope)
         row_factor = _compute_row_factor(powers) if self._rules.scales_by_row_count else 1.0
-        tensor = self._inputs.model[name]
-        scale = _compute_scale(tensor, delta, self._row_count)
+        rms = _compute_rms(self._inputs.model[name])
+        if self._rules.bounds_adaptive_steps and rms > step_bounds.MAX_ORDINARY_RMS:
+            parameters = self._copy_parameters(name)
+            rms = min(rms, step_bounds.compute_max_parameter_rms(delta, parameters))
+        scale = _compute_scale(rms, delta, self._row_count)
         if self._is_bounded:
-            sizes = _compute_rms(delta), _compute_rms(tensor)
+            sizes = _compute_rms(delta), rms
             scale = min(scale, step_bounds.compute_max_scale(*sizes, self._max_amplification))
         # A gain that grew while the bounds held the step would overshoot once they no longer do.
         step_norm = previous_rate * scale * row_factor * _compute_norm(values)
@@ -318,13 +321,13 @@ def _describe_updates(inputs: StepInput) -> tuple[float, float]:
     return max(count, (count - 1) / (1 - coherence * coherence + 1e-6)), norm
 
 
-def _compute_scale(tensor: NDArray[Any], delta: Matrix, total_row_count: int) -> float:
+def _compute_scale(parameter_rms: float, delta: Matrix, total_row_count: int) -> float:
     # The changes of all tensors add up in the model's output.
     root_share = math.sqrt(len(delta) / max(len(delta), total_row_count))
     scale = _VECTOR_SCALE * root_share
     if delta.shape[1] > 1:
         # With a step proportional to the RMS itself, a tensor could grow exponentially.
-        rms = max(_compute_rms(tensor), _MIN_MATRIX_RMS)
+        rms = max(parameter_rms, _MIN_MATRIX_RMS)
         scale = _MATRIX_SCALE * math.sqrt(rms * root_share * math.sqrt(root_share))
     return max(scale * _compute_width_factor(delta), _compute_rms(delta))
 

@@ -10,13 +10,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.optimizers.preconditioner import TINY
-from rookfl.core.optimizers.whitening import Matrix, compute_row_powers
+from rookfl.core.optimizers.whitening import Matrix, compute_row_powers, compute_squared_norm
 from rookfl.system.jit import lazy_numba as numba
 
 # A value's step is at most this many times the largest change that a typical device can have made.
 _MAX_DEVICE_STEP_RATIO = 10.0
 # At rate 1, a step may also be this many times the RMS of the value's row and of its column.
 _MAX_RELATIVE_STEP = 3.0
+# Above the first, a tensor's RMS is limited to this multiple of its RMS weighted by squared deltas.
+MAX_ORDINARY_RMS = 1.0
+_MAX_RMS_RATIO = 10.0
 # Without these bounds, a value has the full weight decay from this fraction of its row's RMS delta.
 _MIN_ACTIVE_FRACTION = 0.01
 
@@ -114,6 +117,13 @@ def _sum_line_products(delta: Matrix, parameters: Matrix) -> Matrix:
                 sums[1, index] += change * change
                 sums[2, index] += value * value
     return sums
+
+
+def compute_max_parameter_rms(delta: Matrix, parameters: Matrix) -> float:
+    """Constants such as a CRF's constraints of -10,000 must not set the size of a tensor's step."""
+    weighted_power = compute_squared_norm((delta * parameters).ravel())
+    weighted_power /= compute_squared_norm(delta.ravel()) + TINY
+    return max(MAX_ORDINARY_RMS, _MAX_RMS_RATIO * math.sqrt(weighted_power))
 
 
 def compute_max_scale(delta_rms: float, parameter_rms: float, max_amplification: float) -> float:
