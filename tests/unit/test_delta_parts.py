@@ -34,10 +34,10 @@ def draw_gradients(seed):
     return np.float32(values * (generator.random(values.shape) < 0.2))
 
 
-def create_delta(model, gradient, has_controls=True):
+def create_delta(model, gradient, has_controls=True, rate=RATE):
     delta = {name: np.zeros_like(tensor) for name, tensor in model.items()}
     for name in NAMES:
-        delta[name] = -RATE * gradient
+        delta[name] = -rate * gradient
         if has_controls and (key := f"rookfl.control/{name}") in model:
             delta[key] = gradient - model[key]
     return delta
@@ -159,10 +159,28 @@ def test_first_step_has_the_size_that_the_trained_deltas_justify(extra, settings
     )
 
 
-@mark_known_bug("secure-job-rejects-devices-with-controls")
-def test_secure_job_accepts_a_minority_with_controls():
-    job = InProcessJob(MODEL, DEVICE_COUNT, control_variates=True, **SECURE)
-    deltas = [create_delta(job.model, g, index < 8) for index, g in enumerate(draw_gradients(0))]
+def publish_secure_round(job, control_count, rate):
+    """Return the relative errors of a trained tensor's step and of its control's."""
+    base, gradients = job.model, enumerate(draw_gradients(0))
+    deltas = [create_delta(base, item, index < control_count, rate) for index, item in gradients]
     job.publish_round(deltas, [1] * DEVICE_COUNT)
+    return [
+        compute_relative_error(job.model[key] - base[key], np.mean([d[key] for d in deltas], 0))
+        for key in ("w", "rookfl.control/w")
+    ]
+
+
+@pytest.mark.parametrize("rate", [0.01, 1])
+@pytest.mark.parametrize("control_count", [8, 56])
+def test_secure_job_averages_devices_with_and_without_controls(control_count, rate):
+    job = InProcessJob(MODEL, DEVICE_COUNT, control_variates=True, **SECURE)
+    for _ in range(3):
+        assert max(publish_secure_round(job, control_count, rate)) < 0.25
+
+
+@mark_known_bug("secure-job-rejects-devices-with-controls")
+def test_secure_job_with_a_tiny_local_rate_accepts_a_minority_with_controls():
+    job = InProcessJob(MODEL, DEVICE_COUNT, control_variates=True, **SECURE)
+    publish_secure_round(job, 8, 2e-5)
     with expect_bug():
-        job.publish_round(deltas, [1] * DEVICE_COUNT)
+        publish_secure_round(job, 8, 2e-5)

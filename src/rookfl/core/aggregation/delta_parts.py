@@ -85,12 +85,14 @@ def estimate_trained_norm(
     """
     trained, others, gradients = [0.0], [0.0], [0.0]
     for name, span in iterate_slices(schema):
-        if scale := _STATISTIC_MARGIN * plan.tensor_scales.get(name, 0) or is_control(name):
-            others.append(scale * scale * compute_squared_norm(mean_delta[span]))
-        else:
-            trained.append(compute_squared_norm(mean_delta[span]))
+        scale, delta = plan.tensor_scales.get(name, 1.0), mean_delta[span]
         if is_control(name):
-            gradients.append(compute_squared_norm(base[name].ravel() + mean_delta[span]))
+            others.append(compute_squared_norm(scale * delta))
+            gradients.append(compute_squared_norm(scale * (base[name].ravel() + delta)))
+        elif name in plan.tensor_scales:
+            others.append(compute_squared_norm(_STATISTIC_MARGIN * scale * delta))
+        else:
+            trained.append(compute_squared_norm(delta))
     trained_power, other_power, gradient_power = map(math.fsum, (trained, others, gradients))
     if not (trained_power and other_power):
         return norm

@@ -26,6 +26,9 @@ _MIN_STATISTIC_SCALE = 2.0**-24
 # A float32 delta holds every count up to 2**24, which then adds at most 1 to the norm.
 _EXACT_INTEGER_SCALE = 2.0**-24
 _MIN_EXACT_STATISTIC_SCALE = 2.0**-40
+# A secure round has one norm per update. Controls then dominate it only if the local rates total
+# less than this, and a smaller factor would leave too much of the sum's rounding noise in them.
+_SECURE_CONTROL_SCALE = 2.0**-8
 # An exact value adds 24 bytes to a plain sum, or 16 to a masked upload. ResNet-152 has 152,000.
 MAX_EXACT_VALUE_COUNT = 2**18
 
@@ -130,6 +133,8 @@ def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> di
         bound = magnitude * math.sqrt(len(names) * max(1, model[name].size))
         min_scale = _MIN_EXACT_STATISTIC_SCALE if name in exact_names else _MIN_STATISTIC_SCALE
         scales[name] = max(min_scale, 1 / _round_up_to_power_of_two(bound))
+    if config.secure_aggregation and config.initial_rules.separates_norms:
+        scales |= dict.fromkeys(filter(is_control, model), _SECURE_CONTROL_SCALE)
     return {name: scales[name] for name in sorted(scales) if scales[name] < 1}
 
 
