@@ -21,3 +21,12 @@ edited by hand must lose its `checksum` field.
 **Test.** `tests/state_machine/test_damaged_disks.py`, `tests/unit/test_record_checksums.py`, and
 `test_member_with_a_changed_value_rejoins` and `test_equal_members_under_writes_do_not_diverge` in
 `tests/integration/test_etcd_disk_faults.py`.
+
+**A second failed attempt.** The fault test's `damaged_disks.toml` then flipped a bit in the record of a running job. That
+member's value comparison failed, so it skipped the next writes, and served old versions for the 7 s until it was outvoted.
+Transactions now compare the revisions of job, node and leader records
+(`test_write_compares_the_revision_of_a_record_that_the_node_has_read`). A bit of a key, a revision or a round's short-lived
+records can still do that.
+
+A second tester (a model) found that the refusal of a damaged record ended `backup salvage` for all jobs
+(`test_salvage_saves_the_other_jobs_beside_a_damaged_record`).

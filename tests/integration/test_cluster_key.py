@@ -49,6 +49,20 @@ async def test_aggregator_with_another_key_is_refused_until_all_have_it(create_c
     await publish_versions(job, 1)
 
 
+async def test_refused_aggregator_does_not_take_over_while_the_others_are_down(
+    create_cluster, transport
+):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    first, second = cluster.aggregator_names
+    await restart_with_key(cluster, second, OTHER_KEY)
+    await wait_for_refusal(cluster, transport, second, first)
+    await asyncio.to_thread(cluster.stop_node, first)
+    await asyncio.sleep(3 * cluster.read_node_config(first).node_timeout_seconds)
+    cluster.start_node(first)
+    await asyncio.to_thread(cluster.wait_until_ready, [first], 60)
+    await wait_for_refusal(cluster, transport, second, first)
+
+
 async def test_private_job_keeps_the_key_of_its_device_tags(create_cluster, transport):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2)
     job = Job(cluster, transport)

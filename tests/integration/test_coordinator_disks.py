@@ -6,7 +6,11 @@ import signal
 
 import pytest
 
+from rookfl.cluster.backup import read_backup
 from rookfl.cluster.directory import NODE_FILE
+from rookfl.cluster.salvage import salvage_jobs
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.records import format_version_key
 from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, run_rookfl
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job, create_config, send_request
 from testkit.waiting import wait_until
@@ -21,6 +25,7 @@ from tests.integration.test_coordinator_changes import (
     kill_node,
     set_coordinator_host,
 )
+from tests.integration.test_isolation import connect_store
 
 # The scrub would hide a failure: it repairs a short history within seconds.
 DISABLED_SCRUB = """
@@ -158,3 +163,21 @@ async def test_second_process_leaves_the_data_directory_alone(cluster):
         assert "another coordinator is running" in output
     finally:
         path.unlink(missing_ok=True)
+
+
+async def test_salvage_saves_the_other_jobs_beside_a_damaged_record(
+    create_cluster, transport, tmp_path
+):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    damaged, intact = Job(cluster, transport), Job(cluster, transport)
+    for job in (damaged, intact):
+        await job.create(create_config(1, 1))
+    key = format_version_key(damaged.job_id, 0)
+    async with connect_store(cluster) as store:
+        content = await store.read_value(key)
+        await store.transact(Transaction(key, puts={key: content[:-1] + bytes([content[-1] ^ 1])}))
+    await asyncio.to_thread(cluster.stop)
+
+    config = cluster.read_node_config(cluster.coordinator_names[0])
+    await salvage_jobs(config, tmp_path)
+    assert read_backup(tmp_path, intact.job_id).missing_blobs == []

@@ -4,16 +4,18 @@ import asyncio
 import shutil
 import struct
 from base64 import b64decode
+from pathlib import Path
 
 import pytest
 from msgspec import structs
 
 from rookfl.cluster.local import choose_loopback_address
 from rookfl.etcd_supervisor import divergence
-from rookfl.etcd_supervisor.member_state import request_bootstrap
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
 from tests.integration import test_etcd_membership
-from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, wait_until
+from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, MemberGroup, wait_until
 
 create_group, group = test_etcd_membership.create_group, test_etcd_membership.group
 
@@ -67,14 +69,33 @@ async def test_member_with_zeroed_log_block_forms_no_quorum_that_lacks_a_write(g
     await group.assert_recovered(1)
 
 
-async def test_old_disk_waits_for_its_only_witness(group, caplog):
+def revert_disk_in_place(group, index):
+    """Like `rsync -a`, leave alone each file that has the saved modification time."""
+
+    def copy_changed_file(source, target):
+        if Path(source).stat().st_mtime_ns != Path(target).stat().st_mtime_ns:
+            shutil.copy2(source, target)
+
+    directory = group.configs[index].data_directory
+    source = directory.with_name("backup")
+    shutil.copytree(source, directory, copy_function=copy_changed_file, dirs_exist_ok=True)
+
+
+def convert_to_release_0_5(directory, **changes):
+    state = directory.read_state()
+    fields = {"counter": state.counter, "witnessed": state.witnessed} | changes
+    directory.write_state(MemberState(**fields))
+
+
+@pytest.mark.parametrize("restore_disk", [MemberGroup.restore_disk, revert_disk_in_place])
+async def test_old_disk_waits_for_its_only_witness(group, caplog, restore_disk):
     caplog.set_level("INFO")
     await group.kill_members(1, 2)
     group.copy_disk(1)
     await group.start_members(1)
     await group.write_key(0)  # Stored on members 0 and 1 only.
     await group.kill_members(0, 1)
-    group.restore_disk(1)
+    restore_disk(group, 1)
 
     group.spawn_members(1, 2)
     message = f"only {[group.configs[0].name]} can show that the disk is current"
@@ -97,6 +118,42 @@ async def test_copied_disks_start_once_the_lost_coordinator_is_replaced(create_g
     await group.assert_recovered(0)
 
 
+async def test_disk_of_release_0_5_starts_while_another_coordinator_is_down(create_group):
+    group = await create_group(should_start=False)
+    group.spawn_members(0, 1, 2)
+    for member in group.members.values():
+        member._witness.propose_cluster_id = lambda: "upgraded"
+    await group.wait_for_voters(0, 1, 2)
+    await group.write_key(0)
+    await group.kill_members(0, 2)
+    convert_to_release_0_5(group.get_directory(0))
+    await group.start_members(0)
+    await group.assert_complete_data(0)
+
+
+async def test_torn_write_of_a_power_loss_is_no_damage(create_group, tmp_path):
+    group = await create_group(1)
+    await write_filler(group, 0, 1, PAGE_SIZE)
+    await group.kill_members(0)
+    [path] = group.get_directory(0).log_directory.glob("*.wal")
+    content, offset = path.read_bytes(), 0
+    while size := int.from_bytes(content[offset : offset + 7], "little"):
+        offset += 8 + size + -size % 8
+    # Of three frames, only the headers have reached the disk.
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(3 * (PAGE_SIZE.to_bytes(8, "little") + bytes(PAGE_SIZE)))
+    # etcd takes this long to read the segments before the last.
+    binary = tmp_path / "slow-etcd"
+    binary.write_text(f'#!/bin/sh\nsleep 2\nexec {resolve_etcd_binary()} "$@"\n')
+    binary.chmod(0o755)
+    group.change_member_config(0, binary=binary)
+
+    await group.start_members(0)
+    await group.wait_for_reports(0)
+    await group.assert_complete_data(0)
+
+
 async def test_copy_of_another_members_disk_rejoins(group):
     member_ids = [await group.get_member_id(index) for index in range(3)]
     await group.kill_members(2)
@@ -109,13 +166,17 @@ async def test_copy_of_another_members_disk_rejoins(group):
     await group.assert_recovered(2)
 
 
-async def test_disk_of_an_earlier_cluster_is_refused_and_kept(create_group):
+@pytest.mark.parametrize("is_of_release_0_5", [False, True])
+async def test_disk_of_an_earlier_cluster_is_refused_and_kept(create_group, is_of_release_0_5):
     group = await create_group()
     await group.kill_members(0, 1, 2)
     directory = group.get_directory(2)
     counters = {config.name: 10**6 for config in group.configs}
     old_state = structs.replace(directory.read_state(), counter=10**6, witnessed=counters)
     directory.write_state(old_state)
+    if is_of_release_0_5:
+        # The new cluster has passed the counters that this disk knows of the others.
+        convert_to_release_0_5(directory, witnessed={})
     group.copy_disk(2)
     group.written_keys.clear()
     for index, config in enumerate(group.configs):

@@ -106,3 +106,17 @@ async def test_replica_follows_revisions_that_move_backward(cluster, store):
         reader.store = restored_store
         await reader.commit()
         await reader.check_values()
+
+
+async def test_write_compares_the_revision_of_a_record_that_the_node_has_read(store):
+    reader, other, key = Reader(store), Reader(store), records.JOB_PREFIX + "job"
+    await reader.commit(puts=create_registration("first", 5) | {key: b"1"})
+    await other.commit()
+    await other.commit(expected={key: b"1"}, puts={key: b"1"})
+    await reader.commit(expected={key: b"1"}, puts={key: b"2"})
+    assert reader.snapshot.values[key] == b"2"
+    [transaction] = [item for item, _ in reader.exchanges if item.expected]
+    assert b'"target":"VALUE"' not in store._encode_transaction(transaction)
+
+    await other.commit(expected={key: b"1"}, puts={key: b"3"})
+    assert other.snapshot.values[key] == b"2"

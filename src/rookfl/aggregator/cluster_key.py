@@ -26,7 +26,7 @@ class ClusterKeyGuard:
         return None if is_recorded else self._reason
 
     async def run(self) -> None:
-        """Record this node's key as the cluster's, as soon as nothing depends on another one."""
+        """Record this node's key as the cluster's, unless something depends on another one."""
         view, key = self._view, records.CLUSTER_KEY_ID_KEY
         while True:
             await view.events.changed.wait()
@@ -37,8 +37,9 @@ class ClusterKeyGuard:
                 if not view.has_classified_nodes:
                     continue
                 if dependent := self._find_dependent(snapshot):
+                    # A node that kept trying would lock the others out at their next restart.
                     self._report_conflict(dependent)
-                    continue
+                    return
             with contextlib.suppress(UnavailableError):
                 await view.commit(snapshot.get_expected(key), {key: self._key_id})
 
@@ -50,22 +51,18 @@ class ClusterKeyGuard:
         return any(count > counts[self._key_id or ""] for count in counts.values())
 
     def _find_dependent(self, snapshot: Snapshot) -> str | None:
-        for job_id in snapshot.unreadable_jobs:
+        for job_id in (*snapshot.jobs, *snapshot.unreadable_jobs):
             return f"job {job_id!r}"
-        for job in snapshot.jobs.values():
-            if job.live_rounds or (job.is_private and job.state != "stopped"):
-                return f"job {job.job_id!r}"
         for node in snapshot.live_nodes.values():
-            if snapshot.heartbeats[node.name].cluster_key_id not in (None, self._key_id):
+            key_id = snapshot.heartbeats[node.name].cluster_key_id
+            if node.name != self._view.node.name and key_id not in (None, self._key_id):
                 return node.name
         return None
 
     def _report_conflict(self, dependent: str) -> None:
         name = self._view.node.name
-        reason = (
+        self._reason = (
             f"{name} has another cluster.key than the one that {dependent} uses; "
             f"copy that secrets/cluster.key to {name}, and restart it"
         )
-        if reason != self._reason:
-            logger.error("%s", reason)
-        self._reason = reason
+        logger.error("%s", self._reason)

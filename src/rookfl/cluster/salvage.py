@@ -68,7 +68,7 @@ async def salvage_jobs(
                 backup = JobBackup(job_record, versions, snapshot.get_cluster_key_id())
                 evaluations = await read_evaluations(store, job, get_retained_ids(job))
                 backup_files.append(await write_backup(backup, read_blob, directory, evaluations))
-            except (ClusterError, ValueError) as error:
+            except (ClusterError, UnavailableError, ValueError) as error:
                 reasons[job.job_id] = str(error)
         errors = [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
         try:

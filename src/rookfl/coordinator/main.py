@@ -75,6 +75,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         )
         if member:
             runtime.view.status.is_voting = lambda: member.is_voting
+            member.distrust_disk = store.discard_identity
         disk_collector = DiskCollector(coordinator.forecaster, member.space if member else None)
         history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
         monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
@@ -92,8 +93,13 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
 
         async def get_readiness(request: web.Request) -> web.Response:
             if member and not member.is_voting:
-                runtime.view.check_readiness()
-                raise UnavailableError(f"the etcd member of {config.name} is not a voter")
+                try:
+                    runtime.view.check_readiness()
+                except UnavailableError as error:
+                    raise UnavailableError(f"{error.message}; {member.wait_reason}") from None
+                raise UnavailableError(
+                    f"the etcd member of {config.name} is not a voter; {member.wait_reason}"
+                )
             readiness = runtime.check_readiness()
             if not is_compiled.is_set():
                 raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")

@@ -1,6 +1,5 @@
 """The membership and maintenance calls of etcd's JSON gateway."""
 
-import secrets
 from base64 import b64encode
 from collections.abc import Iterable
 from typing import TypeVar
@@ -75,14 +74,14 @@ class EtcdAdmin:
         request = keys | {"revision": revision, "serializable": True}
         return await self._call_gateway("kv/range", request, KeyPage)
 
-    async def establish_cluster_id(self) -> str:
-        """Return the cluster's random ID. The first caller creates it, and it never changes."""
+    async def establish_cluster_id(self, proposed_id: str) -> str:
+        """Return the ID that the first caller has proposed."""
         key = {"key": _CLUSTER_ID_KEY}
         while not (items := (await self._call_gateway("kv/range", key, KeyPage)).kvs):
-            put = {"request_put": {**key, "value": b64encode(secrets.token_bytes(16)).decode()}}
+            put = {"request_put": {**key, "value": b64encode(proposed_id.encode()).decode()}}
             request = {"compare": [{**key, "target": "VERSION", "version": 0}], "success": [put]}
             await self._call_gateway("kv/txn", request, object)
-        return items[0].value.hex()
+        return items[0].value.decode(errors="replace")
 
     async def list_members(self) -> list[Member]:
         """The reply comes from one member's local state, and can be out of date."""

@@ -11,6 +11,7 @@ import contextlib
 import logging
 import random
 import time
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -54,6 +55,10 @@ class EtcdMember:
         self.find_exclusion = self._witness.find_exclusion
         # True while etcd runs as a voter that has caught up with the cluster since its start.
         self.is_voting = False
+        # The last reason why it does not vote yet.
+        self.wait_reason = "etcd member is starting"
+        # Blocks. It is called before a rejoin, since the disk's other files are suspect too.
+        self.distrust_disk: Callable[[], None] = lambda: None
 
     async def run(self) -> None:
         """Keep the member running until cancelled."""
@@ -174,6 +179,7 @@ class EtcdMember:
         except MembershipError as error:
             raise MembershipError(f"{reason}, and the rejoin must wait: {error}") from error
         # Peer URLs are unique, so the addition proves that a quorum has committed the removal.
+        await asyncio.to_thread(self.distrust_disk)
         await asyncio.to_thread(self._directory.delete_etcd_data)
         await self._witness.mark_disk_replaced()
         self._is_removed, self._corrupt_exit_count = False, 0
@@ -196,7 +202,7 @@ class EtcdMember:
                 comparison.cancel()
                 process.cancel()
         finally:
-            self._witness.is_counting = self.is_voting = False
+            self._witness.is_counting = self._witness.is_log_open = self.is_voting = False
         return ExitCause.UNKNOWN if process.cancelled() else process.result()
 
     async def _promote_member(self) -> None:
@@ -208,10 +214,12 @@ class EtcdMember:
                 # etcd answers only after it has applied an entry that it proposed at its start.
                 # etcd before 3.4.24 would also promote a learner that has never started.
                 status = await local_admin.get_status()
+                self._witness.is_log_open = True
                 if not status.is_learner:
                     await self._update_peer_url(local_admin)
                     if not self._witness.has_cluster_id:
-                        cluster_id = await local_admin.establish_cluster_id()
+                        proposed_id = self._witness.propose_cluster_id()
+                        cluster_id = await local_admin.establish_cluster_id(proposed_id)
                         await self._witness.record_cluster_id(cluster_id)
                     break
                 admin = self._create_admin(await self._find_peer_urls())
@@ -268,6 +276,7 @@ class EtcdMember:
         return next(names, member.name or member.member_id)
 
     def _log_retry(self, message: str) -> None:
+        self.wait_reason = message
         if time.monotonic() >= self._next_log_time:
             self._next_log_time = time.monotonic() + _LOG_INTERVAL_SECONDS
             _logger.info("%s", message)

@@ -28,7 +28,7 @@ class MemberState(Struct, frozen=True):
     # Random. etcd's own cluster ID is equal in all clusters that have the same addresses.
     cluster_id: str | None = None
     log_checkpoint: LogCheckpoint | None = None
-    # The result of `read_disk_identity` at the last start of etcd.
+    # Renewed with each counter from the start of etcd on.
     disk_identity: str | None = None
 
 
@@ -39,14 +39,21 @@ class MemberDirectory:
         self.etcd_data_directory = self._directory / "data"
         self.log_directory = self.etcd_data_directory / "member" / "wal"
         self._name = config.name
+        self._marker_files = [self._directory / f"marker-{index}" for index in range(2)]
 
     def has_etcd_data(self) -> bool:
         # etcd makes the same test to decide between a restart and a first start.
         return any(self.log_directory.glob("*.wal"))
 
-    def read_disk_identity(self) -> str:
+    def read_disk_identities(self) -> list[str]:
         self._create_directory()
-        return read_disk_identity(self._directory)
+        return [read_disk_identity(path) for path in self._marker_files]
+
+    def renew_disk_identity(self, stored_identity: str | None) -> str:
+        """Return an identity that no earlier copy has. `stored_identity` stays valid meanwhile."""
+        path = self._marker_files[self.read_disk_identities()[0] == stored_identity]
+        path.touch()
+        return read_disk_identity(path)
 
     def delete_etcd_data(self) -> None:
         # A crash during the deletion must not leave a partial log that etcd would start from.

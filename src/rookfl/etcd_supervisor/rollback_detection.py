@@ -7,6 +7,7 @@ acknowledged log entries. Counters are comparable only within one cluster.
 
 import asyncio
 import logging
+import secrets
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Annotated, TypeVar
@@ -28,6 +29,8 @@ T = TypeVar("T")
 WITNESS_PATH = "/peer/etcd/witness"
 
 _INTERVAL_SECONDS = 0.5
+# Starts the ID of a cluster in which release 0.5.0 has founded no member.
+_NEW_CLUSTER_PREFIX = "new-"
 
 _logger = logging.getLogger(__name__)
 
@@ -58,13 +61,16 @@ class Witness:
         self._peer_token = peer_token
         self._stored = directory.read_state()
         self._witnessed = dict(self._stored.witnessed)
-        self._initial_state = self._stored
+        self._initial_state, self._had_etcd_data = self._stored, directory.has_etcd_data()
         self._last_replies: dict[str, WitnessMessage] = {}
         self._was_admitted = False
         self._write_lock = asyncio.Lock()
         # In the default executor, the counter would wait behind the writes of large blobs.
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="witness")
+        self._is_founder = False
         self.is_counting = False
+        # etcd truncates a torn write when it opens its log, so no checkpoint may precede that.
+        self.is_log_open = False
 
     @property
     def is_disk_behind(self) -> bool:
@@ -116,13 +122,19 @@ class Witness:
             return await self._run_blocking(lambda: is_log_intact(directory, checkpoint))
 
     async def is_disk_unchanged(self) -> bool:
-        """Return whether etcd last started on these very files, since the host's last boot."""
-        identity = await self._run_blocking(self._directory.read_disk_identity)
-        return identity == self._stored.disk_identity
+        """Return whether etcd last ran on these very files, since the host's last boot."""
+        identities = await self._run_blocking(self._directory.read_disk_identities)
+        # A disk of release 0.5.0 has none, and its upgrade must not need every coordinator.
+        return self._stored.disk_identity in (None, *identities)
 
     async def record_disk_identity(self) -> None:
-        identity = await self._run_blocking(self._directory.read_disk_identity)
-        await self._store_state(disk_identity=identity)
+        """Renew both markers, so that no copy from before this start has a current one."""
+        for _ in range(2):
+            await self._store_state(is_verified=True)
+
+    def propose_cluster_id(self) -> str:
+        is_new = self._is_founder and all(reply.name for reply in self._last_replies.values())
+        return _NEW_CLUSTER_PREFIX * is_new + secrets.token_hex(16)
 
     async def record_cluster_id(self, cluster_id: str) -> None:
         await self._store_state(cluster_id=cluster_id)
@@ -134,14 +146,22 @@ class Witness:
                 await asyncio.sleep(_INTERVAL_SECONDS)
                 try:
                     await self._store_state(should_advance=self.is_counting)
+                    await self._record_foreign_disk()
                 except OSError as error:
                     _logger.warning("cannot store the witness counters: %s", error)
                 # Not awaited: an unreachable peer must not delay the reports to the others.
                 tasks.create_task(self.exchange_counters(session))
 
+    async def _record_foreign_disk(self) -> None:
+        """The others' counters keep rising, so the evidence against a disk of 0.5.0 expires."""
+        count = sum(map(self._is_of_other_cluster, self._last_replies.values()))
+        if not self.has_cluster_id and 2 * count > len(self._config.coordinators):
+            await self.record_cluster_id(secrets.token_hex(16))
+
     def record_founders(self) -> None:
         """Record that every listed coordinator may bootstrap, unlike one that is added later."""
         self._merge_counters(dict.fromkeys(self._config.coordinators, 0))
+        self._is_founder = True
 
     async def advance_counter(self) -> None:
         await self._store_state(should_advance=True)
@@ -217,9 +237,14 @@ class Witness:
             return False
         if self._stored.cluster_id is not None:
             return message.cluster_id != self._stored.cluster_id
-        # A disk of release 0.5.0 is foreign if it knows a counter that the sender never reached.
         initial, sender_counter = self._initial_state, message.witnessed.get(message.name, 0)
-        return initial.counter > 0 and initial.witnessed.get(message.name, 0) > sender_counter
+        if initial.counter == 0 or initial.disk_identity is not None:
+            return False
+        # A disk of release 0.5.0 is foreign if it knows a counter that the sender never reached.
+        is_ahead = initial.witnessed.get(message.name, 0) > sender_counter
+        return self._had_etcd_data and (
+            is_ahead or message.cluster_id.startswith(_NEW_CLUSTER_PREFIX)
+        )
 
     def _merge_message(self, message: WitnessMessage) -> None:
         if self._is_of_other_cluster(message):
@@ -243,13 +268,13 @@ class Witness:
         should_advance: bool = False,
         is_replaced: bool = False,
         cluster_id: str | None = None,
-        disk_identity: str | None = None,
+        is_verified: bool = False,
     ) -> None:
         async with self._write_lock:
             await self._reload_state()
             name, stored, directory = self._config.name, self._stored, self._directory
             counter, checkpoint = stored.counter, None if is_replaced else stored.log_checkpoint
-            if self.is_counting and not self.is_disk_behind:
+            if self.is_log_open and not self.is_disk_behind:
                 try:
                     checkpoint = await self._run_blocking(
                         lambda: advance_checkpoint(directory.log_directory, stored.log_checkpoint)
@@ -260,6 +285,11 @@ class Witness:
             # Advancing the counter of an old disk would erase the evidence that it is old.
             if is_replaced or (should_advance and not self.is_disk_behind):
                 counter = max(counter, self._witnessed.get(name, 0)) + 1
+            disk_identity = stored.disk_identity
+            if is_verified or (self.is_counting and counter > stored.counter):
+                disk_identity = await self._run_blocking(
+                    lambda: directory.renew_disk_identity(stored.disk_identity)
+                )
             state = structs.replace(
                 stored,
                 counter=counter,
@@ -269,7 +299,7 @@ class Witness:
                 name=name,
                 cluster_id=cluster_id or stored.cluster_id,
                 log_checkpoint=checkpoint,
-                disk_identity=disk_identity or stored.disk_identity,
+                disk_identity=disk_identity,
             )
             if state != stored:
                 await self._run_blocking(lambda: directory.write_state(state))

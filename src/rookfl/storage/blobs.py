@@ -23,6 +23,7 @@ MAX_BLOB_SIZE = 12 * MAX_MODEL_BYTES
 PAGES_VERSION = -1
 COMPRESSED_SUFFIX = ".gz"
 
+_IDENTITY_FILE = ".identity"
 _PROGRESS_FILE = "progress"
 _STAT_BLOCK_SIZE = 512
 
@@ -116,7 +117,10 @@ class BlobStore:
     def read_identity(self) -> str:
         """Return a value that changes if the store is emptied or replaced, and at a reboot."""
         self._directory.mkdir(parents=True, exist_ok=True)
-        return read_disk_identity(self._directory)
+        return read_disk_identity(self._directory / _IDENTITY_FILE)
+
+    def discard_identity(self) -> None:
+        (self._directory / _IDENTITY_FILE).unlink(missing_ok=True)
 
     def read_progress(self, job_id: str, generation: int) -> bytes:
         """Return the content of the last `write_progress`, or no bytes."""

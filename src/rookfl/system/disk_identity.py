@@ -5,9 +5,8 @@ from pathlib import Path
 _BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 
 
-def read_disk_identity(directory: Path) -> str:
-    """Return a value that changes with a copy of the files, another device, or a reboot."""
-    path = directory / ".identity"
+def read_disk_identity(path: Path) -> str:
+    """Return a value that changes with the marker file `path`, another device, or a reboot."""
     if not path.exists():
         path.touch(mode=0o600)
     status = path.stat()

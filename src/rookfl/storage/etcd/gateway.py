@@ -179,12 +179,7 @@ class EtcdStore(MetadataStore):
         return index, content
 
     def _encode_transaction(self, transaction: Transaction) -> bytes:
-        comparisons = [
-            {"key": self._encode_key(key), "target": "VERSION", "version": 0}
-            if value is None
-            else {"key": self._encode_key(key), "target": "VALUE", "value": value}
-            for key, value in transaction.expected.items()
-        ]
+        comparisons = [self._encode_comparison(transaction, key) for key in transaction.expected]
         deletes = [
             {"request_delete_range": self._encode_range(prefix, get_prefix_end(prefix))}
             for prefix in transaction.delete_prefixes
@@ -206,6 +201,14 @@ class EtcdStore(MetadataStore):
         return msgspec.json.encode(
             {"compare": comparisons, "success": [*deletes, *puts, *read], "failure": read}
         )
+
+    def _encode_comparison(self, transaction: Transaction, key: str) -> dict[str, object]:
+        encoded_key = self._encode_key(key)
+        if (value := transaction.expected[key]) is None:
+            return {"key": encoded_key, "target": "VERSION", "version": 0}
+        if revision := transaction.expected_revisions.get(key):
+            return {"key": encoded_key, "target": "MOD", "mod_revision": revision}
+        return {"key": encoded_key, "target": "VALUE", "value": value}
 
     def _encode_key(self, key: str) -> str:
         return b64encode(f"{self._prefix}{key}".encode()).decode()

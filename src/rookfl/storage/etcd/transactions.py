@@ -40,6 +40,8 @@ class Transaction:
     puts: Mapping[str, bytes] = field(default_factory=dict)
     delete_prefixes: Sequence[str] = ()
     delete_keys: Sequence[str] = ()
+    # By key of `expected`: the revision of that value, which a store may compare instead.
+    expected_revisions: Mapping[str, int] = field(default_factory=dict)
 
     @property
     def read_ranges(self) -> Sequence[KeyRange]:

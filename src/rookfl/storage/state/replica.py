@@ -16,7 +16,7 @@ from rookfl.storage.etcd.transactions import (
     Transaction,
     get_prefix_end,
 )
-from rookfl.storage.state import records
+from rookfl.storage.state import checksums, records
 from rookfl.storage.state.records import CHANGE_PREFIX, HEARTBEAT_PREFIX, JOB_PREFIX, STATE_PREFIX
 from rookfl.storage.state.snapshot import Snapshot
 
@@ -26,6 +26,8 @@ _LOGGED_KEY_PREFIX = CHANGE_PREFIX + "keys/"
 _LOGGED_DELETION_PREFIX = CHANGE_PREFIX + "prefixes/"
 # Written when the log is emptied.
 _TRUNCATION_KEY = CHANGE_PREFIX + "truncated"
+
+_LONG_LIVED_PREFIXES = JOB_PREFIX, records.NODE_PREFIX, records.LEADER_KEY
 
 # The log is emptied at this size. An active job has two entries, which each round overwrites.
 _MIN_LOG_CAPACITY = 48
@@ -51,6 +53,7 @@ class StateReplica:
 
         Calls must not overlap. One that fails or is cancelled loses no change.
         """
+        writes = self._add_revisions(writes, snapshot)
         writes = self._add_log_writes(writes, active_job_count=len(snapshot.shard_heads))
         writes.check_size()
         # A failure leaves this at 0, because etcd may be restored or restarted meanwhile.
@@ -69,6 +72,23 @@ class StateReplica:
         # This finds a record that was edited by hand, at a constant cost per transaction.
         self._transactions_until_scan = max(_MIN_TRANSACTIONS_PER_SCAN, len(self._revisions))
         return _omit_unchanged(changes, snapshot.values)
+
+    def _add_revisions(self, writes: Transaction, snapshot: Snapshot) -> Transaction:
+        """Each member compares its own copy, and one with a flipped bit would skip the write."""
+        if snapshot.format_version < checksums.MIN_FORMAT_VERSION:
+            return writes
+        revisions = {
+            key: self._revisions[key]
+            for key, value in writes.expected.items()
+            if key.startswith(_LONG_LIVED_PREFIXES) and value and value == snapshot.values.get(key)
+        }
+        # A new revision of an equal value would fail another node's comparison for no reason.
+        puts = {
+            key: value
+            for key, value in writes.puts.items()
+            if key not in revisions or value != writes.expected[key]
+        }
+        return dataclasses.replace(writes, puts=puts, expected_revisions=revisions)
 
     def _add_log_writes(self, writes: Transaction, active_job_count: int) -> Transaction:
         values = {key: value for key, value in writes.puts.items() if key.startswith(JOB_PREFIX)}
