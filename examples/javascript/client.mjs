@@ -29,6 +29,7 @@ const ROUND_ERROR_CODES = [
   "already_submitted",
   "update_aborted",
   "not_found",
+  "outlier_update",
   "invalid_ticket",
   "outcome_expired",
 ];
@@ -194,7 +195,7 @@ export class DeviceClient {
       const plan = this.#planWork(assignment, download);
       // `train` gets its own copy, which it may modify in place.
       const result = await this.#trainWithinBudget(train, decodeModel(bytes), assignment, plan);
-      if (!result) return await this.#declineAssignment(assignment);
+      if (!result || result.exampleCount === 0) return await this.#declineAssignment(assignment);
       const frozenNames = new Set(assignment.frozen_tensors);
       const base = decodeModel(bytes);
       const delta = computeDelta(base, result.model, frozenNames);

@@ -2,9 +2,9 @@
 // Usage: ROOKFL_TOKEN=$(rookfl token phone-1) node device.mjs JOB_ID ENTRY_URL...
 // For secure aggregation, also set ROOKFL_DEVICE_KEY, ROOKFL_HOLDER_KEYS and ROOKFL_STORAGE.
 
-import fs from "node:fs";
 import { DeviceClient } from "./client.mjs";
 import { SecureDevice } from "./secure/device.mjs";
+import { openHistory } from "./stored_history.mjs";
 
 function openSecureDevice({
   ROOKFL_DEVICE_KEY: key,
@@ -12,15 +12,10 @@ function openSecureDevice({
   ROOKFL_STORAGE: directory,
 }) {
   if (!key) return undefined;
-  const path = `${directory}/reports.json`;
   return new SecureDevice({
     privateKey: Buffer.from(key, "hex"),
     holderKeys: holderKeys?.split(",") ?? null,
-    history: fs.existsSync(path) ? JSON.parse(fs.readFileSync(path)) : {},
-    saveHistory(history) {
-      fs.writeFileSync(`${path}.tmp`, JSON.stringify(history), { flush: true });
-      fs.renameSync(`${path}.tmp`, path);
-    },
+    ...openHistory(directory),
   });
 }
 

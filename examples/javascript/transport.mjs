@@ -67,7 +67,11 @@ export class Transport {
   }
 
   getEntryUrl(path) {
-    return new URL(path, this.preferredOrigin ?? this.#entryUrls[this.#entryIndex]).href;
+    const entryUrl = new URL(this.preferredOrigin ?? this.#entryUrls[this.#entryIndex]);
+    const url = new URL(path, entryUrl);
+    // A misconfigured node must not make the client send its token without TLS.
+    const isDowngrade = entryUrl.protocol === "https:" && url.protocol !== "https:";
+    return (isDowngrade ? new URL(entryUrl.origin + url.pathname + url.search) : url).href;
   }
 
   /**
@@ -108,7 +112,7 @@ export class Transport {
 
   /** Calls `attempt(url)` until it returns, fails permanently or `deadline` passes. */
   async retryRequest(firstUrl, deadline, attempt) {
-    let url = firstUrl;
+    let url = this.getEntryUrl(firstUrl);
     let [timeoutCount, bound] = [0, 0];
     for (let failureCount = 0; ; failureCount++) {
       try {
@@ -125,7 +129,7 @@ export class Transport {
           : Math.min(MAX_BACKOFF_SECONDS, 0.1 * 2 ** failureCount);
         // A `url` can name a dead aggregator until its shard has moved, so it too is backed off.
         await sleepSeconds(Math.max(error.retryAfterSeconds, Math.random() * bound));
-        url = error.url ?? this.#getFailoverUrl(url);
+        url = error.url ? this.getEntryUrl(error.url) : this.#getFailoverUrl(url);
       }
     }
   }

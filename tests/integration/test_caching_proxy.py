@@ -100,3 +100,10 @@ async def test_cached_model_needs_a_token(job):
     for token in (None, job.cluster.operator_token):
         reply = await send_request(job.transport, "GET", model.url, token)
         reply.assert_refusal(401, "unauthenticated", "")
+
+
+async def test_proxy_accepts_a_long_header(job):
+    url = f"{job.cluster.device_urls[0]}/v1/jobs/{job.job_id}/latest"
+    headers = {"Cookie": "x" * 12_000}
+    reply = await send_request(job.transport, "GET", url, job.devices[0].token, headers)
+    assert reply.status == 200

@@ -117,3 +117,19 @@ async def test_download_during_a_prefetch_of_the_same_file_repeats_no_bytes(crea
         _, content = await asyncio.gather(client.prepare_round(reply), client.download_model(model))
     assert content == CONTENT
     assert sum(item.reply_size for item in proxy.list_exchanges("download")) == len(CONTENT)
+
+
+async def test_new_device_client_skips_a_completed_round(create_job):
+    job = await create_job(2, 1, max_version=2)
+    device, other = await job.open_round()
+    await device.upload_values({"a": [1, 0], "b": [0]})
+    async with FaultProxy(job.cluster) as proxy:
+        client = DeviceClient(proxy.urls, job.job_id, device.token)
+        call = start_thread(lambda: client.run_round(train_model))
+        await wait_until(lambda: call.done() or proxy.list_exchanges("abort"))
+        await other.abort_update()
+        assert not call.done()
+        await other.join_round()
+        result = await wait_for_thread(call)
+        client.close()
+    assert (result.outcome, result.assignment.round_id) == ("accepted", 2)

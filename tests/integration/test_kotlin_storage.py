@@ -3,6 +3,7 @@
 import asyncio
 import json
 import time
+from pathlib import Path
 
 from testkit.conformance import check_values
 from testkit.device_process import read_events
@@ -82,3 +83,31 @@ def test_clock_correction_during_a_call_does_not_delay_the_check_in(tmp_path):
 def test_stored_release_is_found_during_a_download(tmp_path):
     command = [*build_kotlin_client(), "rookfl.CheckStoredReleaseKt", tmp_path]
     assert read_output_lines(*command) == ["0"]
+
+
+async def test_damaged_release_is_never_returned(create_job, run_device):
+    job = await create_job(1, 1)
+    await run_device(job, fetch="release")
+    await run_command(job, "release", "create", job.job_id, "--version=0")
+    [release] = await run_device(job, fetch="release")
+    file = Path(release["file"])
+    content = await asyncio.to_thread(file.read_bytes)
+    await asyncio.to_thread(file.write_bytes, content[:-1] + b"x")
+    assert await run_device(job, fetch="stored") == [{"event": "stored", "number": 1}]
+    assert await run_device(job, fetch="release") == [release]
+    assert await asyncio.to_thread(file.read_bytes) == content
+
+
+async def test_release_number_of_0_4_0_is_kept(create_job, run_device, tmp_path):
+    job = await create_job(1, 1)
+    (directory := tmp_path / "0" / job.job_id).mkdir(parents=True)
+    (directory / "state.json").write_text('{"highest_release": 3}')
+    assert await run_device(job, fetch="stored") == [{"event": "stored", "number": 3}]
+
+
+async def test_interruption_does_not_count_against_a_model(create_job, run_device):
+    job = await create_job(1, 1)
+    await job.operator.start_evaluation(job.job_id, 0)
+    async with FaultProxy(job.cluster) as proxy:
+        events = await run_device(job, proxy, trainer="interrupt", max_rounds=1)
+    assert (list_names(events), proxy.list_exchanges("upload")) == (["training", "exception"], [])

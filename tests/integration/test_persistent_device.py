@@ -18,6 +18,7 @@ from rookfl.client import (
     RefusalError,
     TrainingResult,
     issue_device_token,
+    open_secure_device,
     stored_state,
 )
 from rookfl.client.persistent import PersistentDevice
@@ -302,3 +303,17 @@ async def test_stored_update_is_not_sent_for_a_job_that_is_no_longer_named(
         task.cancel()
         assert (await device.run_round(fail_training)).round_result.outcome == outcome
     assert len(proxy.list_exchanges("upload")) == 1
+
+
+@pytest.mark.parametrize(("fault", "outcome"), [("stall", "refused"), ("stall_reply", "accepted")])
+async def test_stored_plain_update_is_withdrawn_once_keys_are_pinned(
+    create_job, create_device, tmp_path, fault, outcome
+):
+    job = await create_job(1, 1)
+    async with FaultProxy(job.cluster, [("upload", fault)]) as proxy:
+        task = asyncio.create_task(create_device(job, proxy.urls).run_round(train_model))
+        await wait_until(proxy.stalled.is_set)
+        task.cancel()
+        secure = open_secure_device(tmp_path, holder_keys=[f"{n:064x}" for n in range(4)])
+        result = await create_device(job, proxy.urls, secure=secure).run_round(fail_training)
+    assert (result.round_result.outcome, len(proxy.list_exchanges("upload"))) == (outcome, 1)

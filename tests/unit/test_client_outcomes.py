@@ -50,11 +50,20 @@ def test_javascript_reports_the_outcome_of_its_own_update(replies, expected):
 
 def test_javascript_reports_an_outlier_also_if_the_reply_is_lost():
     for first_reply in (None, (422, create_refusal("outlier_update"))):
-        assert call_javascript("runRound", [first_reply, OUTLIER]) == {"thrown": "outlier_update"}
+        outcome = call_javascript("runRound", [first_reply, OUTLIER])
+        assert outcome == {"status": "failed", "code": "outlier_update"}
 
 
 def test_javascript_reports_no_receipt_for_a_declined_round():
-    assert call_javascript("runRound", [OTHER_RECEIPT], isDeclined=True) == {"status": "aborted"}
+    for options in ({"isDeclined": True}, {"exampleCount": 0}):
+        assert call_javascript("runRound", [OTHER_RECEIPT], **options) == {"status": "aborted"}
+
+
+def test_javascript_does_not_send_its_token_without_tls():
+    # The assignment's URLs have the scheme http, which this entry URL must replace.
+    replies = [(409, create_refusal("stale_base"))]
+    outcome = call_javascript("runRound", replies, entryUrl="https://a")
+    assert outcome == {"status": "failed", "code": "stale_base"}
 
 
 def test_javascript_accepts_no_version_below_highest_version():

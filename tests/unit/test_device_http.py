@@ -304,3 +304,13 @@ async def test_cut_upload_delivers_its_partial_batch():
         writer.write_eof()
         await wait_until(lambda: not server.table.connections, 60)
     assert sum(sizes) == 20_001
+
+
+@pytest.mark.parametrize(("suffix", "expected_status"), [(b"", 200), (b"excess", 400), (b"x", 400)])
+def test_gzip_body_may_have_several_members(suffix, expected_status):
+    parts = [LARGE_CONTENT[:100_000], b"", b"last"]
+    request = build_request(b"".join(map(gzip.compress, parts)) + suffix)
+    request = request.replace(b"\r\n", b"\r\nContent-Encoding: gzip\r\n", 1)
+    status, _, body = exchange_request(request)
+    assert status == expected_status
+    assert suffix or json.loads(body) == get_digest(b"".join(parts))

@@ -1,6 +1,7 @@
 """The device client for synchronous programs, and for notebooks."""
 
 import asyncio
+import contextlib
 import functools
 import inspect
 from collections.abc import Mapping, Sequence
@@ -16,9 +17,13 @@ from rookfl.client.secure.device import SecureDevice
 from rookfl.client.training import TrainingFunction, TrainingResult, resolve_future
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.core.config import TrainingSettings
-from rookfl.protocol.device import ModelVersion, ServedRelease
+from rookfl.protocol.device import Assignment, Missing, ModelVersion, ServedRelease
 from rookfl.protocol.encodings import decode_quantized
+from rookfl.protocol.errors import ProtocolError
 from rookfl.tensors import Tensors
+
+# Without an answer the device trains, which at worst repeats a round.
+_STATUS_TIMEOUT_SECONDS = 5.0
 
 
 class DeviceClient(BlockingClient):
@@ -43,6 +48,8 @@ class DeviceClient(BlockingClient):
         secure: SecureDevice | None = None,
     ) -> None:
         super().__init__(ca_file)
+        self._can_prefetch = can_prefetch
+        self._assigned_job_ids: set[str] = set()
         self._client = AsyncDeviceClient(
             urls,
             job_id,
@@ -82,8 +89,26 @@ class DeviceClient(BlockingClient):
         """Wait for an assignment and complete it. The functions run on the calling thread."""
         calls = CallQueue()
         functions = {key: self._wrap_function(f, calls) for key, f in (other_jobs or {}).items()}
-        coroutine = self._client.run_round(self._wrap_function(train, calls), functions)
-        return self._run_coroutine(coroutine, calls)
+        self._client.other_jobs.set_functions(functions)
+        return self._run_coroutine(self._run_new_round(self._wrap_function(train, calls)), calls)
+
+    async def _run_new_round(self, train: TrainingFunction) -> RoundResult:
+        while True:
+            assignment = await self._client.wait_for_assignment(
+                can_evaluate=True, can_prefetch=self._can_prefetch, train=train
+            )
+            # An earlier instance may have completed the first round of a job that this one gets.
+            is_first = assignment.job_id not in self._assigned_job_ids
+            self._assigned_job_ids.add(assignment.job_id)
+            if not (is_first and await self._is_ticket_used(assignment)):
+                return await self._client.complete_assignment(assignment, train)
+            await self._client.decline_assignment(assignment)
+
+    async def _is_ticket_used(self, assignment: Assignment) -> bool:
+        with contextlib.suppress(ProtocolError, TimeoutError):
+            async with asyncio.timeout(_STATUS_TIMEOUT_SECONDS):
+                return not isinstance(await self._client.get_update_status(assignment), Missing)
+        return False
 
     def _wrap_function(self, train: TrainingFunction, calls: CallQueue) -> TrainingFunction:
         async def call_train(model: Tensors, settings: TrainingSettings) -> TrainingResult | None:

@@ -198,8 +198,10 @@ class _Session(AsyncDeviceClient):
             stored, remaining_seconds=remaining_seconds, budget_seconds=budget_seconds
         )
         if record := self._state.update:
-            if not self.other_jobs.is_named(assignment.entry_job_id):
-                return await self._withdraw_update(assignment, record.update_id)
+            try:
+                self._check_stored_update(assignment)
+            except DeviceRefusalError as refusal:
+                return await self._withdraw_update(assignment, record.update_id, refusal)
             update = Update(self._update_file.read_bytes(), record.example_count, record.metrics)
             return await self._send_update(assignment, update, record.update_id, is_repeat=True)
         # The round may have ended meanwhile, and training for it would waste the battery.
@@ -211,7 +213,17 @@ class _Session(AsyncDeviceClient):
             return RoundResult(Outcome.DECLINED, assignment)
         return await self.complete_assignment(assignment, train)
 
-    async def _withdraw_update(self, assignment: Assignment, update_id: str) -> RoundResult:
+    def _check_stored_update(self, assignment: Assignment) -> None:
+        """The app may have restarted with other jobs, or with pinned key holders."""
+        if not self.other_jobs.is_named(assignment.entry_job_id):
+            message = f"other_jobs no longer names job {assignment.entry_job_id!r}"
+            raise DeviceRefusalError(ErrorCode.UPDATE_ABORTED, message)
+        if self._secure and not assignment.secure:
+            self._secure.check_plain_upload(assignment)
+
+    async def _withdraw_update(
+        self, assignment: Assignment, update_id: str, refusal: RefusalError
+    ) -> RoundResult:
         """Abort instead of sending the stored update, which may be counted already."""
         try:
             status = await self.abort_update(assignment)
@@ -220,8 +232,6 @@ class _Session(AsyncDeviceClient):
             return RoundResult(outcome, assignment, error=error)
         if isinstance(status, Receipt) and status.update_id == update_id:
             return RoundResult(Outcome.ACCEPTED, assignment, status)
-        message = f"other_jobs no longer names job {assignment.entry_job_id!r}"
-        refusal = RefusalError(ErrorCode.UPDATE_ABORTED, message)
         return RoundResult(Outcome.REFUSED, assignment, error=refusal)
 
     async def _train_model(

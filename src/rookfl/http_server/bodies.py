@@ -1,5 +1,6 @@
 """Request bodies: with a declared length, chunked, or gzip-encoded."""
 
+import asyncio
 import time
 import zlib
 from typing import Protocol
@@ -135,9 +136,17 @@ class GzipBody:
         self._decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
 
     async def read_into(self, target: memoryview) -> int:
-        decompressor = self._decompressor
-        while target and not decompressor.eof:
-            compressed = decompressor.unconsumed_tail or await self._read_block()
+        while target:
+            decompressor = self._decompressor
+            if decompressor.eof:
+                # A gzip stream is a sequence of members.
+                if not (compressed := decompressor.unused_data or await self._read_block()):
+                    break
+                decompressor = self._decompressor = zlib.decompressobj(_GZIP_WINDOW_BITS)
+                # One block can hold thousands of empty members.
+                await asyncio.sleep(0)
+            else:
+                compressed = decompressor.unconsumed_tail or await self._read_block()
             try:
                 content = decompressor.decompress(compressed, len(target))
             except zlib.error as error:
@@ -148,8 +157,6 @@ class GzipBody:
                 return len(content)
             if not (compressed or decompressor.eof):
                 raise RefusalError(ErrorCode.TRUNCATED_BODY, "the gzip stream ends early")
-        if decompressor.eof and (decompressor.unused_data or await self._read_block()):
-            raise RefusalError(ErrorCode.OVERSIZED_BODY, "bytes follow the gzip stream")
         return 0
 
     async def _read_block(self) -> memoryview:

@@ -94,9 +94,13 @@ constructor(
             }
         }
 
-    /** Returns the last release that [fetchRelease] completed, without a request or a lock. */
+    /**
+     * Returns the last release that [fetchRelease] completed, without a request or a lock.
+     *
+     * It checks the file's digest. If the file is damaged or unknown, the release has no model.
+     */
     fun getStoredRelease(): Release {
-        val reply = findStoredRelease() ?: return Release(0, null)
+        val reply = findStoredRelease() ?: return Release(readFetchedRelease(), null)
         val model =
             reply.optJSONObject("model")?.let {
                 PublishedModel(it.getLong("version"), getReleasedFile(it))
@@ -210,20 +214,36 @@ constructor(
         state.previousRelease = findStoredRelease()
         state.release = reply
         state.saveFields()
-        val model = reply.optJSONObject("model") ?: return
-        Download(this, model, RELEASE_DIRECTORY_NAME).fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
+        reply.optJSONObject("model")?.let {
+            Download(this, it, RELEASE_DIRECTORY_NAME).fetchFile(DOWNLOAD_TIMEOUT_MILLIS)
+        }
+        state.fetchedRelease = state.highestRelease
+        state.saveFields()
     }
+
+    /** Version 0.4.0 stored only a number, and its file may be that of a withdrawn release. */
+    private fun readFetchedRelease() =
+        max(
+            readFields(releaseFile).optLong("fetched_release"),
+            readFields(stateFile).optLong("highest_release"),
+        )
 
     /** A concurrent download creates the new file before it deletes the previous one. */
     private tailrec fun findStoredRelease(): JSONObject? {
         fun readReleases() =
             listOf("previous_release", "release").mapNotNull(readFields(releaseFile)::optJSONObject)
+        val minimum = readFields(releaseFile).optLong("fetched_release")
         val releases = readReleases()
         val stored =
-            releases.filter { it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false }
-        if (stored.isNotEmpty() || "$releases" == "${readReleases()}") return stored.lastOrNull()
+            releases.filter { it.optJSONObject("model")?.let(::isReleasedFileIntact) != false }
+        // A damaged file must not bring back a previous release that has no model.
+        val release = stored.lastOrNull()?.takeIf { it.getLong("release") >= minimum }
+        if (release != null || "$releases" == "${readReleases()}") return release
         return findStoredRelease()
     }
+
+    private fun isReleasedFileIntact(model: JSONObject) =
+        isModelStored(File(directory, RELEASE_DIRECTORY_NAME), model)
 
     private fun getReleasedFile(model: JSONObject) =
         getModelFile(File(directory, RELEASE_DIRECTORY_NAME), model)

@@ -34,6 +34,8 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     /** Servers' replies: the latest, and the last one before it whose model was downloaded. */
     var release by ObjectField("release")
     var previousRelease by ObjectField("previous_release")
+    /** The number of the last release that the app has received. */
+    var fetchedRelease by LongField("fetched_release")
     var completedRoundId by LongField("completed_round_id")
     var routedRoundIds by ObjectField("routed_round_ids")
     /** By key of [routedRoundIds]: the named job through which that round was assigned. */

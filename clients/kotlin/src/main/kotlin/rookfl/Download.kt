@@ -19,6 +19,13 @@ internal fun getAssignedDirectoryName(index: Int) = "assigned-$index"
 internal fun getModelFile(directory: File, model: JSONObject) =
     File(directory, "${getDigest(model, "digest")}.safetensors")
 
+internal fun isModelStored(directory: File, model: JSONObject): Boolean =
+    try {
+        computeDigest(getModelFile(directory, model)) == getDigest(model, "digest")
+    } catch (error: IOException) {
+        false
+    }
+
 /**
  * The resumable download of [model] or of its difference. The file replaces the others in
  * `directoryName`, one of which may be the difference's base.
@@ -54,7 +61,7 @@ internal class Download(
     /** Returns the verified file. */
     fun fetchFile(timeoutMillis: Long, meter: DownloadMeter = DownloadMeter()): File {
         // The storage may have damaged a file that an earlier call verified.
-        if (file.exists() && computeDigest(file) != digest) file.delete()
+        if (!isModelStored(directory, model)) file.delete()
         if (!file.exists()) {
             val completeFile = runWithFallback {
                 fetchSource(timeoutMillis, meter)

@@ -195,6 +195,8 @@ internal class Round(
         } catch (error: Throwable) {
             cancellation.throwIfCancelled()
             if (error !is Exception && error !is OutOfMemoryError) throw error
+            // An interrupted thread says nothing about the model.
+            if (error is InterruptedException) throw error
             Logger.getLogger("rookfl").log(Level.WARNING, "cannot evaluate a model", error)
             NO_SCORES
         }

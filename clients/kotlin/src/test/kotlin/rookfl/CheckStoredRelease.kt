@@ -2,6 +2,7 @@
 package rookfl
 
 import java.io.File
+import java.security.MessageDigest
 import kotlin.concurrent.thread
 import org.json.JSONObject
 
@@ -11,8 +12,10 @@ fun main(arguments: Array<String>) {
     val directory = File(arguments[0], "job/released").apply { mkdirs() }
     val client = DeviceClient(listOf("http://127.0.0.1"), "job", { "" }, File(arguments[0]))
 
-    fun createModel(number: Int) =
-        JSONObject().put("version", number).put("digest", "$number".padStart(64, '0'))
+    fun createModel(number: Int): JSONObject {
+        val digest = MessageDigest.getInstance("SHA-256").digest("$number".toByteArray())
+        return JSONObject().put("version", number).put("digest", formatHex(digest))
+    }
 
     fun createRelease(number: Int) =
         JSONObject().put("release", number).put("model", createModel(number))
@@ -22,7 +25,8 @@ fun main(arguments: Array<String>) {
         val temporaryFile = File(arguments[0], "release.tmp")
         temporaryFile.writeText("${fields.put("previous_release", createRelease(number - 1))}")
         renameFile(temporaryFile, File(arguments[0], "job/release.json"))
-        getModelFile(directory, createModel(number)).createNewFile()
+        temporaryFile.writeText("$number")
+        renameFile(temporaryFile, getModelFile(directory, createModel(number)))
         getModelFile(directory, createModel(number - 1)).delete()
     }
 

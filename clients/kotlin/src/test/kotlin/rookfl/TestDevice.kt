@@ -44,6 +44,7 @@ private fun trainModel(task: TrainingTask): TrainingResult? {
     when (settings.optString("trainer")) {
         "block" -> task.cancellation.sleepMillis(Long.MAX_VALUE)
         "decline" -> return null
+        "interrupt" -> throw InterruptedException()
         "omit_tensors" -> return TrainingResult(emptyMap(), 1)
     }
     val loss = (task.model["loss"] as? FloatTensor)?.values?.first() ?: 2.5f
