@@ -18,6 +18,7 @@ from rookfl.core.optimizer_interface import ReleaseInfo
 from rookfl.core.records.manifest import GroupStatistics, Manifest, RoundPlan, UpdateEntry
 from rookfl.core.versions.model_step import get_effective_optimizer
 from testkit.reference.directions import check_direction_class
+from testkit.reference.exact_sums import compute_exact_factor, compute_exact_scale
 from testkit.reference.optimizers import compute_private_step, compute_reference_step
 from testkit.reference.outliers import check_verdict, compute_reference_unit_scale
 from testkit.reference.weights import check_weights, compute_class_weight
@@ -140,7 +141,8 @@ class ReferenceModel:
         results = partial_sums or self._map_batches(
             lambda batch: self.sum_updates(plan, batch, sent_updates), batches
         )
-        total = sum(partial_sum for partial_sum, _ in results)
+        exact_factors = np.where(self._get_exact_mask(), compute_exact_factor(manifest), 1)
+        total = exact_factors * sum(partial_sum for partial_sum, _ in results)
         total_weight = sum(entry.weight for entry in entries)
         count = total_weight**2 / sum(entry.weight**2 for entry in entries)
         if noise:
@@ -174,7 +176,7 @@ class ReferenceModel:
             error_ratio = math.inf
 
         smallest = min(entries, key=lambda entry: entry.weight * entry.norm * entry.scale)
-        contribution, _ = self.sum_updates(plan, [smallest], sent_updates)
+        contribution = exact_factors * self.sum_updates(plan, [smallest], sent_updates)[0]
         remaining_weight = total_weight if noise else max(1, total_weight - smallest.weight)
         step_without_smallest, _ = self._compute_step(
             (total - contribution) / (remaining_weight * unit_scale) / factors, statistics
@@ -206,6 +208,13 @@ class ReferenceModel:
                 if fnmatch.fnmatchcase(name, pattern):
                     is_trainable[self._spans[name]] = False
         return is_trainable
+
+    def _get_exact_mask(self) -> np.ndarray:
+        """Return True for the averaged values, of which no checked model has over 262,144."""
+        is_exact, patterns = ~self._is_float, (*_STATISTIC_PATTERNS, *self._config.averaged_tensors)
+        for name, span in self._spans.items():
+            is_exact[span] |= any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns)
+        return is_exact & (self._config.format_version >= 5 and not self._config.privacy)
 
     def _get_factors(self, plan: RoundPlan) -> np.ndarray:
         """A private job's factors follow from its configuration, whatever `plan` declares."""
@@ -259,6 +268,8 @@ class ReferenceModel:
     ) -> PartialSum:
         """Add up `weight * rint(delta * scale)`. It uses the parent, but no optimizer state."""
         total = np.zeros_like(self._parent)
+        exact_indices = np.flatnonzero(self._get_exact_mask())
+        exact_total = np.zeros(exact_indices.size)
         factors = self._get_factors(plan)
         check_entry = self._create_verdict_check(plan)
         errors = []
@@ -289,6 +300,9 @@ class ReferenceModel:
             for start in range(0, len(delta), _CHUNK_LENGTH):
                 span = slice(start, start + _CHUNK_LENGTH)
                 total[span] += weight * np.rint(delta[span].astype(np.float64) * entry.scale)
+            exact_scale = compute_exact_scale(self._config, plan, norm)
+            exact_total += weight * exact_scale * delta[exact_indices].astype(np.float64)
+        total[exact_indices] = exact_total
         return total, errors
 
     def _split_whole_tensors(self, sent: SentUpdate, delta: np.ndarray) -> dict[str, np.ndarray]:

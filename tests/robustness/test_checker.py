@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from rookfl.aggregator.downloads.copies import ModelStep
 from rookfl.core.aggregation.clipping import compute_unit_scale
-from rookfl.core.aggregation.tensor_scales import expand_tensor_scales
+from rookfl.core.aggregation.exact_sums import has_unchecked_outlier
+from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, list_exact_indices
 from rookfl.core.config import Encoding
 from rookfl.core.optimizers.dispatch import compute_effective_update_count
 from rookfl.core.records.manifest import decode_manifest, encode_manifest
@@ -116,10 +117,19 @@ def replace_model(history, entries):
     )
     unit_scale = compute_unit_scale(run.config, plan, entries)
     mean = total / (sum(entry.weight for entry in entries) * unit_scale) / factors
-    count = compute_effective_update_count([entry.weight for entry in entries])
+    indices, weights = list_exact_indices(plan.exact), [entry.weight for entry in entries]
+    clipped_deltas = [
+        (decode_delta(create_body(run, entry.update_id)) * factors)[indices]
+        * min(1.0, plan.exact.clip_norm / entry.norm)
+        for entry in entries
+    ]
+    mean[indices] = np.average(clipped_deltas, axis=0, weights=weights) / factors[indices]
+    if has_unchecked_outlier(run.config, plan, entries):
+        mean[indices] = 0
+    count = compute_effective_update_count(weights)
     base, roles = decode_model(run.config, history.models[0])
-    norms = [entry.norm * entry.scale / unit_scale for entry in entries]
-    norm = np.average(norms, weights=[entry.weight for entry in entries])
+    norms = [np.sqrt(e.norm**2 - e.averaged_norm**2) * e.scale / unit_scale for e in entries]
+    norm = np.average(norms, weights=weights)
     model, _ = apply_mean_delta(
         run.config, base, roles, {}, mean, schema, 1, count, norm, manifest.evaluation
     )
