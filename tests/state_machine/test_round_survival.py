@@ -152,6 +152,42 @@ def test_leaving_aggregator_waits_for_the_slow_transfer_of_an_only_copy(monkeypa
     run_scenario(check_cluster)
 
 
+@pytest.mark.parametrize("delay_factor", [0, 2])
+def test_leaving_aggregator_keeps_an_only_copy_through_an_etcd_outage(delay_factor):
+    async def check_cluster(environment):
+        await seal_round_without_storage(environment, checkpoint_replica_count=2)
+        leaving_host, restarted_host, dead_host = environment.get_hosts("aggregator")
+        dead_host.process.kill()
+        environment.blocked_links.add((leaving_host.name, restarted_host.name))
+        await restart_hosts(environment, [restarted_host])
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        environment.blocked_links |= {(name, ETCD) for name in environment.hosts}
+        await asyncio.sleep(delay_factor * NODE_TIMEOUT_SECONDS)
+        asyncio.get_running_loop().call_later(
+            3 * NODE_TIMEOUT_SECONDS, environment.blocked_links.clear
+        )
+        await restart_hosts(environment, [leaving_host], is_graceful=True)
+        set_available_disk_bytes(environment, None)
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
+def test_round_survives_while_only_the_leader_reaches_etcd():
+    async def check_cluster(environment):
+        devices = await open_round(environment)
+        await upload_updates(environment, devices[:1])
+        names = environment.hosts.keys() - {get_leader(environment).name}
+        environment.blocked_links |= {(name, ETCD) for name in names}
+        await asyncio.sleep(20 * NODE_TIMEOUT_SECONDS)
+        environment.blocked_links.clear()
+        assert not read_snapshot(environment).jobs[JOB_ID].ended_rounds
+        await upload_updates(environment, devices[1:])
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
 def test_wait_for_storage_does_not_count_toward_the_fetch_timeout():
     async def check_cluster(environment):
         await seal_round_without_storage(environment)

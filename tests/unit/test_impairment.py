@@ -180,6 +180,26 @@ def test_traffic_history_separates_peaks_from_means():
     assert history.get_link_rates() == (0, 0)
 
 
+@pytest.mark.parametrize(
+    ("round_trips", "peer_commit_seconds", "expected"),
+    [
+        ([1.2, 1.2], [0.01, 0.01], True),
+        ([0.4, 0.4], [0.01, 0.01], False),
+        ([0.01, 1.2], [0.01, 0.01], False),
+        ([0.6, 0.6], [0.6, 0.6], False),
+        ([0.6], [0.0, 0.6], False),
+        ([0.6], [0.0, None], False),
+        ([], [0.01, 0.01], False),
+        ([1.2] * 3, [0.01, 0.01, 0.01, 0.0], True),
+        ([0.6] * 2, [0.0, 0.0, 0.6, 0.6], False),
+    ],
+)
+def test_etcd_leader_resigns_only_if_a_fast_majority_can_replace_it(
+    round_trips, peer_commit_seconds, expected
+):
+    assert leadership.should_resign_from_etcd(round_trips, peer_commit_seconds, 0.5) == expected
+
+
 def test_leadership_never_moves_in_a_cycle():
     generator, move_count = random.Random(1), 0
     for _ in range(500):

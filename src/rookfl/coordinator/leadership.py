@@ -3,20 +3,21 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import tempfile
 import time
 from collections import defaultdict, deque
 from pathlib import Path
 
-import aiohttp
 from msgspec import structs
 
 from rookfl.core.placement import leadership
 from rookfl.core.rounds.nodes import Leader, Node, get_node_name
 from rookfl.etcd_supervisor.admin import MembershipError
 from rookfl.etcd_supervisor.member import EtcdMember
-from rookfl.node.health.probes import LinkProber
+from rookfl.etcd_supervisor.process import get_election_timeout_ms
+from rookfl.node.health.probes import measure_round_trip_seconds
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.view import ClusterView
@@ -31,16 +32,15 @@ _SAMPLE_COUNT = 11
 _MIN_TENURE_SECONDS = 5.0
 _MAX_TENURE_SECONDS = 600.0
 _ETCD_RETRY_SECONDS = 5.0
+# In multiples of node_timeout_seconds. The peers need this time to report that they are slow too.
+_RESIGNATION_DELAY_FACTOR = 2
 
 
 class LeadershipBalancer:
     """`member` is None if the operator runs etcd, whose leadership is then left alone."""
 
-    def __init__(
-        self, view: ClusterView, prober: LinkProber, member: EtcdMember | None, directory: Path
-    ) -> None:
+    def __init__(self, view: ClusterView, member: EtcdMember | None, directory: Path) -> None:
         self._view = view
-        self._prober = prober
         self._member = member
         self._directory = directory
         self._loop = asyncio.get_running_loop()
@@ -52,40 +52,54 @@ class LeadershipBalancer:
     async def run(self) -> None:
         while not self._view.snapshot.compares_hosts:
             await self._view.events.changed.wait()
-        async with self._prober.create_session() as session, asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._measure_commit_seconds(session))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._measure_commit_seconds(tasks))
             tasks.create_task(self._hand_over_leadership())
             if self._member:
                 tasks.create_task(self._move_etcd_leadership(self._member))
+                tasks.create_task(self._resign_etcd_leadership(self._member))
 
-    async def _measure_commit_seconds(self, session: aiohttp.ClientSession) -> None:
-        view = self._view
-
-        async def time_node(node: Node) -> None:
-            started_at = self._loop.time()
-            with contextlib.suppress(aiohttp.ClientError, OSError):
-                if node == view.node:
-                    seconds = await asyncio.to_thread(measure_fsync_seconds, self._directory)
-                else:
-                    ping = self._prober.send_ping(session, node)
-                    await asyncio.wait_for(ping, view.timeout_seconds)
-                    seconds = self._loop.time() - started_at
+    async def _add_sample(self, node: Node) -> None:
+        if node == self._view.node:
+            with contextlib.suppress(OSError):
+                seconds = await asyncio.to_thread(measure_fsync_seconds, self._directory)
                 self._samples[node.instance].append(seconds)
+        elif round_trip_seconds := await measure_round_trip_seconds(node):
+            # A long round trip also stands for the samples that it has displaced.
+            count = math.ceil(round_trip_seconds / _INTERVAL_SECONDS)
+            self._samples[node.instance].extend([round_trip_seconds] * count)
+        else:
+            self._samples.pop(node.instance, None)
 
+    def _compute_quartiles(self) -> dict[str, float]:
+        return {
+            instance: sorted(samples)[len(samples) // 4]
+            for instance, samples in self._samples.items()
+            if len(samples) > _SAMPLE_COUNT // 2
+        }
+
+    async def _measure_commit_seconds(self, tasks: asyncio.TaskGroup) -> None:
+        view = self._view
+        measurements: dict[str, asyncio.Task[None]] = {}
         while True:
-            nodes = view.snapshot.get_ready_nodes("coordinator")
-            await asyncio.gather(asyncio.sleep(_INTERVAL_SECONDS), *map(time_node, nodes.values()))
+            # Behind a slow leader of etcd, healthy coordinators write no heartbeats.
+            nodes = {node.instance: node for node in view.snapshot.get_coordinators()}
+            measurements = {key: task for key, task in measurements.items() if not task.done()}
+            for instance in nodes.keys() - measurements.keys():
+                measurements[instance] = tasks.create_task(self._add_sample(nodes[instance]))
+            await asyncio.sleep(_INTERVAL_SECONDS)
             for instance in self._samples.keys() - nodes.keys():
                 del self._samples[instance]
+            ready_nodes = view.snapshot.get_ready_nodes("coordinator")
             quartiles = {
-                instance: sorted(samples)[len(samples) // 4]
-                for instance, samples in self._samples.items()
-                if len(samples) > _SAMPLE_COUNT // 2
+                key: seconds
+                for key, seconds in self._compute_quartiles().items()
+                if key in ready_nodes
             }
             commit_seconds = None
             if (fsync_seconds := quartiles.pop(view.node.instance, None)) is not None:
                 commit_seconds = leadership.estimate_commit_seconds(
-                    list(quartiles.values()), len(view.snapshot.get_coordinators()), fsync_seconds
+                    list(quartiles.values()), len(nodes), fsync_seconds
                 )
             if health := view.status.health:
                 view.status.health = structs.replace(health, commit_seconds=commit_seconds)
@@ -141,6 +155,40 @@ class LeadershipBalancer:
                 logger.info("etcd's leadership has not moved: %s", error)
             # etcd refuses writes during a transfer, also during one that fails.
             await asyncio.sleep(_ETCD_RETRY_SECONDS)
+
+    async def _resign_etcd_leadership(self, member: EtcdMember) -> None:
+        """It needs no transaction: Raft keeps a leader so slow that every transaction times out."""
+        delay_seconds = _RESIGNATION_DELAY_FACTOR * self._view.timeout_seconds
+        due_at = math.inf
+        while True:
+            await asyncio.sleep(_INTERVAL_SECONDS)
+            now = self._loop.time()
+            due_at = min(due_at, now + delay_seconds) if self._is_link_too_slow() else math.inf
+            with contextlib.suppress(MembershipError):
+                if now >= due_at and await member.resign_leadership():
+                    logger.warning(
+                        "restarting etcd to end its leadership: a round trip from this node to a "
+                        "majority exceeds the election timeout"
+                    )
+                    due_at = math.inf
+
+    def _is_link_too_slow(self) -> bool:
+        view, quartiles = self._view, self._compute_quartiles()
+        snapshot = view.snapshot
+        peers = [node for node in snapshot.get_coordinators() if node.name != view.node.name]
+
+        def get_commit_seconds(node: Node) -> float | None:
+            if node.instance not in snapshot.live_nodes:
+                # It cannot report, and an election costs nothing if a majority cannot.
+                return 0.0
+            health = snapshot.heartbeats[node.name].health
+            return health.commit_seconds if health else None
+
+        return leadership.should_resign_from_etcd(
+            [quartiles[node.instance] for node in peers if node.instance in quartiles],
+            [get_commit_seconds(node) for node in peers],
+            get_election_timeout_ms(view.timeout_seconds) / 1000,
+        )
 
 
 def measure_fsync_seconds(directory: Path) -> float:

@@ -80,7 +80,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         history = VersionHistory(runtime.view, coordinator.replicator.versions, store)
         monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
         webhook = WebhookSender(runtime.view, config.webhook) if config.webhook else None
-        balancer = LeadershipBalancer(runtime.view, runtime.prober, member, config.data_directory)
+        balancer = LeadershipBalancer(runtime.view, member, config.data_directory)
         is_compiled = asyncio.Event()
 
         async def handle_peer_request(request: PeerRequest) -> bytes:

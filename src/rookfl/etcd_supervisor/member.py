@@ -50,6 +50,7 @@ class EtcdMember:
         self.space = EtcdSpace(self._member, config.data_directory)
         self._corrupt_exit_count = 0
         self._is_removed = False
+        self._is_resigning = False
         self._next_log_time = 0.0
         self.routes = [web.post(WITNESS_PATH, self._witness.handle_exchange)]
         self.find_exclusion = self._witness.find_exclusion
@@ -70,17 +71,28 @@ class EtcdMember:
 
     async def transfer_leadership(self, name: str) -> bool:
         """Make the member `name` etcd's leader. Return False unless this member was the leader."""
-        if not self.is_voting:
+        if not await self._is_leader():
             return False
         admin = self._create_admin([self._member.client_listener.url])
-        status = await admin.get_status()
-        if status.leader_id != status.header.member_id:
-            return False
         for member in await admin.list_members():
             if self._get_member_name(member) == name and not member.is_learner:
                 await admin.transfer_leadership(member.member_id)
                 return True
         raise MembershipError(f"{name} has no voting member")
+
+    async def resign_leadership(self) -> bool:
+        """Restart etcd, which returns as a follower. Return False unless it was the leader.
+
+        Raft aborts `transfer_leadership` if a round trip exceeds the election timeout.
+        """
+        self._is_resigning = await self._is_leader()
+        return self._is_resigning
+
+    async def _is_leader(self) -> bool:
+        if not self.is_voting:
+            return False
+        status = await self._create_admin([self._member.client_listener.url]).get_status()
+        return status.leader_id == status.header.member_id
 
     async def _supervise_etcd(self) -> None:
         restart_delay = _RETRY_INTERVAL_SECONDS
@@ -187,7 +199,7 @@ class EtcdMember:
         return {self._get_member_name(member): member.peer_urls[0] for member in members}
 
     async def _run_member(self, arguments: list[str]) -> ExitCause:
-        self._witness.is_counting = True
+        self._witness.is_counting, self._is_resigning = True, False
         try:
             async with asyncio.TaskGroup() as tasks:
                 process = tasks.create_task(run_etcd(self._binary, arguments))
@@ -195,7 +207,7 @@ class EtcdMember:
                 announcement = tasks.create_task(self._announce_peer_url())
                 comparison = tasks.create_task(self._compare_data())
                 # A witness that was unreachable at the start can still show that the disk is old.
-                while not (process.done() or self._witness.is_disk_behind):
+                while not (process.done() or self._witness.is_disk_behind or self._is_resigning):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
                 promotion.cancel()
                 announcement.cancel()

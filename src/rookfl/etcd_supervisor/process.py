@@ -70,6 +70,10 @@ def classify_panic(output: str) -> ExitCause:
     return ExitCause.CORRUPT_DATA if is_corrupt else ExitCause.UNKNOWN
 
 
+def get_election_timeout_ms(node_timeout_seconds: float) -> int:
+    return min(round(node_timeout_seconds * 250), _MAX_ELECTION_TIMEOUT_MS)
+
+
 def create_etcd_arguments(
     config: CoordinatorConfig,
     member: EtcdMemberConfig,
@@ -79,7 +83,7 @@ def create_etcd_arguments(
     is_bootstrap: bool,
     etcd_version: tuple[int, int] | None,
 ) -> list[str]:
-    election_timeout_ms = min(round(config.node_timeout_seconds * 250), _MAX_ELECTION_TIMEOUT_MS)
+    election_timeout_ms = get_election_timeout_ms(config.node_timeout_seconds)
     has_tls = config.peer_tls is not None
     client, peer = member.client_listener, member.peer_listener
     flags: dict[str, object] = {

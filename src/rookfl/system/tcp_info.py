@@ -6,6 +6,8 @@ import sys
 
 # `tcpi_last_data_recv` of `struct tcp_info`, in milliseconds.
 _TCP_INFO = struct.Struct("52xI")
+# `tcpi_rtt`, in microseconds.
+_ROUND_TRIP = struct.Struct("68xI")
 
 
 def measure_silence_seconds(connection: socket.socket) -> float:
@@ -15,3 +17,12 @@ def measure_silence_seconds(connection: socket.socket) -> float:
     info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     milliseconds: int = _TCP_INFO.unpack(info)[0]
     return milliseconds / 1000
+
+
+def read_round_trip_seconds(connection: socket.socket) -> float | None:
+    """Return the kernel's estimate, or None if it has none."""
+    if sys.platform != "linux":
+        return None
+    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _ROUND_TRIP.size)
+    microseconds: int = _ROUND_TRIP.unpack(info)[0]
+    return microseconds / 1e6 or None

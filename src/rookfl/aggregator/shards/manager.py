@@ -71,15 +71,15 @@ class ShardManager:
         return owned[0]
 
     async def hand_over_shards(self) -> None:
-        """Return once this node can exit at no cost to a round, or once it cannot reach etcd.
+        """Return once this node can exit at no cost to a round.
 
         A partial upload does not move with its shard, and a slow device has no time to repeat it.
         The node therefore serves until no upload is under way, at the latest until the rounds
-        that are open now have closed.
+        that are open now have closed. Without etcd, it waits only for the sake of a checkpoint.
         """
         view = self._view
         logger.info("draining: waiting for the uploads in progress; SIGINT stops at once")
-        with contextlib.suppress(UnavailableError, TimeoutError):
+        with contextlib.suppress(UnavailableError):
             # The overlapping rounds of several jobs would otherwise keep this node busy forever.
             initial_keys = set(self._shards)
             while initial_keys & self._shards.keys() and not all(
@@ -87,28 +87,34 @@ class ShardManager:
             ):
                 view.check_connection()
                 await view.events.changed.wait()
-            self._is_leaving, view.status.accepts_work = True, False
-            deadline = self._loop.time() + _HANDOVER_TIMEOUT_FACTOR * view.timeout_seconds
+        self._is_leaving, view.status.accepts_work = True, False
+        deadline = self._loop.time() + _HANDOVER_TIMEOUT_FACTOR * view.timeout_seconds
+        with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_ONLY_COPY_TIMEOUT_FACTOR * view.timeout_seconds):
-                await view.read()
+                with contextlib.suppress(UnavailableError):
+                    await view.read()
                 while self._is_needed(view.snapshot) and (
-                    self._loop.time() < deadline or self._has_only_copy(view.snapshot)
+                    self._has_only_copy(view.snapshot)
+                    or (view.is_connected and self._loop.time() < deadline)
                 ):
-                    view.check_connection()
                     await view.events.changed.wait()
+
+    def _get_ready_peers(self, snapshot: Snapshot) -> set[str]:
+        """A snapshot from before the loss of etcd still shows this node as ready."""
+        return snapshot.get_ready_nodes("aggregator").keys() - {self._view.node.instance}
 
     def _is_needed(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a shard or a checkpoint that another node could take."""
         instance = self._view.node.instance
-        return bool(snapshot.get_ready_nodes("aggregator")) and any(
+        return bool(self._get_ready_peers(snapshot)) and any(
             head.owner == instance or (head.digest is not None and instance in head.holders)
             for heads in snapshot.shard_heads.values()
             for head in heads
         )
 
     def _has_only_copy(self, snapshot: Snapshot) -> bool:
-        """Return whether this node has a committed checkpoint that no ready node has."""
-        ready_instances = snapshot.get_ready_nodes("aggregator").keys()
+        """Return whether this node has a committed checkpoint that no other ready node has."""
+        ready_instances = self._get_ready_peers(snapshot)
         return any(
             self._view.node.instance in head.holders and ready_instances.isdisjoint(head.holders)
             for heads in snapshot.shard_heads.values()

@@ -128,7 +128,8 @@ class RoundCloser:
         if not missing:
             self._holders_missing_since = None
             return None
-        self._holders_missing_since = self._holders_missing_since or self._loop.time()
+        if self._holders_missing_since is None or not _has_live_majority(snapshot):
+            self._holders_missing_since = self._loop.time()
         missing_seconds = self._loop.time() - self._holders_missing_since
         has_timed_out = missing_seconds > _HOLDER_TIMEOUT_FACTOR * self._view.timeout_seconds
         for head in missing:
@@ -148,6 +149,13 @@ class RoundCloser:
             if active.budget:
                 # The uploads that the close has interrupted count toward the next budget.
                 self._collector.start_collection()
+
+
+def _has_live_majority(snapshot: Snapshot) -> bool:
+    """Without a live majority of coordinators, a missing heartbeat may be a failure of etcd."""
+    coordinators = snapshot.get_coordinators()
+    live_count = sum(node.instance in snapshot.live_nodes for node in coordinators)
+    return live_count > len(coordinators) // 2
 
 
 def has_live_holder(snapshot: Snapshot, head: ShardHead) -> bool:

@@ -32,3 +32,22 @@ def find_better_leader(leader: NodeHealth, candidates: Mapping[str, NodeHealth])
     """Return the key of the fastest of `candidates`, if it is clearly better than `leader`."""
     better = [key for key, health in candidates.items() if is_better_leader(health, leader)]
     return min(better, key=lambda key: candidates[key].commit_seconds or 0.0, default=None)
+
+
+def should_resign_from_etcd(
+    round_trips: Sequence[float],
+    peer_commit_seconds: Sequence[float | None],
+    election_timeout_seconds: float,
+) -> bool:
+    """Whether this member is too slow for a transfer, while the others can elect a fast leader.
+
+    `peer_commit_seconds` has one value per other coordinator. If every link is slow, an election
+    would fail, so the leader must stay.
+    """
+    coordinator_count = 1 + len(peer_commit_seconds)
+    quorum_seconds = estimate_commit_seconds(round_trips, coordinator_count, 0.0) or 0.0
+    fast_count = sum(
+        seconds is not None and seconds < election_timeout_seconds / 2
+        for seconds in peer_commit_seconds
+    )
+    return quorum_seconds > election_timeout_seconds and fast_count > coordinator_count // 2

@@ -5,7 +5,9 @@ import contextlib
 import itertools
 import socket
 from collections.abc import AsyncGenerator, Sequence
+from http.client import HTTP_PORT, HTTPS_PORT
 from typing import Literal
+from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp import web
@@ -19,6 +21,7 @@ from rookfl.node.peers import BUFFER_SIZE
 from rookfl.node.sessions import create_session
 from rookfl.system.host_counters import read_socket_segment_counts
 from rookfl.system.retransmission import discard_unsent_bytes
+from rookfl.system.tcp_info import read_round_trip_seconds
 
 _PATH = "/peer/probe/"
 _BLOCK = bytes(2**20)
@@ -28,6 +31,7 @@ _PING_SECONDS = 1.5
 _PING_TIMEOUT_SECONDS = 5.0
 _PING_INTERVAL_SECONDS = 0.05
 _MIN_PING_COUNT = 16
+_HANDSHAKE_TIMEOUT_SECONDS = 15.0
 
 Direction = Literal["send", "receive"]
 
@@ -49,6 +53,21 @@ def create_probe_routes() -> list[web.RouteDef]:
         web.get(_PATH + "receive", get_block),
         web.get(_PATH + "ping", get_segment_counts),
     ]
+
+
+async def measure_round_trip_seconds(peer: Node) -> float | None:
+    """Return the duration of a TCP handshake with `peer`, or None if it fails.
+
+    The kernels perform and time it, so it includes the event loop delay of neither node.
+    """
+    url = urlsplit(peer.peer_url)
+    port = url.port or (HTTPS_PORT if url.scheme == "https" else HTTP_PORT)
+    with contextlib.suppress(OSError):
+        async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
+            _, writer = await asyncio.open_connection(url.hostname, port)
+        with contextlib.closing(writer):
+            return read_round_trip_seconds(writer.get_extra_info("socket"))
+    return None
 
 
 class _ProbeResponse(aiohttp.ClientResponse):
