@@ -89,6 +89,12 @@ class CommandSender:
         optimizers = [{"kind": "adam"}, {"kind": "yogi"}, {"kind": "average", "momentum": 0.5}]
         default_kind = "whitened" if self._config.privacy else "adaptive"
         optimizers += [{"kind": "whitened", "damping": 1.0}, *[{"kind": default_kind}] * 4]
+        if self._config.privacy:
+            # A private job must declare its start, and the drawn table replaces the whole one.
+            optimizers = [
+                table | {"fine_tune": True} if table["kind"] == "whitened" else table
+                for table in optimizers
+            ]
         choices = {
             # Only int8 downloads have differences, and only a job without a period is steered.
             "download_encoding": [*get_args(Encoding), *["int8"] * 4],
