@@ -233,6 +233,7 @@ async def test_metrics_are_weighted_and_small_groups_are_withheld(create_job, ru
             "en/0": {"mean": 0.625, "device_count": 2},
             "other": {"mean": 0.25, "device_count": 2},
         },
+        "weight_shares": {"en/0": (1 + 3) / 8, "other": (2 + 2) / 8},
     }
     # Subtracting "en/0" from the mean would reveal the single French device.
     assert evaluation["loss"]["mean"] == pytest.approx((100 + 3 * 4 + 2 * 50) / 6)

@@ -392,3 +392,20 @@ async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job
     job = await create_job(5, 3)
     with pytest.raises(RefusalError, match=r"metrics.loss is \[0, 1e\+09\]"):
         await job.operator.update_config(job.job_id, {"metrics": metrics})
+
+
+@mark_known_bug("secure-metrics-use-training-weights")
+async def test_mean_does_not_favor_a_small_locale(create_job):
+    job = await create_job(100, 100, correct_dropout=True)
+    for index, device in enumerate(job.devices):
+        device.set_locale("de-DE" if index < 20 else "en-US")
+
+    def train(loss, model, settings):
+        return TrainingResult({name: x + 1 for name, x in model.items()}, 1, metrics={"loss": loss})
+
+    devices = zip(job.devices, [4] * 20 + [2] * 80, strict=True)
+    await asyncio.gather(*(item.client.run_round(partial(train, loss)) for item, loss in devices))
+    await job.wait_for_values(1)
+    mean = (await job.operator.get_manifest(job.job_id, 1)).evaluation["loss"].mean
+    with expect_bug():
+        assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.01)
