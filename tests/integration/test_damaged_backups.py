@@ -10,17 +10,25 @@ from pathlib import Path
 import pytest
 
 from rookfl.client import HttpTransport
+from rookfl.client.http.transport import DEFAULT_READ_TIMEOUT_SECONDS
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.archive import DirectoryArchive
 from rookfl.cluster.backup import (
     back_up_job,
     delete_backup,
     expire_blobs,
+    read_backup,
     restore_job,
     write_backup,
 )
+from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import LocalCluster
+from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import RefusalError
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.evaluations import format_evaluation_key
+from rookfl.storage.state.records import format_version_key
 from rookfl.system.errors import ClusterError
 from rookfl.system.file_lock import lock_file
 from testkit.clusters import create_operator
@@ -29,9 +37,11 @@ from testkit.jobs import Job, create_config
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
 from testkit.waiting import wait_until
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
-from tests.integration.test_disk_space import change_node_files, read_log
+from tests.integration.test_disk_space import change_node_files, read_log, wait_for_metric
 from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_retention import run_command
 from tests.integration.test_rolling_upgrade import run_released_job
+from tests.unit.test_restore import create_history
 
 
 async def test_source_without_sums_and_states_keeps_every_model(create_job, tmp_path):
@@ -219,6 +229,9 @@ async def test_restore_omits_a_coordinator_with_a_full_disk(create_job, transpor
         cluster.start_node(name)
         await wait_until(lambda: "taking no new work" in read_log(cluster, name))
         operator = create_operator(cluster, transport)
+        await wait_for_metric(Job(cluster, transport), name, "etcd_connected", 1)
+        while not all(node.is_alive for node in (await operator.get_cluster()).nodes):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
         assert (await restore_job(operator, job.job_id, directory, 1, 99)).latest == records[1]
         assert (await operator.verify_version(job.job_id, 1)).is_rederived
 
@@ -248,3 +261,70 @@ async def test_failed_addition_of_an_authority_keeps_the_old_one(tmp_path):
     assert cluster.ca_file.read_text() == certificate
     cluster.ca_file.write_text("")
     assert "is empty" in await run_rookfl(*command, expected_code=1)
+
+
+async def test_lost_page_of_records_is_rebuilt_from_the_manifests(
+    create_cluster, transport, tmp_path
+):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport, "job")
+    backup, blobs = create_history(create_config(1, 1), version_count=320)
+
+    async def fetch_blob(blob_id):
+        return blobs[blob_id.version][blob_id.digest]
+
+    await write_backup(backup, fetch_blob, tmp_path / "earlier")
+    await restore_job(job.operator, "job", tmp_path / "earlier", 319, 9)
+    [name] = job.cluster.coordinator_names
+    shutil.rmtree(get_job_directory(job, name) / "pages")
+
+    # This directory has the original records.
+    await run_command(job, "backup", "create", tmp_path / "earlier")
+    outputs = {
+        "live": await run_command(job, "backup", "create", tmp_path / "live", expected_code=1)
+    }
+    await asyncio.to_thread(job.cluster.stop)
+    arguments = job.cluster.directory / name / NODE_FILE, tmp_path / "salvaged"
+    outputs["salvaged"] = await run_rookfl("backup", "salvage", *arguments, expected_code=1)
+    for directory_name, output in outputs.items():
+        assert "lacks publication times of versions 0 to 299" in output
+        assert read_backup(tmp_path / directory_name, "job").backup.versions == backup.versions
+
+
+async def test_backup_outlasts_the_read_timeout_of_other_commands(
+    create_cluster, transport, tmp_path
+):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    [name] = job.cluster.coordinator_names
+    process_id = job.cluster.get_process_ids()[name]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        backup = asyncio.create_task(run_command(job, "backup", "create", tmp_path))
+        await asyncio.wait([backup], timeout=2 * DEFAULT_READ_TIMEOUT_SECONDS)
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    assert "saved up to version 0" in await backup
+
+
+async def test_salvage_keeps_a_job_with_damaged_records(create_cluster, transport, tmp_path):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    records = await publish_versions(job, 5)
+    for number in (1, 2):
+        await job.operator.start_evaluation(job.job_id, 5)
+        await job.operator.cancel_evaluation(job.job_id, number)
+    [name] = job.cluster.coordinator_names
+    config = job.cluster.read_node_config(name)
+    keys = format_version_key(job.job_id, 1), format_evaluation_key(job.job_id, 1)
+    async with create_session(config.peer_tls) as session:
+        store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
+        await store.transact(Transaction(keys[0], puts=dict.fromkeys(keys, b"damaged")))
+    await asyncio.to_thread(job.cluster.stop)
+
+    arguments = job.cluster.directory / name / NODE_FILE, tmp_path
+    assert "lacks evaluation 1" in await run_rookfl(
+        "backup", "salvage", *arguments, expected_code=1
+    )
+    saved = read_backup(tmp_path, job.job_id)
+    assert [item.digests for item in saved.backup.versions] == [item.digests for item in records]
+    assert [item.evaluation_id for item in saved.evaluations] == [2]

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from rookfl.cli.common.operator_session import NamedJobArgument, operator_command
+from rookfl.cli.common.operator_session import NamedJobArgument, backup_command
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import format_size
 from rookfl.cli.node import ConfigArgument
@@ -27,7 +27,7 @@ ExistingDirectoryArgument = Annotated[
 
 
 @app.command("create")
-@operator_command
+@backup_command
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
     """Copy every job and the audit log. A later run copies only what is new."""
     from rookfl.cluster.audit import save_audit_log
@@ -126,7 +126,7 @@ def salvage_backup(config_file: ConfigArgument, directory: DirectoryArgument) ->
 
 
 @app.command("restore")
-@operator_command
+@backup_command
 async def restore_backup(
     client: "OperatorClient",
     directory: DirectoryArgument,
@@ -206,6 +206,10 @@ def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> 
         prefix = f"job {job.job_id!r}: the backup is usable, but the source lacks"
         if versions[-1].version < job.latest.version:
             errors.append(f"{prefix} versions {len(versions)} to {job.latest.version}")
+        if rebuilt := backup_file.backup.rebuilt_versions:
+            errors.append(
+                f"{prefix} publication times of versions {min(rebuilt)} to {max(rebuilt)}"
+            )
         if backup_file.missing_blobs:
             errors.append(f"{prefix} {describe_blobs(versions, backup_file.missing_blobs)}")
     if errors:

@@ -128,6 +128,10 @@ async def _write_locked_backup(
     path = directory / f"{job.job_id}.json"
     saved = read_backup(directory, job.job_id) if path.exists() else None
 
+    if saved:
+        backup = _replace_rebuilt_records(backup, saved.backup)
+        saved = structs.replace(saved, backup=_replace_rebuilt_records(saved.backup, backup))
+
     def check_history(versions: list[VersionRecord]) -> None:
         if saved and versions[: len(saved.backup.versions)] != saved.backup.versions:
             raise ClusterError(
@@ -160,6 +164,17 @@ async def _write_locked_backup(
     missing_blobs = [blob_id for blob_id in absent_blobs if blob_id not in pruned_blobs]
     backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
     return _write_backup_file(directory, BackupFile(2, backup, missing_blobs, list(evaluations)))
+
+
+def _replace_rebuilt_records(backup: JobBackup, other: JobBackup) -> JobBackup:
+    """Return `backup` with the original of each rebuilt record that `other` has."""
+    versions, remaining = list(backup.versions), set(backup.rebuilt_versions)
+    for version in remaining.difference(other.rebuilt_versions):
+        pair = *versions[version : version + 1], *other.versions[version : version + 1]
+        if len(pair) == 2 and pair[0].digests == pair[1].digests:
+            versions[version] = pair[1]
+            remaining.remove(version)
+    return structs.replace(backup, versions=versions, rebuilt_versions=sorted(remaining))
 
 
 def _write_backup_file(directory: Path, backup_file: BackupFile) -> BackupFile:
@@ -503,7 +518,9 @@ async def restore_job(
         job, served_release = structs.replace(job, releases=history), history[-1].number
     page_digests = await _upload_pages(client, job_id, versions)
     del versions[: PAGE_SIZE * len(page_digests)]
-    backup = structs.replace(backup_file.backup, job_record=encode_record(job), versions=versions)
+    backup = structs.replace(
+        backup_file.backup, job_record=encode_record(job), versions=versions, rebuilt_versions=[]
+    )
     request = Restore(
         backup,
         last_round_id,

@@ -22,7 +22,7 @@ from rookfl.etcd_supervisor.process import create_tls_flags, run_etcd
 from rookfl.node.config import CoordinatorConfig, EtcdMemberConfig, PeerTlsConfig, format_url
 from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import JobBackup
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
@@ -30,7 +30,7 @@ from rookfl.storage.state import records
 from rookfl.storage.state.audit import get_head, read_audit_page
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluations
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
-from rookfl.storage.state.versions import VersionIndex
+from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.system.errors import ClusterError
 
 _START_TIMEOUT_SECONDS = 120.0
@@ -46,34 +46,40 @@ async def salvage_jobs(
     if config.etcd_member is None or not MemberDirectory(config).has_etcd_data():
         raise ClusterError(f"{config.name} has no etcd data in {config.data_directory}")
     _check_members_are_stopped(config.etcd_member)
-    blobs = BlobStore(config.data_directory / "blobs")
+    blobs, saved_blobs = BlobStore(config.data_directory / "blobs"), BlobStore(directory / "blobs")
 
     async def read_blob(blob_id: BlobId) -> bytes | None:
         return blobs.read_blob(blob_id)
 
-    async def read_page(blob_id: BlobId) -> bytes:
-        if (content := blobs.read_blob(blob_id)) is None:
-            raise ClusterError(f"{config.name} has no intact copy of the version page {blob_id}")
-        return content
+    async def read_archived_blob(blob_id: BlobId) -> bytes | None:
+        return blobs.read_blob(blob_id) or saved_blobs.read_blob(blob_id)
 
-    backup_files = []
+    backup_files, errors = [], []
     async with _serve_copy(config, config.etcd_member) as store:
         values = await store.transact(Transaction(records.STATE_PREFIX))
         snapshot = update_snapshot(Snapshot(), values)
         reasons = dict(snapshot.unreadable_jobs)
         for job in snapshot.jobs.values():
             try:
-                versions = await VersionIndex(store, read_page).read_all_versions(job)
+                # No other member could supply a damaged record.
+                damage_errors = UnavailableError, ValueError
+                recovery = VersionRecovery(store, job, read_archived_blob, damage_errors)
+                versions, key_id = await recovery.read_versions(), snapshot.get_cluster_key_id()
                 job_record = records.encode_record(job)
-                backup = JobBackup(job_record, versions, snapshot.get_cluster_key_id())
-                evaluations = await read_evaluations(store, job, get_retained_ids(job))
+                backup = JobBackup(job_record, versions, key_id, False, recovery.rebuilt_versions)
+                evaluations = []
+                for number in get_retained_ids(job):
+                    try:
+                        evaluations += await read_evaluations(store, job, [number])
+                    except damage_errors as error:
+                        errors.append(f"job {job.job_id!r} lacks evaluation {number}: {error}")
                 backup_files.append(await write_backup(backup, read_blob, directory, evaluations))
-            except (ClusterError, UnavailableError, ValueError) as error:
+            except (ClusterError, ProtocolError, OSError, ValueError) as error:
                 reasons[job.job_id] = str(error)
-        errors = [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
+        errors += [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
         try:
             await save_audit_log(partial(read_audit_page, store, get_head(snapshot)), directory)
-        except (ClusterError, ValueError) as error:
+        except (ClusterError, ProtocolError, OSError, ValueError) as error:
             errors.append(f"the audit log is not saved: {error}")
     return backup_files, errors
 

@@ -82,6 +82,8 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     rejects_nan_state: bool
     # A plain round measures controls and statistics apart from the trained tensors.
     separates_norms: bool
+    # A change between `adaptive` and `whitened` restarts the optimizer, also without privacy.
+    restarts_on_kind_change: bool
 
 
 _FORMAT_2_RULES = FormatRules(
@@ -120,6 +122,7 @@ _FORMAT_2_RULES = FormatRules(
     has_distinct_strata=False,
     rejects_nan_state=False,
     separates_norms=False,
+    restarts_on_kind_change=False,
 )
 _FORMAT_3_RULES = structs.replace(
     _FORMAT_2_RULES,
@@ -166,6 +169,7 @@ _FORMAT_5_RULES = structs.replace(
     has_distinct_strata=True,
     rejects_nan_state=True,
     separates_norms=True,
+    restarts_on_kind_change=True,
 )
 
 # A record of format 1 is converted to format 2 when it is read.

@@ -43,6 +43,8 @@ class JobBackup(Struct, frozen=True):
     cluster_key_id: str | None = None
     # True if `versions` ends before the latest version in `job_record`.
     is_partial: bool = False
+    # Their records were lost, and are rebuilt from the manifests without a publication time.
+    rebuilt_versions: list[int] = []
 
 
 class RestoredBlob(Struct, frozen=True):

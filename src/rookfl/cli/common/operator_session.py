@@ -34,9 +34,19 @@ NamedJobArgument = Annotated[str, typer.Argument(help="The job.")]
 
 # Longer than a leader election, and short enough to report a stopped cluster promptly.
 _RETRY_TIMEOUT_SECONDS = 10.0
+# A coordinator replies once it has checked or replicated a whole blob, of up to 3 GiB. A request
+# ends sooner if another coordinator reports that its server is dead.
+_BLOB_TIMEOUT_SECONDS = 300.0
 
 
-def operator_command(command: Callable[..., Awaitable[None]]) -> Callable[..., None]:
+def backup_command(command: Callable[..., Awaitable[None]]) -> Callable[..., None]:
+    """Like `operator_command`, for a command that transfers every kind of blob."""
+    return operator_command(command, read_timeout_seconds=_BLOB_TIMEOUT_SECONDS)
+
+
+def operator_command(
+    command: Callable[..., Awaitable[None]], **transport_options: Any
+) -> Callable[..., None]:
     """Make a Typer command that has the connection options in place of the first parameter."""
 
     def run_command(
@@ -49,7 +59,9 @@ def operator_command(command: Callable[..., Awaitable[None]]) -> Callable[..., N
     ) -> None:
         connection = resolve_operator_connection(cluster_directory, urls, token_file, ca_file)
         with escape_output():
-            run_operation(connection, lambda client: command(client, **arguments))
+            run_operation(
+                connection, lambda client: command(client, **arguments), **transport_options
+            )
 
     _, *own_parameters = inspect.signature(command).parameters.values()
     *connection_parameters, _ = inspect.signature(run_command).parameters.values()
@@ -61,7 +73,9 @@ def operator_command(command: Callable[..., Awaitable[None]]) -> Callable[..., N
 
 
 def run_operation(
-    connection: Connection, operation: Callable[["OperatorClient"], Awaitable[T]]
+    connection: Connection,
+    operation: Callable[["OperatorClient"], Awaitable[T]],
+    **transport_options: Any,
 ) -> T:
     with freeze_imports():
         import asyncio
@@ -69,7 +83,7 @@ def run_operation(
         from rookfl.client import HttpTransport, OperatorClient, TransportError
 
     async def run_with_client() -> T:
-        async with HttpTransport(connection.ca_file) as transport:
+        async with HttpTransport(connection.ca_file, **transport_options) as transport:
             try:
                 client = OperatorClient(
                     connection.urls,

@@ -76,7 +76,7 @@ class AdministrationMethods(OperatorRequests):
 
     async def get_backup(self, job_id: str) -> administration.JobBackup:
         path = format_job_path(administration.BACKUP_PATH, job_id)
-        versions: list[VersionRecord] = []
+        versions, rebuilt_versions = list[VersionRecord](), set[int]()
         while True:
             # Consecutive replies share one record, whose manifest names all earlier versions.
             query = f"?{administration.FIRST_VERSION_PARAMETER}={max(0, len(versions) - 1)}"
@@ -84,8 +84,11 @@ class AdministrationMethods(OperatorRequests):
             if versions and versions.pop() != backup.versions[0]:
                 raise UnavailableError(f"job {job_id!r} was deleted and created again meanwhile")
             versions += backup.versions
+            rebuilt_versions.update(backup.rebuilt_versions)
             if not backup.is_partial:
-                return msgspec.structs.replace(backup, versions=versions)
+                return msgspec.structs.replace(
+                    backup, versions=versions, rebuilt_versions=sorted(rebuilt_versions)
+                )
 
     async def restore_blob(
         self, job_id: str, version: int, digest: str, content: bytes

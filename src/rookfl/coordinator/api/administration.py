@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import re
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -11,7 +12,11 @@ from msgspec import UNSET, structs
 from rookfl.coordinator.api.commands import check_job_capacity
 from rookfl.coordinator.api.dependencies import RelatedWrites, prepare_job_write
 from rookfl.coordinator.api.retention_commands import discard_uploads
-from rookfl.coordinator.releases.restoration import has_blob, remove_missing_releases
+from rookfl.coordinator.releases.restoration import (
+    has_blob,
+    read_blob_unless_lost,
+    remove_missing_releases,
+)
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.records.identifiers import BlobId
@@ -39,6 +44,7 @@ from rookfl.storage.state import records
 from rookfl.storage.state.evaluations import format_evaluation_key, get_retained_ids
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, read_tombstone
+from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.storage.state.versions import PAGE_SIZE, format_page_key
 from rookfl.tensors import compute_digest
 
@@ -137,12 +143,19 @@ class AdministrationRoutes:
         if (text := request.query.get(administration.FIRST_VERSION_PARAMETER)) is not None:
             first_version = parse_integer(text, administration.FIRST_VERSION_PARAMETER)
             first_version, max_count = min(first_version, job.latest.version), _VERSIONS_PER_REPLY
-        versions = await self._replicator.versions.read_all_versions(job, first_version, max_count)
+        recovery = VersionRecovery(
+            self._view.store, job, partial(read_blob_unless_lost, self._replicator)
+        )
+        versions = await recovery.read_versions(first_version, max_count)
         if (await self._view.read_job(job.job_id)).salt != job.salt:
             raise UnavailableError(f"job {job.job_id!r} was deleted and created again meanwhile")
         key_id = self._view.snapshot.get_cluster_key_id()
         backup = JobBackup(
-            records.encode_record(job), versions, key_id, versions[-1].version < job.latest.version
+            records.encode_record(job),
+            versions,
+            key_id,
+            versions[-1].version < job.latest.version,
+            recovery.rebuilt_versions,
         )
         return create_json_response(backup)
 

@@ -13,6 +13,7 @@ from aiohttp import web
 from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
 from rookfl.coordinator.api.sources import is_created_with, load_source_model
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
+from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_record
@@ -30,6 +31,8 @@ from rookfl.protocol.job_config import convert_job_config
 from rookfl.protocol.messages import decode_message
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
 from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.version_recovery import VersionRecovery
+from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
 from rookfl.tensors.model_import import check_file_name, import_model
@@ -47,6 +50,7 @@ class OperatorRoutes:
         self._commands = coordinator.commands
         self._view = coordinator.view
         self._versions = coordinator.replicator.versions
+        self._recoveries: dict[tuple[str, int], VersionRecovery] = {}
         self._retention = coordinator.retention
         self._releases = coordinator.releases
 
@@ -256,7 +260,16 @@ class OperatorRoutes:
     async def _read_version(self, request: web.Request) -> tuple[Job, VersionRecord]:
         version = parse_integer(request.match_info["version"], "the version")
         job = await self._read_job(request)
-        return job, await self._versions.read_version(job, version)
+        try:
+            return job, await self._versions.read_version(job, version)
+        except UnavailableError:
+            if version >= PAGE_SIZE * job.version_page_count:
+                raise
+        # A backup reads many versions of a lost page, and each rebuild reads all of their blobs.
+        if (key := (job.salt, job.version_page_count)) not in self._recoveries:
+            read_blob = partial(read_blob_unless_lost, self._coordinator.replicator)
+            self._recoveries = {key: VersionRecovery(self._view.store, job, read_blob)}
+        return job, (await self._recoveries[key].read_versions(version, 1))[0]
 
 
 async def read_message(request: web.Request, message_type: type[Message]) -> Message:

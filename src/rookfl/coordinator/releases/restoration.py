@@ -14,15 +14,18 @@ from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.view import ClusterView
 
 
-async def has_blob(replicator: BlobReplicator, blob_id: BlobId) -> bool:
+async def read_blob_unless_lost(replicator: BlobReplicator, blob_id: BlobId) -> bytes | None:
     """Raises `UnavailableError` unless one coordinator has it, or all confirm that they lack it."""
     try:
-        await replicator.read_blob(blob_id)
+        return await replicator.read_blob(blob_id)
     except UnavailableError:
         if await replicator.is_blob_lost(blob_id):
-            return False
+            return None
         raise
-    return True
+
+
+async def has_blob(replicator: BlobReplicator, blob_id: BlobId) -> bool:
+    return await read_blob_unless_lost(replicator, blob_id) is not None
 
 
 async def remove_missing_releases(

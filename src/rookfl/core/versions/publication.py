@@ -359,6 +359,9 @@ def _load_optimizer_state(
     previous = parent.config
     if not dispatch.is_state_compatible(*map(get_effective_optimizer, (config, previous))):
         return None
+    is_same_kind = type(config.optimizer) is type(previous.optimizer)
+    if config.rules.restarts_on_kind_change and not is_same_kind:
+        return None
     digest = parent.optimizer_digest
     state = tensors.decode_tensors(blobs[digest]) if digest else {}
     if not config.rules.has_tensor_roles or config == previous:
