@@ -7,7 +7,8 @@ Found by an independent tester (a model).
 **Cause.** The restore required every retained blob.
 
 **Fix.** It checks each blob first, restores the intact ones, names the rest and exits with 1. Sums before a
-damaged one stay only in the backup.
+damaged one stay only in the backup. A second tester (a model) found that the message omitted those, and that the
+pin of a damaged model remained; both are fixed.
 
 **Cost and limits.** A restore reads each blob twice. This was not measured.
 

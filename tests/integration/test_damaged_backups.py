@@ -328,3 +328,18 @@ async def test_salvage_keeps_a_job_with_damaged_records(create_cluster, transpor
     saved = read_backup(tmp_path, job.job_id)
     assert [item.digests for item in saved.backup.versions] == [item.digests for item in records]
     assert [item.evaluation_id for item in saved.evaluations] == [2]
+
+
+async def test_restore_names_what_it_omits_because_of_a_damaged_blob(create_job, tmp_path):
+    job = await create_job(1, 1)
+    records = await publish_versions(job, 3)
+    await job.operator.pin_version(job.job_id, 2)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    (tmp_path / "blobs" / job.job_id / "2" / records[2].model_digest).write_bytes(b"damaged")
+
+    with pytest.raises(ClusterError, match=r"model of version 2.* intact sums and states up to"):
+        await restore_job(job.operator, job.job_id, tmp_path, 3, 99)
+    assert (await job.operator.get_job(job.job_id)).pinned_versions == ()
+    result = await job.operator.verify_version(job.job_id, 1, archive=DirectoryArchive(tmp_path))
+    assert result.is_rederived

@@ -481,7 +481,12 @@ async def restore_job(
     absent_blobs = await asyncio.to_thread(
         lambda: {item for item in list_retained_blobs(job) if store.read_blob(item) is None}
     )
+    intact_blobs = set(list_retained_blobs(job)) - absent_blobs
     job = exclude_blobs(job, versions, absent_blobs)
+    job = structs.replace(
+        job, pinned_versions=tuple(filter(job.retained.has_model, job.pinned_versions))
+    )
+    omitted_blobs = intact_blobs.difference(list_retained_blobs(job))
     await _upload_items(upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs])
     evaluations = [
         structs.replace(item, state="cancelled") if item.state == "pending" else item
@@ -539,6 +544,12 @@ async def restore_job(
         blob_ids = sorted(damaged_blobs, key=lambda item: (item.version, item.digest))
         description = describe_blobs(backup_file.backup.versions, blob_ids)
         omissions.append(f"{description}, of which {directory} has no intact copy")
+        if omitted_blobs:
+            version = max(blob_id.version for blob_id in omitted_blobs)
+            omissions.append(
+                f"{len(omitted_blobs)} intact sums and states up to version {version}, "
+                "which `rookfl verify --archive` reads from the backup"
+            )
     if len(status.releases) < len(history) and not withdraw_missing_releases:
         # A coordinator up to 0.5.0 does not refuse such a restore.
         omissions.append("the earlier releases whose models the cluster lacks")
