@@ -129,10 +129,10 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     await client.cancel_evaluation(job_id, (await client.start_evaluation(job_id, 0)).evaluation_id)
     await client.list_evaluations(job_id, 3, 2)
 
-    for command in (client.pause_job, client.resume_job, client.stop_job):
-        await command(job_id)
     for _ in range(3):
         await client.roll_back_job(job_id, 0)
+    for command in (client.pause_job, client.resume_job, client.stop_job):
+        await command(job_id)
     await first.client.get_release()
     await client.release_version(job_id, 1, percentage=5)
     await client.extend_rollout(job_id, 1, 100)

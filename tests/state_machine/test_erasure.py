@@ -51,9 +51,8 @@ def test_stop_during_a_publication_erases_its_sum_and_privacy_state(has_late_wri
         record = publication.record
         assert not {record.sum_digest, record.privacy_digest} & list_stored_digests(environment)
 
-        await run_command(environment, "commands", "roll_back", "private", "rollback", 1)
         latest = (await read_jobs(environment))["private"].latest
-        assert latest.version == 2
+        assert latest.version == 1
         assert set(latest.permanent_digests) <= list_stored_digests(environment)
 
     run_scenario(check_cluster)

@@ -28,11 +28,13 @@ def outdated_names(monkeypatch):
 
 def test_job_that_always_has_invited_rounds_is_upgraded(outdated_names):
     async def check_fleet(fleet):
+        fleet.prefetch_seconds.default_factory = lambda: 5.0
         fleet.add_devices(6 * PIPELINED_CONFIG.cohort_size)
-        job = await fleet.wait_for_version(4)
-        assert job.invited_rounds and job.format_version == FORMAT_VERSION - 1
+        job = await fleet.wait_until(lambda job: job.latest.version >= 4 and job.invited_rounds)
+        assert job.format_version == FORMAT_VERSION - 1
         outdated_names.clear()
-        assert (await fleet.wait_for_version(10)).format_version == FORMAT_VERSION
+        job = await fleet.wait_for_version(job.latest.version + 6)
+        assert job.format_version == FORMAT_VERSION
 
     outdated_names.add("aggregator-0")
     run_fleet(check_fleet, downgrade_config(PIPELINED_CONFIG, FORMAT_VERSION - 1))
