@@ -5,6 +5,6 @@ An independent tester (a model) sent slow uploads to aggregators with a hard lim
 
 **Cause.** Spilled uploads used up the descriptors, and the task that samples the counters did not handle the error.
 
-**Fix.** The sample is skipped, at no cost. The exhaustion itself is [open](descriptor-limit-excludes-devices.md).
+**Fix.** The sample is skipped, at no cost. The exhaustion itself has [its own fix](descriptor-limit-excludes-devices.md).
 
 **Test.** `test_health_sampling_continues_after_descriptor_exhaustion` in `tests/unit/test_descriptor_limit.py`.

@@ -97,6 +97,7 @@ class DeviceRoutes:
 
     async def _post_check_in(self, request: Request, job_id: str) -> Response:
         device_id = self._authenticate_device(request)
+        request.connection.allow_eviction()
         if isinstance(request.body, ReceivedBody) and request.body.size <= _MAX_CHECK_IN_SIZE:
             check_in = _parse_check_in(request.body.content)
         else:
@@ -113,6 +114,9 @@ class DeviceRoutes:
         self._counters.check_in_counts[type(reply)] += 1
         if not isinstance(reply, device.Rejection):
             request.connection.prioritize_client()
+        if isinstance(reply, device.Assignment | device.Invitation):
+            # The device downloads the model on this connection.
+            request.connection.forbid_eviction()
         return create_json_response(reply)
 
     async def _post_speed_test(self, request: Request) -> Response:

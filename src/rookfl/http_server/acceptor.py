@@ -1,7 +1,7 @@
 """Accepts connections no faster than they can be served."""
 
 import asyncio
-import contextlib
+import errno
 import math
 import resource
 import select
@@ -24,6 +24,8 @@ _ACCEPTS_PER_TURN = 32
 # The accept queue is first in, first out. In a longer one every client would time out in a burst.
 _TLS_BACKLOG = 512
 _PAUSE_SECONDS = 0.01
+# After these errors the connection stays in the accept queue, so the listener stays readable.
+_EXHAUSTION_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 # A client retries at once after an immediate reset, but backs off after one that comes this late.
 _SHED_DELAY_SECONDS = 2.5
 # Of the descriptor limit, beside the share of the served connections.
@@ -84,17 +86,20 @@ class Acceptor:
         descriptor = self._listener.fileno()
         self._scheduler.requests.add_socket(descriptor, select.EPOLLIN, self._accept_connections)
 
+    def _pause_accepting(self) -> None:
+        self._scheduler.requests.remove_socket(self._listener.fileno())
+        self._start_handle = self._loop.call_later(_PAUSE_SECONDS, self._start_accepting)
+
     def _accept_connections(self, events: int) -> None:
         is_full = self._handshakes.is_full(has_priority=False)
         if self._handshakes.is_full(has_priority=True) or (
             is_full and self._priority_addresses.is_empty()
         ):
             # The kernel ignores the excess at no cost.
-            self._scheduler.requests.remove_socket(self._listener.fileno())
-            self._start_handle = self._loop.call_later(_PAUSE_SECONDS, self._start_accepting)
+            self._pause_accepting()
             return
         # The event loop's own server accepts one connection per iteration, too few under load.
-        with contextlib.suppress(OSError):
+        try:
             for _ in range(_TLS_BACKLOG if is_full else _ACCEPTS_PER_TURN):
                 connection, (address, *_) = self._listener.accept()
                 has_priority = address in self._priority_addresses
@@ -107,6 +112,9 @@ class Acceptor:
                 else:
                     arguments = connection, self._scheduler, self._context, self._handshakes
                     self._add_stream(TlsStream(*arguments, has_priority))
+        except OSError as error:
+            if error.errno in _EXHAUSTION_ERRORS:
+                self._pause_accepting()
 
     def _shed_connection(self, connection: socket.socket) -> None:
         """The kernel would drop the excess without regard to priority."""

@@ -15,6 +15,9 @@ from rookfl.protocol.errors import UnavailableError
 MAX_COUNT_PER_DEVICE = 8
 # Enough for the connection pools of load balancers. Phones that connect directly exceed it.
 MAX_IDLE_COUNT = 4096
+# A connection is anonymous until its first request is read. In a full table, this share is left to
+# such connections, or each new one would replace the previous one.
+_ANONYMOUS_SHARE = 0.1
 
 
 class Connection:
@@ -30,10 +33,18 @@ class Connection:
     def admit_request(self, device_id: str) -> None:
         """Count the current request against the limit of the authenticated `device_id`."""
         self.release_device()
+        self.forbid_eviction()
         if not self._join_counts(self._table.request_counts, device_id):
             raise UnavailableError(
                 f"the device already has {MAX_COUNT_PER_DEVICE} requests in progress, the limit"
             )
+
+    def allow_eviction(self) -> None:
+        """Let a new connection replace this one in a full table, until the next `admit_request`."""
+        self._table.evictable[self] = None
+
+    def forbid_eviction(self) -> None:
+        self._table.evictable.pop(self, None)
 
     def prioritize_client(self) -> None:
         """Let further connections from the client's address bypass a storm."""
@@ -70,6 +81,8 @@ class ConnectionTable:
         self.connections: set[Connection] = set()
         # The connections that count against no device, oldest first.
         self.anonymous: OrderedDict[Connection, None] = OrderedDict()
+        # The connections whose latest request loses no work if it is cut, oldest first.
+        self.evictable: OrderedDict[Connection, None] = OrderedDict()
         self.request_counts: dict[str, int] = {}
         self.idle_counts: dict[str, int] = {}
         self.priority_addresses = PriorityAddresses()
@@ -80,16 +93,14 @@ class ConnectionTable:
         self, stream: Stream, serve: Callable[[Connection], Coroutine[Any, Any, None]]
     ) -> None:
         """Run `serve` as a task, then close `stream`."""
-        if len(self.connections) >= self._max_count:
-            if not self.anonymous:
-                stream.close()
-                return
-            # Clients without a token must not lock the devices out.
-            self.anonymous.popitem(last=False)[0].stream.task.cancel()
+        if len(self.connections) >= self._max_count and not self._evict_connection():
+            stream.close()
+            return
 
         def close_connection(task: asyncio.Task[None]) -> None:
             connection.release_device()
             self.anonymous.pop(connection, None)
+            self.evictable.pop(connection, None)
             self.connections.remove(connection)
             stream.close()
             # A task keeps its `CancelledError` until it is retrieved. The traceback refers to the
@@ -103,6 +114,18 @@ class ConnectionTable:
         self.anonymous[connection] = None
         stream.task = asyncio.create_task(serve(connection))
         stream.task.add_done_callback(close_connection)
+
+    def _evict_connection(self) -> bool:
+        """Neither clients without a token nor waiting devices may lock out those that have work."""
+        has_room = len(self.anonymous) < _ANONYMOUS_SHARE * self._max_count
+        candidates = self.evictable if self.evictable and has_room else self.anonymous
+        if not candidates:
+            return False
+        connection = next(iter(candidates))
+        self.anonymous.pop(connection, None)
+        self.evictable.pop(connection, None)
+        connection.stream.task.cancel()
+        return True
 
     def check_timeouts(self, now: float) -> None:
         """Idle connections get their long timeout only while they are few and descriptors free."""

@@ -186,9 +186,8 @@ class PartialBody:
         return await self._store.read_content()
 
     def suspend(self) -> None:
-        """Allow the eviction of a body in memory. A file can wait until the round closes."""
-        if isinstance(self._store, MemoryBody):
-            self._store.suspend()
+        """Allow the eviction of the body when another one needs its space."""
+        self._store.suspend()
 
     def close(self) -> None:
         self._store.close()

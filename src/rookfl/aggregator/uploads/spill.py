@@ -1,21 +1,19 @@
 """Partial uploads in unlinked, encrypted temporary files."""
 
 import asyncio
-import contextlib
 import itertools
 import logging
-import os
 import secrets
-import tempfile
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
 import numpy as np
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from rookfl.aggregator.uploads.spill_files import Extent, ExtentAllocator
 from rookfl.http_server.bodies import Body
 from rookfl.protocol.errors import UnavailableError
 
@@ -33,6 +31,7 @@ _DISK_THREAD_COUNT = 4
 class _DiskThread(ThreadPoolExecutor):
     def __init__(self) -> None:
         super().__init__(1, "spill")
+        self.allocator = ExtentAllocator()
         self.block = np.empty(_BLOCK_SIZE, np.uint8).data
 
 
@@ -45,6 +44,8 @@ class SpillSpace:
         self.quota_bytes = quota_bytes
         # A body reserves its whole capacity, so that every admitted upload can complete.
         self.reserved_bytes = 0
+        # The bodies that no request is writing, oldest first.
+        self.suspended_bodies: dict[SpilledBody, None] = {}
         self.lease_buffer = lease_buffer
         self.directory = directory
         self.read_semaphore = asyncio.Semaphore(_MAX_CONCURRENT_READS)
@@ -55,12 +56,13 @@ class SpillSpace:
 
 
 class SpilledBody:
-    """Only its disk thread uses the file."""
+    """Only its disk thread uses the extent."""
 
-    _file: BinaryIO
     _disk_call: Future[None]
 
     def __init__(self, space: SpillSpace, capacity: int) -> None:
+        while space.reserved_bytes + capacity > space.quota_bytes and space.suspended_bodies:
+            next(iter(space.suspended_bodies)).close()
         if space.reserved_bytes + capacity > space.quota_bytes:
             message = f"partial uploads fill upload_disk_bytes ({space.quota_bytes})"
             logger.warning("%s", message)
@@ -69,16 +71,17 @@ class SpilledBody:
         self.size = 0
         self._space = space
         self._capacity = capacity
-        # The key encrypts one file and exists only in memory, so a fixed nonce is safe.
+        # The key encrypts one body and exists only in memory, so a fixed nonce is safe.
         self._cipher = Cipher(algorithms.AES(secrets.token_bytes(32)), modes.GCM(bytes(12)))
         self._encryptor = self._cipher.encryptor()
         self._unwritten = b""
         self._is_finalized = False
         self._thread = next(space.disk_threads)
-        self._exit_stack = contextlib.ExitStack()
-        self._start_disk_call(self._create_file)
+        self._extent: Extent | None = None
+        self._start_disk_call(self._allocate_extent, capacity)
 
     async def append_body(self, body: Body) -> None:
+        self._space.suspended_bodies.pop(self, None)
         block = self._space.socket_block
         await self.wait_for_disk()
         while size := await body.read_into(block[: self._capacity - self.size]):
@@ -107,10 +110,14 @@ class SpilledBody:
             await self.wait_for_disk()
         return buffer[: self.size]
 
+    def suspend(self) -> None:
+        self._space.suspended_bodies[self] = None
+
     def close(self) -> None:
+        self._space.suspended_bodies.pop(self, None)
         self._space.reserved_bytes -= self._capacity
         self.size, self._capacity, self._unwritten = 0, 0, b""
-        self._start_disk_call(self._exit_stack.close)
+        self._start_disk_call(self._release_extent)
 
     async def _start_write(self) -> None:
         # The previous write has normally ended by now, so this costs no task switch.
@@ -131,16 +138,21 @@ class SpilledBody:
     def _start_disk_call(self, function: Callable[..., None], *arguments: Any) -> None:
         self._disk_call = self._thread.submit(function, *arguments)
 
-    def _create_file(self) -> None:
-        directory = self._space.directory
-        self._file = self._exit_stack.enter_context(tempfile.TemporaryFile(dir=directory))  # noqa: SIM115
+    def _allocate_extent(self, capacity: int) -> None:
+        self._extent = self._thread.allocator.allocate_extent(self._space.directory, capacity)
+
+    def _release_extent(self) -> None:
+        extent, self._extent = self._extent, None
+        if extent:
+            extent.release()
 
     def _write_block(self, ciphertext: bytes) -> None:
-        self._file.write(ciphertext)
-        self._file.flush()
+        assert self._extent is not None
+        self._extent.append_content(ciphertext)
 
     def _read_blocks(self, buffer: memoryview) -> None:
+        assert self._extent is not None
         decryptor, offset, block = self._cipher.decryptor(), 0, self._thread.block
-        while size := os.preadv(self._file.fileno(), [block], offset):
+        while size := self._extent.read_into(block, offset):
             offset += decryptor.update_into(block[:size], buffer[offset:])
         decryptor.finalize_with_tag(self._encryptor.tag)
