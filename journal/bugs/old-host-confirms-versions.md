@@ -9,6 +9,7 @@ which were lost with one more disk after it was retired.
 
 **Fix.** A coordinator registers, leads and stores blobs only once a majority lists it at its own address, and no longer once half list it elsewhere.
 
-**Cost.** A starting coordinator registers after its first exchange with the others. With an external etcd there is no such exchange, and no such check.
+**Cost.** A starting coordinator registers after its first exchange with the others. With an external etcd, the tables are in the heartbeats,
+and most of the live coordinators decide. A start then registers up to one node timeout later.
 
 **Test.** `test_old_host_of_a_moved_coordinator_does_not_register` in `tests/integration/test_coordinator_changes.py`.

@@ -7,13 +7,16 @@ import shutil
 import signal
 import tomllib
 
+import pytest
 import tomli_w
 
 from rookfl.client import OperatorClient
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import choose_loopback_address
 from rookfl.etcd_supervisor.admin import EtcdAdmin
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member_state import request_bootstrap
+from rookfl.etcd_supervisor.process import run_etcd
 from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import UnavailableError
 from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, Training
@@ -157,14 +160,27 @@ async def test_removed_coordinator_that_starts_again_stays_out_until_it_is_added
         assert "c3" in await list_names()
 
 
-async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path):
-    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+@pytest.fixture(params=["etcd members", "external etcd"])
+async def etcd_settings(request, tmp_path):
+    if request.param == "etcd members":
+        yield {}
+        return
+    host = choose_loopback_address()
+    arguments = [f"--{name}-client-urls=http://{host}:2379" for name in ("listen", "advertise")]
+    arguments += [f"--data-dir={tmp_path}/etcd", f"--listen-peer-urls=http://{host}:2380"]
+    etcd = asyncio.create_task(run_etcd(resolve_etcd_binary(), arguments))
+    yield {"etcd_endpoints": [f"http://{host}:2379"]}
+    etcd.cancel()
+    await asyncio.wait([etcd])
+
+
+async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path, etcd_settings):
+    async with Deployment(tmp_path, 3, 2, etcd_settings) as deployment:
         job, hosts = await deployment.create_job(), deployment.hosts
         old_url = deployment.files.operator_urls[2] + "/health/ready"
         await kill_node(deployment, "c2")
         await set_coordinator_host(deployment, "c2", choose_loopback_address(), ["c0", "c1"])
         new_url = deployment.files.read_node_config("c0").coordinators["c2"]
-        await wait_until(lambda: all(" is now " in read_log(deployment, n) for n in ("c0", "c1")))
 
         hosts.start_node("c2")
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
@@ -173,7 +189,7 @@ async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path):
                     reply = await send_request(
                         job.transport, "GET", old_url, None, is_retried=False
                     )
-                    if f"c2 is at {new_url}" in reply.json["message"]:
+                    if f"c2 is at {new_url}" in reply.json.get("message", ""):
                         break
                 await asyncio.sleep(0.1)
         async with Training(job) as training:

@@ -1,9 +1,10 @@
 """An etcd member votes only on a disk that is its own, current, complete and of its cluster."""
 
 import asyncio
+import re
 import shutil
 import struct
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration import test_etcd_membership
 from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, MemberGroup, wait_until
 
@@ -81,6 +83,14 @@ def revert_disk_in_place(group, index):
     shutil.copytree(source, directory, copy_function=copy_changed_file, dirs_exist_ok=True)
 
 
+async def start_as_upgraded_cluster(group):
+    group.spawn_members(0, 1, 2)
+    for member in group.members.values():
+        member._witness.propose_cluster_id = lambda: "upgraded"
+    await group.wait_for_voters(0, 1, 2)
+    await group.write_key(0)
+
+
 def convert_to_release_0_5(directory, **changes):
     state = directory.read_state()
     fields = {"counter": state.counter, "witnessed": state.witnessed} | changes
@@ -120,11 +130,7 @@ async def test_copied_disks_start_once_the_lost_coordinator_is_replaced(create_g
 
 async def test_disk_of_release_0_5_starts_while_another_coordinator_is_down(create_group):
     group = await create_group(should_start=False)
-    group.spawn_members(0, 1, 2)
-    for member in group.members.values():
-        member._witness.propose_cluster_id = lambda: "upgraded"
-    await group.wait_for_voters(0, 1, 2)
-    await group.write_key(0)
+    await start_as_upgraded_cluster(group)
     await group.kill_members(0, 2)
     convert_to_release_0_5(group.get_directory(0))
     await group.start_members(0)
@@ -154,14 +160,18 @@ async def test_torn_write_of_a_power_loss_is_no_damage(create_group, tmp_path):
     await group.assert_complete_data(0)
 
 
-async def test_copy_of_another_members_disk_rejoins(group):
+async def test_copy_of_another_members_disk_rejoins(group, caplog):
     member_ids = [await group.get_member_id(index) for index in range(3)]
     await group.kill_members(2)
-    await group.wait_for_reports(1)
+    # The copy must not look old.
+    counter = group.get_directory(2).read_state().counter
+    await wait_until(lambda: group.get_directory(1).read_state().counter > counter)
     await group.kill_members(1)
     group.wipe_disk(2)
     shutil.copytree(group.configs[1].data_directory, group.configs[2].data_directory)
-    await group.start_members(1, 2)
+    caplog.clear()
+    await group.start_members(2, 1)
+    assert "because the disk is empty or old" in caplog.text
     assert await group.get_member_id(2) not in member_ids
     await group.assert_recovered(2)
 
@@ -276,6 +286,14 @@ async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_grou
     await group.assert_complete_data(0)
 
 
+def change_stored_value(group, index, value):
+    path = group.get_directory(index).etcd_data_directory / "member/snap/db"
+    with path.open("r+b") as file:
+        for match in re.finditer(value, file.read()):
+            file.seek(match.start())
+            file.write(bytes([value[0] ^ 2]))
+
+
 async def test_equal_members_under_writes_do_not_diverge(group, monkeypatch):
     monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
     monkeypatch.setattr(divergence, "_MAX_KEY_COUNT", 4)
@@ -303,13 +321,46 @@ async def test_member_with_a_changed_value_rejoins(group):
     value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
     await write_filler(group, 0, 1, len(value))
     await wait_until(lambda: value in database.read_bytes())
-    group.find_etcd_process(0).suspend()
-    content = database.read_bytes()
-    with database.open("r+b") as file:
-        file.write(content.replace(value, value[:-1] + b"C"))
-    group.find_etcd_process(0).resume()
+    change_stored_value(group, 0, value)
 
     await group.wait_for_new_member_id(0, member_ids[0])
     [item] = (await group.call_gateway(0, "kv/range", {"key": "AQ=="}))["kvs"]
     assert b64decode(item["value"]) == value
     assert [await group.get_member_id(index) for index in (1, 2)] == member_ids[1:]
+
+
+@mark_known_bug("old-disk-of-release-0-5-is-trusted")
+async def test_old_disk_of_release_0_5_waits_for_its_only_witness(create_group, caplog):
+    caplog.set_level("INFO")
+    group = await create_group(should_start=False)
+    await start_as_upgraded_cluster(group)
+    await group.kill_members(1, 2)
+    convert_to_release_0_5(group.get_directory(1))
+    group.copy_disk(1)
+    await group.start_members(1)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await group.kill_members(0, 1)
+    counter = group.get_directory(2).read_state().witnessed.get(group.configs[1].name, 0)
+    group.restore_disk(1)
+    assert group.get_directory(1).read_state().counter >= counter
+
+    group.spawn_members(1, 2)
+    await wait_until(lambda: group.members[1].is_voting or "can show that" in caplog.text)
+    with expect_bug():
+        assert not group.members[1].is_voting
+
+
+@mark_known_bug("damaged-member-skips-writes", is_deterministic=False)
+async def test_member_with_a_changed_value_skips_no_write(create_group):
+    group = await create_group()
+    value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
+    await write_filler(group, 0, 1, len(value))
+    await wait_until(lambda: value in database.read_bytes())
+    await group.write_key(0)
+    change_stored_value(group, 0, value)
+
+    comparison = {"key": "AQ==", "target": "VALUE", "value": b64encode(value).decode()}
+    request = {"compare": [comparison], "success": [{"request_put": {"key": "Ag=="}}]}
+    assert (await group.call_gateway(1, "kv/txn", request))["succeeded"]
+    with expect_bug():
+        assert "kvs" in await group.call_gateway(0, "kv/range", {"key": "Ag=="})

@@ -11,6 +11,7 @@ from aiohttp import web
 from rookfl.auth.secret_files import Secret
 from rookfl.coordinator.access.middleware import create_access_middleware
 from rookfl.coordinator.access.routes import create_access_routes
+from rookfl.coordinator.address_guard import AddressGuard
 from rookfl.coordinator.api.administration import AdministrationRoutes
 from rookfl.coordinator.api.metrics import create_metrics_route
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
@@ -70,9 +71,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         )
         member = EtcdMember(config, runtime.peer_token) if config.etcd_member else None
         watchdog = DiskWatchdog(config)
-        runtime.view.status.find_exclusion = lambda: (
-            watchdog.stall_reason or (member.find_exclusion() if member else None)
-        )
+        guard = member or AddressGuard(runtime.view, config.coordinators)
+        runtime.view.status.find_exclusion = lambda: watchdog.stall_reason or guard.find_exclusion()
         if member:
             runtime.view.status.is_voting = lambda: member.is_voting
             member.distrust_disk = store.discard_identity

@@ -66,6 +66,8 @@ class Heartbeat(Struct, frozen=True):
     isolation: str | None = None
     # By the instance of a shard's owner: when this aggregator last redirected a device to it.
     redirect_times: dict[str, float] = {}
+    # The whole `[coordinators]` table, if the cluster has an external etcd.
+    coordinator_urls: dict[str, str] | None = None
 
 
 def create_instance(node_name: str, nonce: str) -> str:

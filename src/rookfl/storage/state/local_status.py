@@ -1,6 +1,6 @@
 """What a node reports about itself in its heartbeats."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
 from rookfl.core.config import FORMAT_VERSION
@@ -35,8 +35,9 @@ class LocalStatus:
     redirect_times: dict[str, float] = field(default_factory=dict)
     upload_url: str | None = None
     cluster_key_id: str | None = None
-    # The node updates this collection in place.
+    # The node updates these collections in place.
     coordinator_names: Collection[str] = ()
+    coordinator_urls: Mapping[str, str] = field(default_factory=dict)
     health: NodeHealth | None = None
     _candidate_offset: int = 0
 
@@ -64,5 +65,6 @@ class LocalStatus:
             redirect_times=dict(self.redirect_times),
             cluster_key_id=self.cluster_key_id,
             coordinator_names=sorted(self.coordinator_names) or None,
+            coordinator_urls=dict(self.coordinator_urls) or None,
             health=self.health,
         )
