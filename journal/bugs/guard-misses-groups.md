@@ -17,7 +17,7 @@ With a very wide range, the offset that keeps ratios near 0 stable hid every cha
 Harm to under a quarter of the devices that no declared group contains stays invisible, because it cannot be told from false reports.
 
 Cost: a metric has up to 128 references instead of 32 (5.3 KB instead of 1.5 KB with 20 locales and 5 app versions), and a check
-takes 21 ms instead of 4. In 66 generated healthy runs of 80 rounds there was no alarm before or after. The version named after a
+of two metrics from 3,600 reports takes 66 ms instead of 8. In 66 generated healthy runs of 80 rounds there was no alarm before or after. The version named after a
 tenfold jump was up to 13 earlier than the last good one instead of 5, except for one run with 25 in both. The 82 recorded runs were not replayed.
 
 `tests/unit/test_guard.py` shows each case.

@@ -7,8 +7,9 @@ appeared to fall. And the guard paused a job that improved on every device, beca
 became the reference of the corrected ones.
 
 From format 5 on, checkpoints sum metrics by stratum and device class, weighted only by example counts. At the close, the completion model
-is fitted to that round alone, and scales the sums and the guard's histograms. This costs one more fit per publication, and up to one sum per device and metric in a checkpoint.
-The devices of a secure job still apply their training weight to the mean, since the servers get only one sum.
+is fitted to that round alone, and scales the sums and the guard's histograms. With 3,600 reports of two metrics,
+that takes 27 ms, a checkpoint's reports have 1.2 MB instead of 0.8 MB, and adding an update takes about 55 µs more.
+[A secure job's mean](secure-metrics-use-training-weights.md) is not fixed.
 
 The dashboard had a related error: a locale with one pooled stratum showed the mean of its other strata. It now shows no mean if over 5% of its updates are pooled.
 

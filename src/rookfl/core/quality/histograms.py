@@ -8,6 +8,8 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import astuple
+
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale, split_stratum
 from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums, get_fraction_bits
@@ -88,6 +90,7 @@ def compute_group_means(
     too small, or too many, are pooled: first over the app versions of one unit, whose name starts
     with `~`, and then over locales.
     """
+    histogram = _merge_attributes(histogram)
     units, min_size = _find_units(config, sign, histogram), config.min_metric_group_size
     namers: list[Callable[[str], str]] = [
         lambda key: _format_group(get_locale(key), units[_get_app_version(key)][0]),
@@ -117,7 +120,8 @@ def compute_attribute_means(
 
     A mean over several locales would follow their time zones.
     """
-    units, device_count = _find_units(config, sign, histogram), _count_devices(histogram)
+    units = _find_units(config, sign, _merge_attributes(histogram))
+    device_count = _count_devices(histogram)
     dimensions = ["link_class", *(f"attributes.{name}" for name in config.stratum_attributes)]
     parts = defaultdict[str, dict[str, MetricSum]](dict)
     for key, bucket in histogram.items():
@@ -135,8 +139,11 @@ def compute_attribute_means(
     means = {}
     for name in names:
         groups = _list_large_groups(parts[name], get_group, config.min_metric_group_size)
-        own = {key: compute_trimmed_mean(config, sign, g.values()) for key, g in groups.items()}
-        means[name] = _select_largest(own, max_group_count // len(names))
+        keys = sorted(groups, key=lambda key: -_count_devices(groups[key]))
+        means[name] = {
+            key: compute_trimmed_mean(config, sign, groups[key].values())
+            for key in keys[: max_group_count // len(names)]
+        }
     return means
 
 
@@ -163,6 +170,17 @@ def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricS
     spread = mean_square - mean**2 + (1 - _RETAINED_SHARE) * (cutoff - mean) ** 2
     variance = spread / (_RETAINED_SHARE * effective_count)
     return TrimmedMean(mean, math.sqrt(variance), device_count)
+
+
+def _merge_attributes(histogram: Histogram) -> Histogram:
+    """Return the sums by locale, octave and app version, which are far fewer."""
+    parts = defaultdict[str, list[MetricSum]](list)
+    for key, bucket in histogram.items():
+        locale, octave, *app_version = key.split("/", 2)
+        parts["/".join([locale, octave.partition(":")[0], *app_version])].append(bucket)
+    return {
+        key: MetricSum(*map(sum, zip(*map(astuple, p), strict=True))) for key, p in parts.items()
+    }
 
 
 def _find_units(config: JobConfig, sign: int, histogram: Histogram) -> dict[str, tuple[str, str]]:
