@@ -1,0 +1,13 @@
+# A device that polls gets more invitations in a steered job
+
+Status: open
+
+`python -m benchmarks.fairness --load-process-count 2 --duration-seconds 60` found it: eager phones got 1.2 times the invitations of others. One
+cause is that a device which polls learns of a shorter period at once, and gets up to 1.3 times the slots of one that sleeps.
+
+Setting that factor to 1 was tried, on four cores of a busy machine. The ratio was 1.11 before (one run), and 1.03 and 1.08 after, and all three runs
+failed the test of equal shares. Slow phones were 6% to 9% behind fast ones in each, so the time to return also counts when rounds end at once.
+The change also cost a growing fleet one of 198 rounds in `test_rounds_get_their_devices_and_polling_gains_nothing`, and was undone.
+A fixed `check_in_period_seconds` gave equal shares.
+
+The test is `test_polling_device_gets_no_slot_that_a_sleeping_one_misses` in `tests/unit/test_privacy_limits.py`.
