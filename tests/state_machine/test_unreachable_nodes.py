@@ -2,10 +2,12 @@
 
 import asyncio
 
+import pytest
+
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
 from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import open_round, upload_updates
+from tests.state_machine.test_round_survival import get_leader, open_round, upload_updates
 
 
 async def try_uploads(*arguments):
@@ -37,5 +39,21 @@ def test_two_partitioned_failure_domains_commit_updates():
         is_complete = await try_uploads(environment, devices, third.name)
         with expect_bug():
             assert is_complete
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("compiling_indices", [[0], [1], [0, 1]])
+def test_compiling_coordinator_leads_only_if_no_other_can(compiling_indices):
+    async def check_cluster(environment):
+        await open_round(environment)
+        leader = get_leader(environment)
+        others = [host for host in environment.get_hosts("coordinator") if host is not leader]
+        for index in compiling_indices:
+            others[index].view.status.is_compiling = True
+        leader.process.kill()
+        await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
+        expected = [host for host in others if not host.view.status.is_compiling] or others
+        assert get_leader(environment) in expected
 
     run_scenario(check_cluster)

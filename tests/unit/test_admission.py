@@ -23,6 +23,7 @@ from rookfl.http_server.tls import TlsStream
 from rookfl.node.config import TlsConfig
 from rookfl.simulator.network.pool import Network
 from testkit.http_server import HOST, read_response, start_server
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import wait_until
 
 
@@ -121,6 +122,22 @@ async def test_invited_address_bypasses_a_storm_whose_excess_is_closed_late(monk
             blocked.release.set()
         assert await reader.read(1)
         assert blocked.started_ports[1] == writer.get_extra_info("sockname")[1]
+
+
+@mark_known_bug("storm-delays-invited-devices")
+async def test_invited_device_bypasses_a_storm_from_its_own_address(monkeypatch):
+    async with start_server(handle_request, use_tls=True) as server:
+        await send_request(await server.connect(local_addr=(HOST, 0)), "/invite")
+        blocked = BlockedHandshakes(monkeypatch, server.port)
+        try:
+            connections = [await blocked.send_client_hello(server) for _ in range(5)]
+        finally:
+            blocked.release.set()
+        # The first handshake is running, and the invited device is in the middle of the queue.
+        reader, writer = connections[2]
+        assert await reader.read(1)
+        with expect_bug():
+            assert blocked.started_ports[1] == writer.get_extra_info("sockname")[1]
 
 
 @pytest.mark.parametrize(

@@ -11,6 +11,7 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 
 @given(st.binary(max_size=300), st.integers(0, 2**40))
@@ -40,6 +41,32 @@ async def call_peer(request, delay_seconds, timeout_seconds):
 async def test_fsync_of_a_large_blob_may_outlast_the_timeout():
     request = peers.PutBlob(BlobId("job", 1, "digest"), bytes(32 * 2**20))
     assert await call_peer(request, delay_seconds=0.5, timeout_seconds=0.1) == b"stored"
+
+
+def create_checkpoint(size):
+    return peers.PutCheckpoint("job", 1, 0, 1, 1, "digest", memoryview(bytes(size)))
+
+
+async def test_read_timeout_of_a_checkpoint_grows_with_its_size():
+    request = create_checkpoint(32 * 2**20)
+    assert await call_peer(request, delay_seconds=0.5, timeout_seconds=0.1) == b"stored"
+
+
+@mark_known_bug("checkpoint-times-out-on-full-link")
+async def test_checkpoint_that_keeps_moving_does_not_time_out():
+    async def read_slowly(http_request):
+        while await http_request.content.read(2**14):  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+        return web.Response(body=b"stored")
+
+    application = web.Application()
+    application.router.add_post(peers.PEER_PATH, read_slowly)
+    async with test_utils.TestServer(application) as server, aiohttp.ClientSession() as session:
+        transport = peers.HttpPeerTransport(session, KeyRing("token"), 0.5)
+        call = transport.call(str(server.make_url("")), create_checkpoint(2**20))
+        outcomes = await asyncio.gather(call, return_exceptions=True)
+    with expect_bug():
+        assert outcomes == [b"stored"]
 
 
 async def test_small_request_times_out():

@@ -11,6 +11,7 @@ from rookfl.core.devices.slots import (
     SlotSet,
     find_steered_slots,
 )
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.pacing_model import PacingModel, compute_shares
 
 JOB_KEY = b"job key"
@@ -83,6 +84,29 @@ def test_rounds_keep_their_pace_while_the_fleet_shrinks_to_a_quarter():
     for _ in range(30):
         model.remove_devices(len(model.devices) // 22)
         assert model.run(140)["rounds"] == 20
+
+
+@mark_known_bug("sleeping-devices-delay-rounds")
+def test_rounds_keep_half_their_pace_after_most_of_the_fleet_leaves_at_once():
+    model = PacingModel(COHORT_SIZE)
+    model.add_devices("polite", 9000, 60)
+    model.run(900)
+    assert model.run(70)["rounds"] == 10
+    model.remove_devices(8000)
+    model.run(35)
+    with expect_bug():
+        assert model.run(70)["rounds"] >= 5
+
+
+@mark_known_bug("sleeping-devices-delay-rounds")
+def test_rounds_regain_half_their_pace_once_an_overload_ends():
+    model = PacingModel(COHORT_SIZE, round_seconds=70)
+    model.add_devices("polite", 3000, 60)
+    model.run(1200)
+    model._round_seconds = 7
+    model.run(35)
+    with expect_bug():
+        assert model.run(70)["rounds"] >= 5
 
 
 def test_paused_job_has_few_check_ins_and_resumes_within_a_minute():

@@ -97,7 +97,9 @@ class LeadershipBalancer:
                 if key in ready_nodes
             }
             commit_seconds = None
-            if (fsync_seconds := quartiles.pop(view.node.instance, None)) is not None:
+            fsync_seconds = quartiles.pop(view.node.instance, None)
+            # No leader hands over to a node without a commit time.
+            if fsync_seconds is not None and not view.status.is_compiling:
                 commit_seconds = leadership.estimate_commit_seconds(
                     list(quartiles.values()), len(nodes), fsync_seconds
                 )

@@ -81,7 +81,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         monitoring = Monitoring(runtime, history, disk_collector, coordinator.forecaster)
         webhook = WebhookSender(runtime.view, config.webhook) if config.webhook else None
         balancer = LeadershipBalancer(runtime.view, member, config.data_directory)
-        is_compiled = asyncio.Event()
+        runtime.view.status.is_compiling = True
 
         async def handle_peer_request(request: PeerRequest) -> bytes:
             if isinstance(request, GetActivity):
@@ -101,7 +101,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
                     f"the etcd member of {config.name} is not a voter; {member.wait_reason}"
                 )
             readiness = runtime.check_readiness()
-            if not is_compiled.is_set():
+            if runtime.view.status.is_compiling:
                 raise UnavailableError(f"{config.name} has not loaded its Numba kernels yet")
             return create_json_response(readiness)
 
@@ -139,7 +139,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             task_group.create_task(balancer.run())
             task_group.create_task(monitoring.run())
             task_group.create_task(release_idle_memory(lambda: not _has_rounds(runtime.view)))
-            task_group.create_task(_compile_loops(runtime.view, is_compiled))
+            task_group.create_task(_compile_loops(runtime.view))
             await coordinator.run()
 
 
@@ -159,7 +159,7 @@ def _has_rounds(view: ClusterView) -> bool:
     return any(job.live_rounds for job in view.snapshot.jobs.values())
 
 
-async def _compile_loops(view: ClusterView, is_compiled: asyncio.Event) -> None:
+async def _compile_loops(view: ClusterView) -> None:
     """Only a publication needs the loops, so the node serves meanwhile (journal/start-up.md)."""
     # After a restart of all nodes, the compiler would compete for cores with the start of etcd.
     while not view.is_ready:
@@ -169,4 +169,4 @@ async def _compile_loops(view: ClusterView, is_compiled: asyncio.Event) -> None:
     )
     # A full collection would scan the compiler's objects too, and delay a round by 0.14 s.
     gc.freeze()
-    is_compiled.set()
+    view.status.is_compiling = False

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Mapping
 from functools import partial
 
@@ -31,6 +32,7 @@ logger = logging.getLogger(__name__)
 
 # In multiples of node_timeout_seconds.
 _ELECTION_PAUSE_FACTOR = 1
+_COMPILING_DELAY_FACTOR = 1
 
 
 class Coordinator:
@@ -95,7 +97,8 @@ class Coordinator:
         return content or await self.replicator.read_local_blob(blob_id) or b""
 
     async def _run_elections(self) -> None:
-        view = self.view
+        view, get_time = self.view, asyncio.get_running_loop().time
+        due_since = math.inf
         while True:
             await view.events.changed.wait()
             with contextlib.suppress(UnavailableError):
@@ -104,7 +107,13 @@ class Coordinator:
                 is_due = leader_node is None or (
                     snapshot.is_unfit_to_lead(leader_node) and not view.status.lacks_key_holders
                 )
-                if view.is_ready and is_due and leader_node != view.node:
+                due_since = min(due_since, get_time()) if is_due and view.is_ready else math.inf
+                # A coordinator that can publish at once gets the first chance.
+                delay_factor = _COMPILING_DELAY_FACTOR if view.status.is_compiling else 0
+                if (
+                    get_time() >= due_since + delay_factor * view.timeout_seconds
+                    and leader_node != view.node
+                ):
                     snapshot = await view.commit(
                         snapshot.get_expected(records.LEADER_KEY),
                         {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},

@@ -1,11 +1,13 @@
 """Copies of large response bodies in memory files, which the kernel sends without a copy."""
 
+import asyncio
 import contextlib
 import ctypes
 import mmap
 import os
 import weakref
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 
 _HUGE_PAGE_SIZE = 2 * 2**20
 # Collapsing copies the pages, on the event loop.
@@ -53,3 +55,14 @@ def get_memory_file(content: bytes) -> MemoryFile:
         file = _files[content] = MemoryFile(content)
         _recent_files.append(file)
     return file
+
+
+# With one thread, concurrent first downloads of a content create one file.
+_EXECUTOR = ThreadPoolExecutor(1, "memory-files")
+
+
+async def load_memory_file(content: bytes) -> MemoryFile:
+    """Like `get_memory_file`. A copy of a large `content` would delay the node's heartbeats."""
+    if len(content) <= _MAX_COLLAPSED_SIZE:
+        return get_memory_file(content)
+    return await asyncio.get_running_loop().run_in_executor(_EXECUTOR, get_memory_file, content)

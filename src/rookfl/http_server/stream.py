@@ -5,7 +5,7 @@ import os
 import select
 import socket
 
-from rookfl.http_server.memory_files import get_memory_file
+from rookfl.http_server.memory_files import load_memory_file
 from rookfl.http_server.scheduler import ReadyQueue, Scheduler
 from rookfl.node.http_protocol import IDLE_TIMEOUT_SECONDS, TRANSFER_TIMEOUT_SECONDS
 from rookfl.node.listener import limit_unsent_bytes
@@ -199,7 +199,7 @@ class Stream:
         if not isinstance(body, bytes) or len(body) < FAST_CLIENT_SIZE:
             await self._write_all(memoryview(body))
             return
-        file, started_at = get_memory_file(body), self._loop.time()
+        file, started_at = await load_memory_file(body), self._loop.time()
         await self._send_file(file.descriptor, 0, FAST_CLIENT_SIZE)
         if self._loop.time() - started_at < FAST_CLIENT_SECONDS:
             limit_unsent_bytes(self._connection, self._turn_size)

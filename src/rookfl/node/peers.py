@@ -232,8 +232,10 @@ class HttpPeerTransport:
         parts = _encode_request(request)
         size = sum(map(len, parts))
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
-        # `sock_read` also limits the wait for the reply, which follows the fsync of a whole blob.
-        read_seconds = timeout_seconds if isinstance(request, PutBlob) else self._timeout_seconds
+        # `sock_read` also limits the wait for the reply. It starts once the kernel has the body,
+        # which may leave slowly, and a blob also needs an fsync.
+        has_content = isinstance(request, PutBlob | PutCheckpoint)
+        read_seconds = timeout_seconds if has_content else self._timeout_seconds
         return await send_peer_request(
             self._session,
             self._peer_token,

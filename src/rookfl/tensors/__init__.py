@@ -1,6 +1,7 @@
 """Tensor schemas, and conversion between safetensors bytes and flat float32 vectors."""
 
 import hashlib
+import io
 import math
 from collections.abc import Iterable, Iterator, Mapping
 from fnmatch import fnmatchcase
@@ -27,7 +28,8 @@ LENGTH_SIZE = 8
 METADATA_FIELD = "__metadata__"
 # The metadata key of a file with quantized tensors.
 QUANTIZATION_KEY = "rookfl.quantization.v1"
-_DTYPES = {"BOOL": "?"} | {
+_COPY_BLOCK_SIZE = 4 * 2**20
+_DTYPES = {"BOOL": "?", "C64": "<c8"} | {
     f"{kind.upper()}{8 * size}": f"<{kind}{size}" for kind in "fiu" for size in (1, 2, 4, 8)
 }
 
@@ -87,19 +89,30 @@ def split_vector(vector: NDArray[Any], schema: Schema) -> Tensors:
 
 
 def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: Metadata | None = None) -> bytes:
-    # safetensors writes an array's memory as it is, so a transposed view must be copied first.
-    arrays = {name: np.asarray(tensor, order="C") for name, tensor in tensors.items()}
-    content = safetensors.numpy.save(arrays, dict(metadata) if metadata else None)
-    if not metadata or len(metadata) == 1:
-        return content
-    # safetensors writes several metadata keys in a random order, which would change the digest.
-    header = get_header(content)
-    fields = msgspec.json.decode(header, type=dict[str, msgspec.Raw])
-    fields[METADATA_FIELD] = msgspec.Raw(msgspec.json.encode(dict(metadata), order="sorted"))
-    text = msgspec.json.encode(fields)
-    text += b" " * (-len(text) % LENGTH_SIZE)
-    data = memoryview(content)[LENGTH_SIZE + len(header) :]
-    return b"".join([len(text).to_bytes(LENGTH_SIZE, "little"), text, data])
+    """Return the bytes of `safetensors.numpy.save`, with sorted metadata keys.
+
+    That function holds the GIL for the whole copy, which stops a node's heartbeats for seconds.
+    """
+    arrays = {name: np.asarray(tensor) for name, tensor in tensors.items()}
+    # The library validates the input, and chooses the tensors' order and the dtypes' names.
+    empty_arrays = {name: np.empty(0, array.dtype) for name, array in arrays.items()}
+    template = safetensors.numpy.save(empty_arrays, dict(metadata) if metadata else None)
+    entries, size = {}, 0
+    for name, entry in get_tensor_entries(template).items():
+        offsets = size, size + arrays[name].nbytes
+        entries[name], size = TensorEntry(entry.dtype, arrays[name].shape, offsets), offsets[1]
+    fields = {METADATA_FIELD: dict(sorted(metadata.items()))} if metadata else {}
+    header = msgspec.json.encode(fields | entries)
+    header += b" " * (-len(header) % LENGTH_SIZE)
+    # `BytesIO` writes into this object and returns it, without a copy.
+    output = io.BytesIO(bytes(LENGTH_SIZE + len(header) + size))
+    output.write(len(header).to_bytes(LENGTH_SIZE, "little") + header)
+    for name in entries:
+        array = np.ascontiguousarray(arrays[name], arrays[name].dtype.newbyteorder("<"))
+        data = array.reshape(-1).view(np.uint8).data
+        for start in range(0, len(data), _COPY_BLOCK_SIZE):
+            output.write(data[start : start + _COPY_BLOCK_SIZE])
+    return output.getvalue()
 
 
 def decode_tensors(content: bytes) -> dict[str, NDArray[Any]]:

@@ -363,7 +363,9 @@ def _load_optimizer_state(
     if config.rules.restarts_on_kind_change and not is_same_kind:
         return None
     digest = parent.optimizer_digest
-    state = tensors.decode_tensors(blobs[digest]) if digest else {}
+    # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
+    views = tensors.view_tensors(blobs[digest]) if digest else {}
+    state = {name: view.copy() for name, view in views.items()}
     if not config.rules.has_tensor_roles or config == previous:
         return state if config.averaged_tensors == previous.averaged_tensors else None
     clip_ratio = config.clip_norm / previous.clip_norm

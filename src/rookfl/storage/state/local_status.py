@@ -23,6 +23,8 @@ class LocalStatus:
     find_exclusion: Callable[[], str | None] = lambda: None
     # Returns False while the node's own etcd member has no vote.
     is_voting: Callable[[], bool] = lambda: True
+    # True until a coordinator has the Numba kernels that a publication needs.
+    is_compiling: bool = False
     available_disk_bytes: int | None = None
     jobs_with_candidates: list[str] = field(default_factory=list)
     job_failures: dict[str, str] = field(default_factory=dict)
