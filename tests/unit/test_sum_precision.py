@@ -11,6 +11,7 @@ from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.secure.encoding import flatten_update
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
@@ -131,6 +132,15 @@ def test_each_tensor_gets_the_weighted_mean(settings, seed):
             expected = base["weight"] + mean["weight"]
             error = np.linalg.norm(job.model["weight"] - expected)
             assert error < 0.01 * np.linalg.norm(mean["weight"]) + 1e-7 * np.linalg.norm(expected)
+
+
+def test_upgraded_secure_job_has_no_plan_field_that_installed_apps_refuse():
+    job = InProcessJob({"w": np.zeros(2, np.float32), "count": np.zeros(1, np.int64)}, 2, **SECURE)
+    deltas = [{"w": np.float32([1, 2]), "count": np.float32([5])}] * 2
+    assert job.publish_round(deltas, [1, 3]).exact
+    job.config = upgrade_config(downgrade_config(job.config, 4))
+    assert not job.publish_round(deltas, [1, 3]).exact
+    assert job.model["count"].tolist() == [10]
 
 
 def test_large_counter_does_not_clip_the_update():
