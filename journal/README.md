@@ -150,20 +150,167 @@ One entry per design decision. An entry names modules and figures as they were w
 - [test-disk-use](test-disk-use.md): Disk space of the test suite
 - [test-threads](test-threads.md): Threads and workers of the test suite
 
-## Bugs
+## Open bugs
 
-- [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplifies the devices' weight decay where it cannot recognize it
-- [descriptor-limit-excludes-devices](bugs/descriptor-limit-excludes-devices.md): At the descriptor limit, held check-ins and spilled uploads exclude invited devices
-- [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
+- [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
+- [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit can serve old state until it is outvoted
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
+- [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
+- [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that cannot reach each other commit no update
+- [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step can be an eighth too long or short
+- [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): Three kinds of old disk can still vote while their only witness is down
+- [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
+- [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's pods read the TLS keys of their whole role
+- [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls a steered job gets more invitations
+- [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
+- [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waits for a rollback after a lost sum
+- [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls still dominate the norm
+- [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric has the weights of its updates
+- [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
+
+## Fixed bugs
+
+- [adapter-loads-as-another-model](bugs/adapter-loads-as-another-model.md): `load_adapter` returned another model than was saved
+- [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
+- [archive-into-data-directory-loses-manifests](bugs/archive-into-data-directory-loses-manifests.md): An archive in a coordinator's data directory lost every copy
+- [async-client-hangs-on-stop-iteration](bugs/async-client-hangs-on-stop-iteration.md): The asynchronous clients hung if `train` raised `StopIteration`
+- [audit-archive-trusts-damaged-copy](bugs/audit-archive-trusts-damaged-copy.md): `audit archive` deleted entries whose saved copy was damaged
+- [averaged-tensor-precision](bugs/averaged-tensor-precision.md): Averaged tensors did not get the weighted mean delta
+- [backup-aborts-concurrent-archive](bugs/backup-aborts-concurrent-archive.md): A backup made a concurrent archive fail
+- [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
+- [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
+- [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
+- [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
+- [checks-hide-failures](bugs/checks-hide-failures.md): Checks that passed although their promise was broken
+- [client-crashes-on-numpy-dtypes](bugs/client-crashes-on-numpy-dtypes.md): A float64 Flower client and a profile with NumPy numbers crashed
+- [client-hangs-on-broken-chunked-reply](bugs/client-hangs-on-broken-chunked-reply.md): A chunked reply with broken framing hung the Python SDK
+- [client-reports-wrong-outcome](bugs/client-reports-wrong-outcome.md): Clients reported the outcome of another request
+- [clock-correction-stops-device](bugs/clock-correction-stops-device.md): A clock correction during a call stopped a device for that long
+- [concurrent-restores-mix-evaluations](bugs/concurrent-restores-mix-evaluations.md): A restore could adopt the evaluations of a concurrent one
+- [concurrent-role-updates](bugs/concurrent-role-updates.md): Two concurrent role updates froze every tensor
+- [constants-inflate-the-step](bugs/constants-inflate-the-step.md): Large constants in a trained matrix inflated its steps
+- [controls-dominate-the-norm](bugs/controls-dominate-the-norm.md): Controls and statistics inflated the first step, and got honest devices rejected
+- [copied-disk-duplicates-etcd-member](bugs/copied-disk-duplicates-etcd-member.md): A coordinator on a copy of another's disk never rejoined
+- [corrupt-etcd-page-never-recovers](bugs/corrupt-etcd-page-never-recovers.md): With etcd 3.5, a member with a damaged page crashed at every start
+- [counted-scores-reported-as-abandoned](bugs/counted-scores-reported-as-abandoned.md): Counted scores got `round_abandoned`, and an archived round got no answer
+- [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
+- [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
+- [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
+- [dashboard-shows-private-strata](bugs/dashboard-shows-private-strata.md): The dashboard showed a private job's strata to viewers
+- [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplified the devices' weight decay where it could not recognize it
+- [delayed-etcd-leader-abandons-round](bugs/delayed-etcd-leader-abandons-round.md): A delay on the link of etcd's leader stopped the cluster and abandoned the open round
+- [descriptor-limit-excludes-devices](bugs/descriptor-limit-excludes-devices.md): At the descriptor limit, held check-ins and spilled uploads excluded invited devices
+- [device-client-hangs-after-concurrent-call](bugs/device-client-hangs-after-concurrent-call.md): A second call hung a blocking client
+- [device-trains-job-no-longer-named](bugs/device-trains-job-no-longer-named.md): A resumed round ignored that the app no longer names its job
+- [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
+- [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
+- [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
+- [evaluation-scores-quantized-copy](bugs/evaluation-scores-quantized-copy.md): An evaluation scores a quantized copy
+- [evaluation-takes-other-cohort](bugs/evaluation-takes-other-cohort.md): An evaluation took a cohort that was gathered for something else
+- [evaluations-displace-last-training-round](bugs/evaluations-displace-last-training-round.md): Evaluations displaced the last training round
+- [example-count-limit](bugs/example-count-limit.md): A high `max_example_count` rounded small deltas to zero
+- [expire-all-deletes-archive-of-other-job](bugs/expire-all-deletes-archive-of-other-job.md): `backup expire --all` deleted the archive of a later job with the same ID
+- [expire-keeps-noise-keys-of-deleted-job](bugs/expire-keeps-noise-keys-of-deleted-job.md): `backup expire` kept a deleted private job's sums and noise keys
+- [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
+- [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
+- [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
+- [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
+- [frozen-disk-stalls-all-jobs](bugs/frozen-disk-stalls-all-jobs.md): A hung disk on the leader stopped all publishing
+- [gate-ignores-staged-release](bugs/gate-ignores-staged-release.md): A gate ignores the staged release that it replaces
+- [gate-loses-candidate-to-retention](bugs/gate-loses-candidate-to-retention.md): Retention deleted a gate's candidate before its release
+- [gate-passes-without-evidence](bugs/gate-passes-without-evidence.md): A gate passes a group for which it has no evidence
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
-- [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): A node that sends heartbeats keeps its shards or the leadership although it cannot do that work
+- [generate-crashes-after-failed-run](bugs/generate-crashes-after-failed-run.md): After a failed run, `deployment generate` crashed on every repetition
+- [guard-misses-groups](bugs/guard-misses-groups.md): The guard misses harm to a large group, or names a damaged version
+- [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
+- [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
+- [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
+- [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
+- [isolated-node-keeps-work](bugs/isolated-node-keeps-work.md): A node kept work for which it lacked devices or key holders
+- [javascript-processes-overwrite-history](bugs/javascript-processes-overwrite-history.md): Two JavaScript processes overwrote each other's report history
+- [javascript-sends-token-without-tls](bugs/javascript-sends-token-without-tls.md): The JavaScript client followed an http URL from an https entry URL
+- [javascript-throws-on-proxy-error](bugs/javascript-throws-on-proxy-error.md): The JavaScript client threw on a proxy's 4xx page
+- [javascript-trains-unverified-prefetch](bugs/javascript-trains-unverified-prefetch.md): The JavaScript client trained on bytes whose digest it had not checked
+- [job-delete-erases-previous-release](bugs/job-delete-erases-previous-release.md): `job delete` erased the release that a withdrawal would restore
+- [keras-bidirectional-names-change](bugs/keras-bidirectional-names-change.md): A Keras model with `Bidirectional` loaded only into its first instance
+- [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
+- [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
+- [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
+- [late-slow-minority-learns-slowly](bugs/late-slow-minority-learns-slowly.md): A slow group that joined late left the model over 3 points behind 20 rounds later
+- [leadership-moves-between-busy-coordinators](bugs/leadership-moves-between-busy-coordinators.md): The leadership kept moving between equally busy coordinators
+- [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
+- [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
+- [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
+- [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
+- [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
+- [metrics-fail-after-archive](bugs/metrics-fail-after-archive.md): `job metrics` failed after `job archive`
+- [metrics-use-training-weights](bugs/metrics-use-training-weights.md): Metrics are weighted as the updates are
+- [moved-coordinator-never-rejoins](bugs/moved-coordinator-never-rejoins.md): A coordinator that moved with its data never rejoined after minutes of downtime
+- [new-client-repeats-open-round](bugs/new-client-repeats-open-round.md): A new `DeviceClient` for each call trained one round again and again
+- [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
+- [old-disk-without-witness-loses-version](bugs/old-disk-without-witness-loses-version.md): An old disk lost a version while its only witness was down
+- [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions
+- [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
 - [optimizer-damages-pretrained-model](bugs/optimizer-damages-pretrained-model.md): The default optimizer erased pretrained values that devices hardly changed
+- [optimizer-kind-change-keeps-state](bugs/optimizer-kind-change-keeps-state.md): A change from `adaptive` to `whitened` kept the optimizer's state
+- [optimizer-state-exceeds-blob-limit](bugs/optimizer-state-exceeds-blob-limit.md): The backup of a model of narrow matrices could not be restored
+- [optimizer-state-exceeds-header-limit](bugs/optimizer-state-exceeds-header-limit.md): A model with very long tensor names was accepted, and blocked its first round
+- [other-cluster-key-counts-device-twice](bugs/other-cluster-key-counts-device-twice.md): An aggregator with another `cluster.key` let a device count twice
+- [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
+- [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
+- [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
+- [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
+- [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
+- [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
+- [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
+- [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache
+- [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
+- [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
+- [removal-trusts-unverified-blobs](bugs/removal-trusts-unverified-blobs.md): `node remove` removed the last intact copy of a version
+- [renewal-fails-with-key-holders](bugs/renewal-fails-with-key-holders.md): `certificate renew` failed in a local cluster with key holders
+- [repaired-plugin-is-not-loaded](bugs/repaired-plugin-is-not-loaded.md): A repaired plugin was not loaded
+- [repeated-archive-copies-nothing](bugs/repeated-archive-copies-nothing.md): `job archive` into a second directory succeeded and copied nothing
+- [repeated-command-changes-recreated-job](bugs/repeated-command-changes-recreated-job.md): A retried command took effect again, in a later job with the same ID or after 4,096 others
+- [repeated-source-job-creation-fails](bugs/repeated-source-job-creation-fails.md): Repeating the creation of a `[source]` job failed after an update and the source's deletion
+- [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`
+- [restore-failover-drops-releases](bugs/restore-failover-drops-releases.md): A restore that changed its coordinator dropped releases
+- [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
+- [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
+- [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
+- [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
+- [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
+- [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
+- [reverted-disk-keeps-its-vote](bugs/reverted-disk-keeps-its-vote.md): A disk that reverted under a running coordinator kept its vote
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
+- [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop
+- [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
+- [salvage-overwrites-newer-backup](bugs/salvage-overwrites-newer-backup.md): A salvage replaced a newer saved job record
+- [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
+- [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
+- [second-restore-ignores-tombstone](bugs/second-restore-ignores-tombstone.md): A second restore reused version numbers that the cluster knew
+- [secure-arm-captures-old-apps](bugs/secure-arm-captures-old-apps.md): Apps that cannot mask were routed to a secure job
+- [secure-job-counts-broken-app-version](bugs/secure-job-counts-broken-app-version.md): A secure job lifted its outlier limits for a broken app version
+- [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
+- [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
 - [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
+- [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [trained-tensor-freezes](bugs/trained-tensor-freezes.md): A trained tensor became frozen once a value resembled a mask
+- [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
+- [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed
+- [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
+- [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
+- [update-config-resets-non-finite-value](bugs/update-config-resets-non-finite-value.md): `update_config` with infinity or NaN reset the setting
+- [update-unsets-fine-tune](bugs/update-unsets-fine-tune.md): `job update` removed a private job's required `fine_tune`
 - [upgraded-job-differs-from-request](bugs/upgraded-job-differs-from-request.md): An upgraded job no longer equals the request that created it
+- [valid-http-request-is-refused](bugs/valid-http-request-is-refused.md): A gzip body with two members and a 12 KB header were refused
+- [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
+- [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
+- [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
+- [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt
+- [young-model-accepts-weights](bugs/young-model-accepts-weights.md): A young model accepted the uploaded weights of a new app version
+- [zeroed-log-block-loses-versions](bugs/zeroed-log-block-loses-versions.md): One zeroed block in an etcd log lost published versions

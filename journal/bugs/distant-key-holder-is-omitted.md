@@ -1,5 +1,7 @@
 # A key holder with a long round trip joined no round, so another holder's crash lost the round
 
+Status: fixed
+
 An independent tester (a model) delayed one holder by 300 ms and restarted another. The round was abandoned with 7 receipts.
 
 **Cause.** The leader waited only 0.25 s for the fourth key.

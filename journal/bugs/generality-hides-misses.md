@@ -1,5 +1,7 @@
 # The generality benchmark exited with 0 on a miss, and left some misses out
 
+Status: fixed
+
 A reviewer (a model) read that the summary dropped each case that an oracle missed too. That oracle changes only the weights and shares the optimizer,
 so the optimizer's own misses were excused. The exit code was always 0.
 

@@ -1,5 +1,7 @@
 # The default optimizer erased pretrained values that devices hardly changed
 
+Status: fixed
+
 An independent tester (a model) found three cases on a real cluster. Every version verified.
 
 | Trigger | Effect | Cause |

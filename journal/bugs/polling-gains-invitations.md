@@ -10,4 +10,18 @@ failed the test of equal shares. Slow phones were 6% to 9% behind fast ones in e
 The change also cost a growing fleet one of 198 rounds in `test_rounds_get_their_devices_and_polling_gains_nothing`, and was undone.
 A fixed `check_in_period_seconds` gave equal shares.
 
-The test is `test_polling_device_gets_no_slot_that_a_sleeping_one_misses` in `tests/unit/test_privacy_limits.py`.
+A second cause is that a slot stays usable for 300 s, so that late devices count. A device that was rejected at its slot sleeps until the next, while one that polls can
+present the same slot once the job needs it.
+
+Both fixes were also tried on the virtual clock, with 120 obedient and 60 polling devices for 200 s. The table has the polling devices' ratio, one run each.
+
+| Change | Work of 0.2 s | Work of 3 s |
+|---|---|---|
+| None | 1.25 | 1.39 |
+| No additional slot before a device can know of a shorter period | 1.32 | 1.21 |
+| A member with an unused slot returns at once | 1.31 | 1.33 |
+| Both | 1.27 | 1.22 |
+
+Neither removes the gain, so neither is kept. Slots that expire at once were not tried: they would exclude the phones whose scheduler wakes them late.
+
+The tests are `test_polling_gains_no_invitations`, and `test_polling_device_gets_no_slot_that_a_sleeping_one_misses` in `tests/unit/test_privacy_limits.py`.

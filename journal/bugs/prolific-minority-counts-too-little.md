@@ -1,5 +1,7 @@
 # Heavy writers counted too little although direction classes found them
 
+Status: fixed
+
 An independent tester (a model) gave 15% of the phones 64% of the text. They got 46% of the weight, and a real cluster ended 6.8 points behind.
 
 A class's factor was limited to 1/2 to 2, a ratio of 4, and these writers hold 10 times the others' text. Format 5 allows 1/4 to 4, as

@@ -1,5 +1,7 @@
 # A node that had missed an outage advanced the cluster clock, which ended the open round
 
+Status: fixed
+
 An independent tester (a model) paused one aggregator while all other nodes were down for 40 s. When it resumed, the open round was
 abandoned 35 s before its deadline.
 

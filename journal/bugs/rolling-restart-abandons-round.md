@@ -1,5 +1,7 @@
 # A rolling restart abandoned the open round if one of its shards had no report yet
 
+Status: fixed
+
 Two independent testers (models) found it by following the runbook, with no fault. At the last aggregator's restart, the round was
 abandoned with its receipts: "every aggregator that held shard 0 is down or has restarted".
 

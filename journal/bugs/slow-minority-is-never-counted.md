@@ -1,5 +1,7 @@
 # A slow group of under 5% of the phones was never counted
 
+Status: fixed
+
 An independent tester (a model) gave 4% of the phones rural links and three dialects of their own. They reported that they needed 70 s
 of the 150 s deadline. Rounds closed after 16 s, and the model stayed 4.5 points behind centralized training, and 17 on those dialects.
 

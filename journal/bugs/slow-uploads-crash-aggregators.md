@@ -1,5 +1,7 @@
 # An aggregator without a free descriptor exited when it read the network counters
 
+Status: fixed
+
 An independent tester (a model) sent slow uploads to aggregators with a hard limit of 4,096 descriptors. Both exited with
 `Too many open files: '/proc/net/dev'`.
 

@@ -1,5 +1,7 @@
 # A sealed round that waited for storage was lost when its aggregators restarted in turn
 
+Status: fixed
+
 An independent tester (a model) filled the coordinators' disks, let a private round seal, and restarted the aggregators one at a time.
 The second restart abandoned the round with 24 receipts.
 

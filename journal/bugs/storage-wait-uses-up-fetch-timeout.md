@@ -1,5 +1,7 @@
 # After a long wait for storage, one failed fetch abandoned the round
 
+Status: fixed
+
 An independent tester (a model) let a sealed round wait over 60 s for disk space, and added space while the leader could not reach
 the aggregators. The leader abandoned the round, although the other coordinators could have published it.
 

@@ -1,5 +1,7 @@
 # An upgraded job no longer equals the request that created it
 
+Status: fixed
+
 A developer (a model) found it by reading, while adding format 5.
 
 `have_equal_settings` decides whether a repeated `job create` is the same request. It compared `initial_format_version`,

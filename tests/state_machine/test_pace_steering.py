@@ -8,6 +8,7 @@ from msgspec import UNSET, structs
 from rookfl.core.devices.slots import MIN_PERIOD_SECONDS, Pacing
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.steering import PeriodController
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import SteeredFleet
 from tests.state_machine.test_invited_rounds import JOB_ID, PIPELINED_CONFIG
@@ -60,6 +61,20 @@ def test_fleet_of_one_cohort_is_not_slowed():
         assert all(round_.selection_seconds < 2.5 for round_ in job.ended_rounds[3:])
 
     run_fleet(check_fleet)
+
+
+@mark_known_bug("polling-gains-invitations", is_deterministic=False)
+def test_polling_gains_no_invitations():
+    async def check_fleet(fleet):
+        fleet.add_group("polite", 120, ramp_seconds=5)
+        fleet.add_group("polling", 60, ramp_seconds=5, poll_seconds=1)
+        await asyncio.sleep(120)
+        counts = fleet.invitation_counts
+        assert counts.total() > 1000
+        with expect_bug():
+            assert 2 * counts["polling"] < 1.1 * counts["polite"]
+
+    run_fleet(check_fleet, work_seconds=0.2)
 
 
 def test_device_that_polls_every_aggregator_uses_each_slot_once(monkeypatch):
