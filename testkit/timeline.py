@@ -198,8 +198,8 @@ class VirtualRound:
         if config.rules.has_time_budget:
             level, history = get_work_level(config, parent), timeline.get_history()
             sizes = download.slow_size, upload_size
-            covers_slow_groups = should_cover_slow_groups(parent)
-            budget = choose_budget(config, self.members, level, history, *sizes, covers_slow_groups)
+            slow_arguments = should_cover_slow_groups(parent), plain_size
+            budget = choose_budget(config, self.members, level, history, *sizes, *slow_arguments)
             self.budget = add_copy_spacing(config, budget, self.members, level, download.model_size)
         for phone in self._phones:
             catch_up_size, size = download.get_sizes(phone.can_prefetch, phone.report)

@@ -40,6 +40,12 @@ def test_slow_group_is_counted_from_version_30_at_the_lowest_work_level(is_old_c
     assert np.mean(shares) > 0.6
 
 
+def test_slow_group_has_time_for_its_prefetch_in_two_rounds():
+    members = FAST_MEMBERS + create_members("en/0", 100, 2e4)
+    budget = choose_budget(JobConfig(), members, 0.0, [], SIZE // 10, SIZE, True, SIZE)
+    assert (SIZE + SIZE // 10) / 2e4 < 2 * budget.seconds < 2 * SIZE / 2e4
+
+
 def test_slow_group_without_reports_is_counted():
     trait = Trait(0.03, is_old_client=True, delay_seconds=40)
     rounds = run_rounds(trait, Trait(is_old_client=True), step_count=100)

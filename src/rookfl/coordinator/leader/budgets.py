@@ -129,6 +129,7 @@ class BudgetPlanner:
             download_size,
             upload_size,
             should_cover_slow_groups(parent),
+            prefetch_size=plain_size,
         )
         return add_copy_spacing(config, budget, members, level, job.latest.model_size)
 

@@ -95,6 +95,7 @@ def choose_budget(
     download_size: int,
     upload_size: int,
     covers_slow_groups: bool = False,
+    prefetch_size: int = 0,
 ) -> RoundBudget:
     """Return the budget of a training round. An evaluation round has `RoundBudget()`.
 
@@ -107,7 +108,7 @@ def choose_budget(
     slow_level = 1.0 if covers_slow_groups else work_level
     unplanned_seconds = _estimate_unplanned_seconds(recent, slow_level)
     reported_seconds, updates = _fit_reports(
-        config, members, work_level, slow_level, download_size, upload_size
+        config, members, work_level, slow_level, download_size, upload_size, prefetch_size
     )
     # A budget would let one device's data change the updates of others, which no noise covers.
     if reported_seconds is None or config.privacy:
@@ -185,6 +186,7 @@ def _fit_reports(
     slow_level: float,
     download_size: int,
     upload_size: int,
+    prefetch_size: int,
 ) -> tuple[float | None, list[_MinimalUpdate]]:
     """Return the budget that the reports alone ask for, and the updates that fit the deadline.
 
@@ -195,6 +197,7 @@ def _fit_reports(
     min_seconds: dict[str, list[float]] = defaultdict(list)
     full_seconds: dict[str, list[float]] = defaultdict(list)
     sampled_seconds: list[float] = []
+    needed_seconds: list[float] = []
     row_fractions = choose_row_fractions(config, 0.0)
     for member in members:
         if (report := member.report) and is_plannable(report):
@@ -206,9 +209,14 @@ def _fit_reports(
             # The quantile's own margin covers a minimal update, which a device sends in any case.
             seconds = min(count, MIN_EXAMPLE_COUNT) / report.examples_per_second
             update = _MinimalUpdate(download_seconds + seconds, upload_seconds)
-            min_seconds[member.stratum].append(update.estimate_seconds(row_fractions[0]))
-            if min_seconds[member.stratum][-1] <= config.deadline_seconds:
+            seconds = update.estimate_seconds(row_fractions[0])
+            min_seconds[member.stratum].append(seconds)
+            if seconds <= config.deadline_seconds:
                 updates.append(update)
+                # A device is invited one round ahead, so two rounds must also hold its prefetch.
+                prefetch_seconds = estimate_transfer_seconds(report, prefetch_size, 0)
+                seconds = max(seconds, (seconds + prefetch_seconds) / 2)
+                needed_seconds += [seconds] if seconds <= config.deadline_seconds else []
             training_seconds = count / report.examples_per_second
             seconds = download_seconds + training_seconds
             full_seconds[member.stratum].append((seconds + upload_seconds) / PLANNED_FRACTION)
@@ -222,8 +230,7 @@ def _fit_reports(
         _cover_strata(min_seconds.values(), *_REPORT_COVERAGES),
         _cover_times(sampled_seconds, _FULL_WORK_MAJORITY),
     )
-    minimal_seconds = (update.estimate_seconds(row_fractions[0]) for update in updates)
-    slow_seconds = _cover_slow_groups(minimal_seconds, len(updates)) / PLANNED_FRACTION
+    slow_seconds = _cover_slow_groups(needed_seconds, len(updates)) / PLANNED_FRACTION
     longest = _cover_strata(full_seconds.values(), *_REPORT_COVERAGES)
     seconds = max(
         _interpolate_seconds(shortest, min(limit, config.deadline_seconds), level)
