@@ -6,7 +6,17 @@ An independent tester (a model) made fast phones drop out in one locale and slow
 The completion model had no interactions. Format 5 fits pairs of a declared and a measured feature, which `tests/unit/test_minority_weights.py` checks.
 
 On three seeds of the virtual clock the mean gaps are now 1.85, 1.68 and 2.18, but the worst versions have 3.91, 2.76 and 4.07. The groups that drop out get 54% of the weight for 60% of the text.
-The likely cause is that the groups' speeds overlap, so that a class mixes them. A late average fraction of 0.95 gave worst versions of 2.80, 3.15 and 4.85, and
-a three-way interaction with the amount of text left the shares unchanged. Neither was kept.
+
+Weights cannot do better, because the groups' speeds overlap. In a simulation of 2 million such phones, the exact completion rates of 64 speed classes and the text classes gave those groups 54.2%.
+The labels that they contest are then nearly tied, and the optimizer's late steps flip them from version to version. These attempts to damp that were not kept:
+
+| Change | Worst version of each seed that was run | `tiers-0-lstm` of seed 8821, at round 180 |
+|---|---|---|
+| None | 3.91, 2.76, 4.07 | 3.30 |
+| A late average fraction of 0.95 | 2.80, 3.15, 4.85 | |
+| A moving average twice as long, and a late rate that falls with the inverse of the age | 2.94, 3.10 (first and third) | 3.69 |
+| `tail_rate_fraction = 0.08` | 2.60 (third) | |
+
+So a default that damps the tie slows a deep model that already misses its limit of 3 points.
 
 `test_groups_with_overlapping_speeds_regain_their_shares` in `tests/unit/test_open_learning_bugs.py` shows it.
