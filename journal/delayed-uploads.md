@@ -1,6 +1,6 @@
 # Can a delayed upload count after a 409 or 422?
 
-This was a lead from reading, and was not run. The protocol says that either status rules out earlier requests with the same update ID.
+This was a lead from reading, and is an [open bug](bugs/delayed-upload-counts-after-refusal.md). The protocol says that either status rules out earlier requests with the same update ID.
 
 Before such a refusal, `confirm_refusal` returns the receipt of a counted request and discards a partial one. That leaves a request that is still in the network.
 

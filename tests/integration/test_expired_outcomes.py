@@ -1,5 +1,6 @@
 """A counted update is never denied, also after its round's record has been replaced."""
 
+import asyncio
 import json
 from urllib.parse import urlsplit
 
@@ -7,15 +8,19 @@ import pytest
 
 from rookfl.client import RetryableError
 from rookfl.cluster.archive import DirectoryArchive
+from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
 from rookfl.node.sessions import create_session
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.evaluations import format_receipts_key
 from rookfl.storage.state.records import encode_record
-from testkit.jobs import encode_values, send_request
+from testkit.jobs import Job, create_config, encode_values, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration.test_blob_recovery import publish_versions
+from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_retention import run_command
 from tests.integration.test_targeting import refresh_aggregators
 
 SCORES = json.dumps({"metrics": [{"loss": 1}]}).encode()
@@ -73,3 +78,37 @@ async def test_replaced_receipts_are_no_proof_of_an_abandoned_round(create_job, 
 
     # The shard's owner may have cached the receipts.
     assert set(await list_outcomes(job, assignment)) - {"accepted"} == {"outcome_expired"}
+
+
+async def test_restore_does_not_deny_the_scores_of_an_earlier_ticket(create_job, tmp_path):
+    job = await create_job(1, 1)
+    assignment = await complete_evaluation(job)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+
+    # Status 403 rules out no earlier request, unlike the 409 of `round_abandoned`.
+    for method in ("GET", "PUT"):
+        assert set(await list_outcomes(job, assignment, method)) == {"invalid_ticket"}
+
+
+@mark_known_bug("retired-ticket-key-hides-receipt")
+async def test_receipt_is_repeated_after_the_ticket_key_is_retired(create_cluster, transport):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    await publish_versions(job, 1)
+    assignment = job.devices[0].assignment
+    assert set(await list_outcomes(job, assignment)) == {"accepted"}
+    for step in [["add"], ["activate"], ["retire", "--force"]]:
+        await run_command(job, "secret", *step, "ticket.key")
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while any(  # noqa: ASYNC110
+            len(node.key_ids.get("ticket.key", ())) > 1
+            for node in (await job.operator.get_credentials()).values()
+            if node
+        ):
+            await asyncio.sleep(0.1)
+
+    outcomes = set(await list_outcomes(job, assignment))
+    with expect_bug():
+        assert outcomes == {"accepted"}

@@ -53,6 +53,7 @@ class Faulty:
             "nan": (np.nan * inputs.mean_delta, {}),
             "state": (inputs.mean_delta, {"velocity": object()}),
             "nan_state": (inputs.mean_delta, {"velocity": np.full(3, np.nan, np.float32)}),
+            "large_state": (inputs.mean_delta, {"v": np.broadcast_to(np.float32(0), 3 * 2**28)}),
             "none": (inputs.mean_delta, {}),
         }[self.fault]
 """
@@ -134,6 +135,7 @@ async def test_invalid_plugin_is_refused_at_creation(create_job, name, options, 
         ("nan", "NaN"),
         ("state", "failed"),
         ("nan_state", "'velocity' holds NaN"),
+        ("large_state", "the state has 3221225472 bytes"),
     ],
 )
 async def test_failing_plugin_only_abandons_the_round(create_job, fault, reason):

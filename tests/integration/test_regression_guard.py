@@ -9,7 +9,9 @@ import pytest
 from rookfl.client import RefusalError, TrainingResult
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.core.settings.source import SourceConfig
+from rookfl.system.errors import ClusterError
 from testkit.jobs import create_config, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_job_deletion import delete_job
 
 
@@ -163,3 +165,33 @@ async def test_resume_does_not_accept_a_regression_found_during_a_pause(create_j
     assert (await run_rounds(job, [9])).state == "paused"
     assert (await job.operator.resume_job(job.job_id)).regression is None
     await job.operator.release_version(job.job_id, 5)
+
+
+@pytest.mark.parametrize("is_other_job", [False, True])
+async def test_restore_falls_back_to_no_flagged_release(create_job, tmp_path, is_other_job):
+    source = await create_flagged_job(create_job)
+    job = await create_job(1, 1, {"b": [0]}) if is_other_job else source
+    operator, job_id = job.operator, job.job_id
+    for version in (1, 2, 3):
+        await operator.release_version(job_id, version, source_job_id=source.job_id)
+    await run_rounds(source, [9])
+    for saved_id in {job_id, source.job_id}:
+        await back_up_job(operator, saved_id, tmp_path)
+    await delete_job(job)
+
+    arguments = operator, job_id, tmp_path, 7, 99
+    with pytest.raises(ClusterError, match=r"version 2 .* has flagged"):
+        await restore_job(*arguments, last_release=9, served_release=2)
+    status = await restore_job(*arguments, last_release=9, served_release=1)
+    assert status.releases[-1].model.version == 1
+
+
+@mark_known_bug("uploaded-model-loses-flag")
+async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(create_job):
+    job = await create_flagged_job(create_job)
+    operator, copy_id = job.operator, f"{job.job_id}-file"
+    await run_rounds(job, [9])
+    await operator.create_job(copy_id, create_config(2, 2), await operator.get_model(job.job_id, 3))
+    await delete_job(job)
+    with expect_bug(), pytest.raises(RefusalError, match="has flagged"):
+        await operator.release_version(copy_id, 0)

@@ -10,6 +10,7 @@ from rookfl.core.config import JobConfig
 from rookfl.node.monitoring.logs import BURST_RECORD_COUNT, RateLimitFilter
 from rookfl.storage.state.records import decode_job
 from testkit.jobs import Device, Job, create_config, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_disk_space import read_log, wait_for_state
@@ -79,3 +80,25 @@ async def test_two_devices_pause_a_job_whose_restore_reuses_a_version(
     await job.operator.resume_job(job.job_id)
     await report_version("third", 2)
     await publish_versions(job, 1)
+
+
+@mark_known_bug("low-restore-bound-reuses-version")
+async def test_restore_reuses_no_version_that_no_device_reports(
+    create_job, create_cluster, tmp_path
+):
+    lost_job = await create_job(1, 1)
+    await back_up_job(lost_job.operator, lost_job.job_id, tmp_path)
+    lost_record = (await publish_versions(lost_job, 1))[1]
+    await delete_job(lost_job)
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    job = Job(cluster, lost_job.transport, lost_job.job_id)
+    job.devices = [Device(job, "new")]
+    await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+    await job.operator.resume_job(job.job_id)
+
+    await job.open_round()
+    await job.report_updates(({"a": [7, 7], "b": [7]}, 1))
+    status, _ = await job.wait_for_round_end()
+    assert status.latest.model_digest != lost_record.model_digest
+    with expect_bug():
+        assert status.latest.version != lost_record.version

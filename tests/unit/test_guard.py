@@ -12,6 +12,7 @@ from rookfl.core.quality.guard import advance_trends
 from rookfl.core.quality.histograms import create_histograms
 from rookfl.core.records.evaluation import add_metric_sums
 from rookfl.core.settings.privacy import PrivacyConfig
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 CONFIG = JobConfig()
 
@@ -255,3 +256,13 @@ def test_jump_after_a_gradual_decline_names_a_version_before_the_decline(growth_
 def test_wide_range_does_not_hide_a_regression():
     config = JobConfig(metrics={"loss": (0, 1e9)})
     assert find_regression(create_rounds([0.4, 0.4, 1, 1, 1]), config).last_good_version == 1
+
+
+@mark_known_bug("guard-misses-undeclared-minority")
+def test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group():
+    def create_harm_rounds(locale):
+        return [[("en", 1)] * 400 + [(locale, loss)] * 100 for loss in [1] * 3 + [10] * 8]
+
+    assert find_regression(create_harm_rounds("hi"))
+    with expect_bug():
+        assert find_regression(create_harm_rounds("en"))

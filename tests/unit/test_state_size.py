@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.optimizers.plugins import MAX_STATE_SIZE
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.storage.blobs import MAX_BLOB_SIZE
 from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError
@@ -42,3 +43,7 @@ def test_state_of_the_largest_model_of_one_shape_fits_a_blob(column_count):
         state = compute_tensor_state((row_count, column_count))
         size = count * sum(value.nbytes for value in state.values())
         assert size + MAX_SAFETENSORS_HEADER_SIZE <= MAX_BLOB_SIZE
+
+
+def test_largest_state_of_a_plugin_fits_a_blob():
+    assert MAX_STATE_SIZE + MAX_SAFETENSORS_HEADER_SIZE <= MAX_BLOB_SIZE

@@ -12,6 +12,7 @@ from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import format_size
 from rookfl.cli.node import ConfigArgument
 from rookfl.protocol.errors import ErrorCode, ProtocolError
+from rookfl.system.durable_files import write_output_file
 from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
@@ -109,7 +110,7 @@ def fetch_saved_model(
     has_controls = backup_file.job.config.control_variates
     for record in backup_file.backup.versions[version : version + 1]:
         if content := DirectoryArchive(directory).read_blob(job_id, version, record.model_digest):
-            output_file.write_bytes(remove_controls(content) if has_controls else content)
+            write_output_file(output_file, remove_controls(content) if has_controls else content)
             typer.echo(f"Wrote version {version} to {output_file}")
             return
     raise CommandError(f"{directory} has no intact model of version {version} of job {job_id!r}")

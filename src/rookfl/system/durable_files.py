@@ -1,6 +1,7 @@
 """File operations that survive a power loss."""
 
 import os
+import secrets
 from pathlib import Path
 
 
@@ -19,6 +20,21 @@ def replace_file(
         temporary_path.unlink(missing_ok=True)
         raise
     sync_directory(path.parent)
+
+
+def write_output_file(path: Path, content: bytes) -> None:
+    """Write to a path that a user has named. A failure leaves an existing file unchanged."""
+    target = path.resolve()
+    if path.exists() and not target.is_file():
+        # A pipe or a device, such as /dev/stdout, must not be replaced.
+        path.write_bytes(content)
+        return
+    mode = target.stat().st_mode & 0o777 if target.exists() else 0o666
+    temporary_path = target.with_name(f".rookfl-{secrets.token_hex(8)}.tmp")
+    try:
+        replace_file(target, content, temporary_path, mode)
+    except OSError as error:
+        raise OSError(error.errno, error.strerror, str(path)) from error
 
 
 def sync_directory(directory: Path) -> None:

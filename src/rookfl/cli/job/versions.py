@@ -14,6 +14,7 @@ from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import create_progress, print_json
 from rookfl.core.records.evaluation import format_invalid_values
 from rookfl.core.weighting.round_statistics import compute_round_statistics
+from rookfl.system.durable_files import write_output_file
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
@@ -59,7 +60,7 @@ async def fetch_version(
                 digest = compute_digest(content)
     extension = "json" if is_manifest else "safetensors"
     path = output_file or Path(f"{job.job_id}-v{record.version}.{extension}")
-    path.write_bytes(content)
+    write_output_file(path, content)
     if as_json:
         print_json(
             {"job_id": job.job_id, "version": record.version, "digest": digest, "path": str(path)}

@@ -8,9 +8,11 @@ import numpy as np
 
 from rookfl.core.optimizer_interface import OptimizerError, ServerOptimizer, StepInput, Vector
 from rookfl.core.settings.optimizer import PluginConfig
-from rookfl.tensors import Tensors, decode_tensors, encode_tensors
+from rookfl.tensors import MAX_MODEL_BYTES, Tensors, decode_tensors, encode_tensors
 
 ENTRY_POINT_GROUP = "rookfl.optimizers"
+# With the largest safetensors header, a state must fit a blob that peers and a restore accept.
+MAX_STATE_SIZE = 12 * MAX_MODEL_BYTES - 10**8
 
 # An error's text becomes an abandon reason, which the job record stores.
 _MAX_ERROR_LENGTH = 300
@@ -51,6 +53,10 @@ class PluginOptimizer:
                 raise ValueError(
                     f"the step has shape {step.shape}; expected {inputs.mean_delta.shape}"
                 )
+            size = sum(np.asarray(tensor).nbytes for tensor in state.values())
+            # Versions from before format 5 must still verify, so they have neither limit.
+            if self._rejects_nan_state and size > MAX_STATE_SIZE:
+                raise ValueError(f"the state has {size} bytes; expected at most {MAX_STATE_SIZE}")
             # A state that cannot be read back would fail every later round.
             state = decode_tensors(encode_tensors(state))
             for name, tensor in state.items():
