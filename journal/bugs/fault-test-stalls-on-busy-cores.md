@@ -2,17 +2,23 @@
 
 Status: open
 
-The fault test reported "P18: no publication for 45.0 s" on six shared cores. Two further runs of release 0.5.0:
+The fault test reported "P18: no publication for 45.0 s" on six shared cores. Further runs:
 
-| Cores | Versions | Violations | Attempts abandoned within the failure model |
-|---|---|---|---|
-| 5 | 117 | 0 | 0 |
-| 3, shared with four test workers for most of the run | 20 | 15, all P18 | 36 |
+| Source | Cores | Versions | P18 violations | Attempts abandoned within the failure model | Handovers for a slow commit |
+|---|---|---|---|---|---|
+| 0.5.0 | 5 | 117 | 0 | 0 | Not counted |
+| 0.5.0 | 3, shared with four test workers for most of the run | 20 | 15 | 36 | 10 |
+| a040acc | 3, shared with a second cluster and two test workers for half of the run | 29 | 11 | 24 | 3 |
+| cbc8523 | 3, on a machine with a load average of 83 to 178 | 27 | 13 | 24 | 0 |
 
-The second run was far more starved than the reported one, so it does not establish that run's cause. Its rounds missed their quorum,
-and some first assignments came 5 to 7 s after the opening. Its logs show one defect: 10 of its 16 changes of leader were handovers
-for a commit time of 50 to 93 ms, and successors then became as slow. The measurement includes the leader's own event loop.
+No update was lost in the last two. The runs on three cores were far more starved than the reported one, so they do not establish its cause.
+In the last one, every abandoned attempt had missed its quorum at the deadline of 15 s. A model of 40 kB took 1.1 to 1.7 s to download
+(the medians of the four jobs), and a read of the latest version 0.3 to 0.5 s. The nodes and the load processes share those cores.
 
-One unconfirmed candidate for the reported run is fixed: [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt.
+**Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
+[a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.
 
-**Test.** None but `python -m tests.robustness --seed 9415 --duration 300` on busy cores.
+Two false reports of the checker were repaired. It drew updates of private jobs without the required `fine_tune` (C4).
+It also judged a refused download by the phone's latest offer, and not by the offer of that file, whose round had ended (P13).
+
+**Test.** None but `python -m tests.robustness --seed 9415 --duration 300` on busy cores, which takes 7 minutes.

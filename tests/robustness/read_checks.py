@@ -145,11 +145,17 @@ def _get_expected_range(download: Exchange, file_size: int) -> tuple[int, int]:
 
 def _is_copy_obsolete(index: HistoryIndex, download: Exchange, encoding: str) -> bool:
     """A copy is not served once the job has another encoding and no open round uses it."""
-    offer = next(
+    # A slow phone can have a later round's offer of another copy by the time that it downloads.
+    offers = (
         item
         for item in reversed(index.check_ins)
-        if item.client == download.client and item.end <= download.start and _get_offered_copy(item)
+        if item.client == download.client
+        and item.end <= download.start
+        and (copy := _get_offered_copy(item))
+        and download.url.endswith(copy["digest"])
     )
+    if (offer := next(offers, None)) is None:
+        return False
     attempt = index.attempts[offer.reply["round_id"]]
     updates = [
         command
