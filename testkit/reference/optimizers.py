@@ -140,12 +140,7 @@ class _AdaptiveReference:
         self.state["is_untrained"] = self._is_untrained(tensors)
         is_bounded = has_bounds and not self.state["is_untrained"]
         device_decays = {
-            name: has_bounds
-            * delta
-            * (
-                _find_device_decay(delta, tensors[name])
-                | _find_noisy_decay(delta, tensors[name], len(shapes[name]))
-            )
+            name: has_bounds * _estimate_device_decay(delta, tensors[name], len(shapes[name]))
             for name, delta in deltas.items()
         }
         deltas = {name: delta - device_decays[name] for name, delta in deltas.items()}
@@ -340,32 +335,45 @@ def _find_common_factor(factors, ratio):
     return math.nan if len(common) < 8 + 0.2 * len(ordered) else common[len(common) // 2]
 
 
-def _find_noisy_decay(delta, tensor, axis_count):
-    """Return where values shrink by about a common factor, if hardly any grow by it."""
-    if axis_count < 2 or (axis_count == 2 and min(delta.shape) >= 8):
-        return False
-    with np.errstate(divide="ignore", invalid="ignore"):
-        factors = -delta / tensor
-        factors /= _find_common_factor(factors.ravel()[:: 1 + 2 * (delta.size >> 16)], 3)
-        is_near = np.abs(np.log(np.abs(factors))) < math.log(3)
-    is_shrinking = is_near & (factors > 0)
-    return is_shrinking & (np.sum(is_near & (factors < 0)) < 0.1 * np.sum(is_shrinking))
+def _fit_noisy_factors(ratios, spread):
+    """Return the factor by which values shrink where they do, if hardly any grow by it."""
+    factor = _find_common_factor(ratios.ravel()[:: 1 + 2 * (ratios.size >> 16)], spread)
+    is_near = np.abs(np.log(np.abs(ratios / factor))) < math.log(spread)
+    is_shrinking = is_near & (ratios > 0)
+    is_decay = np.sum(is_near & (ratios < 0)) < 0.1 * np.sum(is_shrinking)
+    return np.where(is_shrinking & is_decay, factor, 0)
 
 
-def _find_device_decay(delta, tensor):
-    """Return where `delta` only shrinks `tensor`: by rows and columns, or by a common factor."""
+def _fit_device_decay(delta, basis, axis_count, is_proportional):
+    """Fit by rows, then by columns, then by a common factor."""
+    result, ratios, is_narrow = np.zeros(delta.shape), -delta / basis, min(delta.shape) < 8
+    if is_narrow and is_proportional:
+        factor = _find_common_factor(ratios, 1.1)
+        result = np.where(np.abs(np.log(ratios / factor)) < math.log(1.1), factor, 0)
+    max_factor = min(0.05, 2 * np.linalg.norm(delta) / np.linalg.norm(basis))
+    for axis, length in () if is_narrow else enumerate(delta.shape):
+        sum_lines = functools.partial(np.sum, axis=axis, keepdims=True)
+        factors = -sum_lines(delta * basis) / sum_lines(basis**2)
+        noise = sum_lines((delta + factors * basis) ** 2) / sum_lines(delta**2)
+        is_decayed = (factors > 0) & (factors < max_factor) & (noise < min(0.2, length / 160))
+        result = np.where(is_decayed, factors, result)
+    if axis_count > 2 or (axis_count == 2 and is_narrow):
+        result = np.where(result > 0, result, _fit_noisy_factors(ratios, 3))
+        result = np.where((precise := _fit_noisy_factors(ratios, 1.1)) > 0, precise, result)
+    return result
+
+
+def _estimate_device_decay(delta, tensor, axis_count):
+    """Return the better of a decay by a factor and, with 2 or more axes, one by an amount."""
+    rms = _compute_rms(tensor)
+    signs = np.where(np.abs(tensor) > 0.05 * rms, rms * np.sign(tensor), 0)
     with np.errstate(divide="ignore", invalid="ignore"):
-        if min(delta.shape) < 8:
-            factors = -delta / tensor
-            return np.abs(np.log(factors / _find_common_factor(factors, 1.1))) < math.log(1.1)
-        max_factor = min(0.05, 2 * np.linalg.norm(delta) / np.linalg.norm(tensor))
-        is_decayed = np.zeros(delta.shape, bool)
-        for axis, length in enumerate(delta.shape):
-            sum_lines = functools.partial(np.sum, axis=axis, keepdims=True)
-            factors = -sum_lines(delta * tensor) / sum_lines(tensor**2)
-            noise = sum_lines((delta + factors * tensor) ** 2) / sum_lines(delta**2)
-            is_decayed |= (factors > 0) & (factors < max_factor) & (noise < min(0.2, length / 160))
-        return is_decayed
+        decays = [-tensor * _fit_device_decay(delta, tensor, axis_count, True)]
+        factors = _fit_device_decay(delta, signs, axis_count, False)
+    if axis_count > 1 and factors.any():
+        is_small = np.abs(delta) < 1.1 * rms * factors.max()
+        decays.append(np.where((signs == 0) & is_small, delta, -factors * signs))
+    return min(decays, key=lambda decay: np.linalg.norm(delta - decay))
 
 
 def _list_blocks(column_count):

@@ -44,14 +44,14 @@ def train_rounds(model, compute_delta, round_count, metrics=None):
     return versions
 
 
-def fine_tune_table(shape, axis, device_decay, metrics=None):
+def fine_tune_table(shape, axis, device_decay, metrics=None, transform=np.asarray):
     """Devices train every third entry. Return the others' relative change, and the used error."""
     table, target = np.random.default_rng(0).normal(size=(2, *shape)).astype(np.float32)
     is_used = np.indices(shape)[axis] % 3 == 0
 
     def compute_delta(model, generator):
         gradient = is_used * (model["table"] - generator.normal(target))
-        return {"table": -0.005 * gradient - device_decay * model["table"]}
+        return {"table": -0.005 * gradient - device_decay * transform(model["table"])}
 
     versions = train_rounds({"table": table}, compute_delta, 30, metrics)
     change, error = versions[-1]["table"] - table, versions[-1]["table"] - target
@@ -142,3 +142,22 @@ def test_large_constants_do_not_change_the_steps_of_their_tensor(metrics):
 
     for constant in (-1e4, -1e9):
         np.testing.assert_allclose(train_scores(constant), train_scores(-100), atol=0.05)
+
+
+@pytest.mark.parametrize(("shape", "axis"), [item for item in LAYOUTS if item[0][1:]], ids=str)
+def test_l2_penalty_that_adam_normalizes_is_not_amplified(shape, axis):
+    unused_change, used_error = fine_tune_table(shape, axis, 1e-3, transform=np.sign)
+    assert unused_change < 30 * 1e-3 + 0.03
+    assert used_error < 0.6
+
+
+@pytest.mark.parametrize("width", [4, 32])
+def test_rows_whose_gradient_is_below_their_decay_are_learned(width):
+    table, target = np.random.default_rng(0).normal(size=(2, 300, width)).astype(np.float32)
+
+    def compute_delta(model, generator):
+        is_used = generator.random((len(table), 1)) < 0.2
+        return {"table": -4e-4 * (is_used * (model["table"] - target) + model["table"])}
+
+    trained = train_rounds({"table": table}, compute_delta, 20, CHANCE_METRICS)[-1]["table"]
+    assert np.corrcoef(trained.ravel(), target.ravel())[0, 1] > 0.7

@@ -149,10 +149,9 @@ class _StepComputation:
         """Weight decay is all that changes an unused row, and normalized it would erase the row."""
         for name, delta in self._deltas.items():
             parameters, axis_count = self._copy_parameters(name), self._inputs.model[name].ndim
-            is_decayed = step_bounds.find_decayed_values(delta, parameters, axis_count)
-            if is_decayed.any():
-                self._device_decays[name] = np.where(is_decayed, delta, 0.0)
-                self._deltas[name] = delta - self._device_decays[name]
+            decay = step_bounds.estimate_device_decay(delta, parameters, axis_count)
+            if decay.any():
+                self._device_decays[name], self._deltas[name] = decay, delta - decay
 
     def _compute_max_norm(self, delta: NDArray[Any]) -> float:
         return self._max_amplification * _compute_norm(delta) if self._is_bounded else math.inf

@@ -48,36 +48,62 @@ def compute_max_amplification(update_count: float) -> float:
     return _MAX_DEVICE_STEP_RATIO * math.sqrt(update_count)
 
 
-def find_decayed_values(delta: Matrix, parameters: Matrix, axis_count: int) -> NDArray[np.bool_]:
-    """Return where the tall matrix `delta` is only the devices' weight decay of `parameters`.
+def estimate_device_decay(delta: Matrix, parameters: Matrix, axis_count: int) -> Matrix:
+    """Return the part of the tall matrix `delta` that is the devices' weight decay of `parameters`.
 
-    `axis_count` is that of the tensor. From 3 on, an unused slice may be neither row nor column.
+    `axis_count` is that of the tensor. The remainder holds the gradients of rarely used rows.
     """
-    is_narrow = delta.shape[1] < _MIN_DECAY_VALUE_COUNT
-    if is_narrow:
-        is_decayed = _find_common_decay(_compute_decays(delta, parameters))
-    else:
-        rows, columns = _find_decayed_lines(delta, parameters)
-        is_decayed = rows[:, None] | columns
+    proportional: Matrix = -_fit_decays(delta, parameters, axis_count) * parameters
+    if axis_count < 2:
+        return proportional
+    # Adam normalizes an L2 penalty, so that every value shrinks by one amount. A value near 0 is
+    # left out of that fit, because it can have another sign on the devices, or cross 0 there.
+    rms = math.sqrt(compute_squared_norm(parameters.ravel()) / parameters.size)
+    is_fitted = np.abs(parameters) > _MAX_DEVICE_DECAY * rms
+    signs = rms * np.sign(parameters) * is_fitted
+    factors = _fit_decays(delta, signs, axis_count, is_proportional=False)
+    if not factors.any():
+        return proportional
+    is_small = np.abs(delta) < _COMMON_DECAY_RATIO * rms * factors.max()
+    constant: Matrix = np.where(is_fitted, -factors * signs, delta * is_small)
+    return min(proportional, constant, key=lambda x: compute_squared_norm((delta - x).ravel()))
+
+
+def _fit_decays(
+    delta: Matrix, basis: Matrix, axis_count: int, is_proportional: bool = True
+) -> Matrix:
+    """Return the factors with which `-basis` explains most of `delta`, or 0 where it does not."""
+    is_narrow, factors = delta.shape[1] < _MIN_DECAY_VALUE_COUNT, np.zeros(delta.shape)
+    if not is_narrow:
+        rows, columns = _fit_line_decays(delta, basis)
+        factors = np.where(rows[:, None] > 0, rows[:, None], columns)
+    elif is_proportional:
+        factors = _fit_common_decay(_compute_decays(delta, basis))
+    # From 3 axes on, an unused slice may be neither a row nor a column.
     if axis_count > 2 or (axis_count == 2 and is_narrow):
-        is_decayed |= _find_noisy_decay(_compute_decays(delta, parameters))
-    return is_decayed
+        decays = _compute_decays(delta, basis)
+        factors = np.where(factors > 0, factors, _fit_one_sided_decay(decays, _NOISY_DECAY_RATIO))
+        # The error of a fit is amplified, so the most precise one is preferred.
+        precise = _fit_one_sided_decay(decays, _COMMON_DECAY_RATIO)
+        factors = np.where(precise > 0, precise, factors)
+    return factors
 
 
 def _compute_decays(delta: Matrix, parameters: Matrix) -> Matrix:
     return np.divide(-delta, parameters, np.zeros(delta.shape), where=parameters != 0)
 
 
-def _find_noisy_decay(decays: Matrix) -> NDArray[np.bool_]:
+def _fit_one_sided_decay(decays: Matrix, ratio: float) -> Matrix:
     stride = 1 + 2 * (decays.size // _MAX_NOISY_SAMPLE_SIZE)
-    median = _estimate_common_decay(decays.ravel()[::stride], _NOISY_DECAY_RATIO)
-    is_shrinking, is_growing = (_is_near(d, median, _NOISY_DECAY_RATIO) for d in (decays, -decays))
-    return is_shrinking & bool(is_growing.sum() < _MAX_GROWING_SHARE * is_shrinking.sum())
+    median = _estimate_common_decay(decays.ravel()[::stride], ratio)
+    is_shrinking, is_growing = (_is_near(d, median, ratio) for d in (decays, -decays))
+    is_decay = is_growing.sum() < _MAX_GROWING_SHARE * is_shrinking.sum()
+    return np.where(is_shrinking & is_decay, median, 0.0)
 
 
-def _find_common_decay(decays: Matrix) -> NDArray[np.bool_]:
+def _fit_common_decay(decays: Matrix) -> Matrix:
     median = _estimate_common_decay(decays, _COMMON_DECAY_RATIO)
-    return _is_near(decays, median, _COMMON_DECAY_RATIO)
+    return np.where(_is_near(decays, median, _COMMON_DECAY_RATIO), median, 0.0)
 
 
 def _estimate_common_decay(decays: Matrix, ratio: float) -> float:
@@ -93,8 +119,8 @@ def _is_near(decays: Matrix, median: float, ratio: float) -> NDArray[np.bool_]:
     return (decays > median / ratio) & (decays < median * ratio)
 
 
-def _find_decayed_lines(delta: Matrix, parameters: Matrix) -> list[NDArray[np.bool_]]:
-    """Return a flag for each row, and one for each column."""
+def _fit_line_decays(delta: Matrix, parameters: Matrix) -> list[Matrix]:
+    """Return a decay for each row and one for each column, which is 0 if gradients dominate."""
     products, delta_squares, squares = _sum_line_products(delta, parameters)
     relative_change = math.sqrt(math.fsum(delta_squares) / (math.fsum(squares) + TINY))
     max_decay = min(_MAX_DEVICE_DECAY, _MAX_DECAY_RATIO * relative_change)
@@ -102,7 +128,9 @@ def _find_decayed_lines(delta: Matrix, parameters: Matrix) -> list[NDArray[np.bo
     value_counts = np.repeat(delta.shape[::-1], delta.shape)
     noise_shares = _MAX_NOISE_SHARE * np.minimum(1.0, value_counts / _FULL_NOISE_VALUE_COUNT)
     is_parallel = products * products > (1 - noise_shares) * delta_squares * squares
-    return np.split(is_small & is_parallel, [len(delta)])
+    return np.split(
+        np.where(is_small & is_parallel, -products / (squares + TINY), 0.0), [len(delta)]
+    )
 
 
 @numba.njit(nogil=True, cache=True)
