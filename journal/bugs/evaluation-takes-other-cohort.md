@@ -20,6 +20,13 @@ An independent tester (a model) showed five triggers on a real cluster. In each,
 - If devices follow several schedules, the selection lasts until all have checked in: two periods, and the end of the rounds that were open.
   The lowest pseudonyms are then a uniform sample, whatever the periods did. The wait for a period is limited to 150 s, beyond which the slots decide as before.
 
+An independent tester (a model) then broke that fix in four ways. Devices were busy in a job that they also name, or in the successor of a finished
+routed job, and so were no candidates from which the leader could learn of them. Others still slept after the targeting was widened or the job continued.
+The leader now asks the aggregators which jobs are named together and when the last sleeper returns, and waits for both. It fails the evaluation if that is over 150 s away.
+An aggregator keeps this in memory, so a restart of all of them forgets it.
+
+No gate compares its cohort with the fleet afterwards: the cluster has no count of the fleet's parts, only of the cohorts that they fill.
+
 ## Cost
 
 Such an evaluation starts up to 150 s later, plus the rest of another job's open round and up to 150 s for its devices' return. Its job does not train meanwhile.

@@ -132,6 +132,43 @@ def test_queued_and_repeated_evaluations_invite_each_group_by_its_share(seed):
     run_fleet(check_fleet)
 
 
+@pytest.mark.parametrize("cause", ["other_job", "successor", "targeting", "continuation"])
+def test_evaluation_waits_for_devices_that_are_busy_or_asleep(cause):
+    async def check_fleet(fleet):
+        job_id, other_job_ids = ENTRY_ID, (OTHER_ID,) if cause == "other_job" else ()
+        await fleet.create_job(
+            ENTRY_ID,
+            40,
+            max_version=1 if cause == "continuation" else None,
+            targeting=TargetingConfig(locales=("en",)) if cause == "targeting" else None,
+        )
+        fleet.add_group(100, "en")
+        fleet.add_group(100, "es", other_job_ids=other_job_ids)
+        if cause == "successor":
+            job_id, targeting = "trial", TargetingConfig(entry_job=ENTRY_ID)
+            await fleet.create_job(job_id, 40, max_version=1, targeting=targeting)
+            await wait_until(lambda: fleet.get_job(job_id).is_finished)
+        if cause != "targeting":
+            fleet.work_seconds[OTHER_ID] = 60
+            targeting = None if other_job_ids else SPANISH_TARGETING
+            await fleet.create_job(OTHER_ID, 100, quorum=100, targeting=targeting)
+            await wait_until(lambda: fleet.get_job(OTHER_ID).active_round)
+        if cause in ("targeting", "continuation"):
+            fleet.add_group(400 if cause == "targeting" else 0, "hi")
+            await asyncio.sleep(40)
+            changes = {"targeting": {"locales": ["en", "es"]}}
+            changes = changes if cause == "targeting" else {"max_version": 1000}
+            await fleet.commands.update_config(ENTRY_ID, "update", changes)
+        await fleet.start_evaluation(job_id, "evaluate")
+        await wait_until(lambda: fleet.evaluator_counts)
+        await asyncio.sleep(10)
+        counts = next(iter(fleet.evaluator_counts.values()))
+        # The standard deviation is 0.07.
+        assert counts["es"] / counts.total() == pytest.approx(0.5, abs=0.21)
+
+    run_fleet(check_fleet)
+
+
 def test_evaluation_has_the_groups_of_a_new_stratum_attribute():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 20, selection_window_seconds=20, check_in_period_seconds=0)

@@ -9,6 +9,7 @@ import pytest
 from msgspec import UNSET, structs
 
 from rookfl.core.config import TargetingConfig
+from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS
 from rookfl.protocol.device import Assignment, CheckIn, Rejection
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
@@ -87,7 +88,9 @@ def test_routed_devices_have_the_same_chance_whatever_their_period(entry_period,
         devices, assignments = start_devices(environment, ["en"] * 300 + ["es"] * 200)
         await asyncio.sleep(3)
         await start_evaluation(service)
-        await wait_until(lambda: assignments["entry", "en"])
+        # Two periods, and then the rest of the routed job's round and its devices' return.
+        async with asyncio.timeout(2 * MAX_RETURN_SECONDS + CONFIG.deadline_seconds):
+            await wait_until(lambda: assignments["entry", "en"])
         await asyncio.sleep(10)
         devices.cancel()
         assert assignments["entry", "en"] + assignments["entry", "es"] == 150

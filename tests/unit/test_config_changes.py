@@ -12,11 +12,11 @@ from rookfl.system.serialization.config_files import ConfigError
         ({"cohort_size": 10}, {"cohort_size": 6000}, 3000),
         ({"cohort_size": 10}, {"cohort_size": None}, 3000),
         ({"cohort_size": 10}, {"cohort_size": 40, "quorum": 7}, 7),
-        ({"cohort_size": 10}, {"cohort_size": 6}, 5),
+        ({"cohort_size": 10}, {"cohort_size": 6}, 3),
         ({"cohort_size": 10, "quorum": 8}, {"cohort_size": 40}, 8),
     ],
 )
-def test_default_quorum_grows_with_the_cohort(settings, changes, expected_quorum):
+def test_default_quorum_follows_the_cohort(settings, changes, expected_quorum):
     assert change_job_config(convert_job_config(settings), changes).quorum == expected_quorum
 
 

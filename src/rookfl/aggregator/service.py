@@ -84,6 +84,10 @@ class Aggregator:
                 return await self.models.relay_model(request.blob_id)
             case peers.GetCandidates():
                 return msgspec.msgpack.encode(self.check_ins.candidates.report_candidates(request))
+            case peers.GetAbsences():
+                return msgspec.msgpack.encode(
+                    self.check_ins.absences.report_absences(request.job_id)
+                )
             case peers.TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots())
             case peers.GetReadiness():

@@ -84,9 +84,12 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     separates_norms: bool
     # A change between `adaptive` and `whitened` restarts the optimizer, also without privacy.
     restarts_on_kind_change: bool
+    # Aggregators tell the leader which devices an evaluation's selection must wait for.
+    reports_absences: bool
 
 
 _FORMAT_2_RULES = FormatRules(
+    reports_absences=False,
     default_training={"proximal_mu": 0.1, "max_step_count": 4},
     decays_vectors=True,
     scales_by_row_count=False,
@@ -157,6 +160,7 @@ _FORMAT_4_RULES = structs.replace(
 )
 _FORMAT_5_RULES = structs.replace(
     _FORMAT_4_RULES,
+    reports_absences=True,
     bounds_adaptive_steps=True,
     fits_completion_interactions=True,
     max_direction_ratio=4,

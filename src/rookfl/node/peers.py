@@ -156,6 +156,12 @@ class GetCandidates(Struct, frozen=True, tag=True):
     purpose: SelectionPurpose | None = None
 
 
+class GetAbsences(Struct, frozen=True, tag=True):
+    """To an aggregator of format 5. The reply is the job's `Absences`."""
+
+    job_id: str
+
+
 class TakeSlots(Struct, frozen=True, tag=True):
     """To an aggregator. The reply has, by job, the unused slots seen since the last request."""
 
@@ -206,6 +212,7 @@ PeerRequest = (
     | SumSlices
     | PutCheckpoint
     | GetCandidates
+    | GetAbsences
     | TakeSlots
     | GetReadiness
     | ReadState

@@ -24,7 +24,7 @@ def change_job_config(
     config: JobConfig, changes: Mapping[str, Any], source: str = "config"
 ) -> JobConfig:
     """Return `config` after the JSON merge patch `changes`. Raises `ConfigError`."""
-    changes = _raise_default_quorum(config, _normalize_share_keys(changes, source))
+    changes = _unset_default_quorum(config, _normalize_share_keys(changes, source))
     if key := next(_find_absent_removals(msgspec.to_builtins(config), changes), None):
         raise ConfigError(f"{source}: {key!r} cannot be unset, because the job has no such key")
     changed = convert_job_config(merge_config(config, changes), source)
@@ -45,11 +45,9 @@ def _normalize_share_keys(changes: Mapping[str, Any], source: str) -> Mapping[st
     return {**changes, "population_shares": shares | {"locale": normalized}}
 
 
-def _raise_default_quorum(config: JobConfig, changes: Mapping[str, Any]) -> Mapping[str, Any]:
-    """A stored quorum that equals its default grows with the cohort."""
-    size = changes.get("cohort_size", config.cohort_size)
-    is_larger = size is None or (isinstance(size, int) and size > config.cohort_size)
-    if is_larger and config.quorum == compute_default_quorum(config.cohort_size):
+def _unset_default_quorum(config: JobConfig, changes: Mapping[str, Any]) -> Mapping[str, Any]:
+    """A stored quorum that equals its default follows the cohort."""
+    if "cohort_size" in changes and config.quorum == compute_default_quorum(config.cohort_size):
         return {"quorum": None, **changes}
     return changes
 

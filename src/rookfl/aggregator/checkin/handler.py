@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.checkin.absences import AbsenceTracker
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import MaskingSupport
@@ -46,7 +47,8 @@ class CheckInService:
     ) -> None:
         self._router = JobRouter()
         view.events.job_listeners.append(self._router.update_routes)
-        self.pacer = CheckInPacer(view)
+        self.absences = AbsenceTracker(view)
+        self.pacer = CheckInPacer(view, self.absences)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.masking_support = MaskingSupport(view, caches)

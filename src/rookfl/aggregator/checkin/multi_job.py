@@ -51,6 +51,7 @@ class MultiJobService:
 
     async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         self._view.check_connection()
+        self._check_ins.absences.record_jobs((job_id, *request.other_job_ids))
         with self._check_ins.hold_limit:
             states = await self._list_states(job_id, device_id, request)
             if not _has_rounds(states):
@@ -63,6 +64,9 @@ class MultiJobService:
             chosen = self._choose_state(states)
             others = [item for item in states if item is not chosen]
             self._update_candidacies(others, is_member=bool(chosen and chosen.round))
+            if not all(item.is_excluded for item in states):
+                # The device returns for another job, so it must reserve no time of its own.
+                others = [x for x in others if not (x.is_excluded and x.job.config.is_steered)]
             if chosen is None:
                 return Rejection(min(map(self._get_retry_window, others), key=_get_min_seconds))
             self._check_ins.redirector.check_placement(job_id, device_id)

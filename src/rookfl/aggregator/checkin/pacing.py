@@ -1,5 +1,6 @@
 """Pace steering: each device's time slots, and when a rejected device returns."""
 
+from rookfl.aggregator.checkin.absences import AbsenceTracker
 from rookfl.core.devices.selection import get_adjacent_slots
 from rookfl.core.devices.slots import Pacing, Slots, find_steered_slots
 from rookfl.core.rounds.jobs import Job
@@ -20,8 +21,9 @@ _MAX_EXCLUDED_DELAY_SECONDS = 900.0
 
 
 class CheckInPacer:
-    def __init__(self, view: ClusterView) -> None:
+    def __init__(self, view: ClusterView, absences: AbsenceTracker) -> None:
         self._view = view
+        self._absences = absences
         # By job ID: the cluster time at which the last excluded device returns.
         self._excluded_return_times: dict[str, float] = {}
         view.events.job_listeners.append(self._discard_deleted_job)
@@ -52,12 +54,16 @@ class CheckInPacer:
         if job.config.is_steered:
             window_seconds = min(window_seconds, slots.period_seconds)
         delay_seconds = max(0.0, slots.next_time - self._view.clock.get_time())
+        if has_finished_slots(job):
+            self._absences.record_delay(job.job_id, delay_seconds)
         return RetryWindow(delay_seconds, delay_seconds + _RETRY_WINDOW_FRACTION * window_seconds)
 
     def get_finished_delay(self, job: Job, job_key: bytes, device_id: str) -> float:
         """Return the time until the device should ask a finished job for an evaluation."""
         now = self._view.clock.get_time()
-        return _find_finished_slots(job, job_key, device_id, now).next_time - now
+        seconds = _find_finished_slots(job, job_key, device_id, now).next_time - now
+        self._absences.record_delay(job.job_id, seconds)
+        return seconds
 
     def reserve_excluded_window(self, job: Job, slots: Slots) -> RetryWindow:
         """Return the window of a device that the job cannot use, and that no steering counts."""
@@ -67,9 +73,10 @@ class CheckInPacer:
         last_time = max(now, self._excluded_return_times.get(job.job_id, now))
         seconds = min(last_time + _EXCLUDED_INTERVAL_SECONDS - now, _MAX_EXCLUDED_DELAY_SECONDS)
         self._excluded_return_times[job.job_id] = now + seconds
-        return (
-            RetryWindow(0.75 * seconds, 1.25 * seconds) if seconds > window.max_seconds else window
-        )
+        if seconds > window.max_seconds:
+            window = RetryWindow(0.75 * seconds, 1.25 * seconds)
+            self._absences.record_delay(job.job_id, window.max_seconds)
+        return window
 
     def get_assigned_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         """Return the delay of a member's first check-in after its round."""

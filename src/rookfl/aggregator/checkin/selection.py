@@ -150,10 +150,7 @@ class CandidateService:
         stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
         routed_job_id = route.job.job_id if route else ""
         tag = slots.tag if self.has_usable_slot(job, slots) else 0
-        has_other_jobs = any(key != job.job_id for key in request.other_job_ids)
-        profile = Candidate(
-            stratum, request.can_prefetch, request.app_version, routed_job_id, tag, has_other_jobs
-        )
+        profile = Candidate(stratum, request.can_prefetch, request.app_version, routed_job_id, tag)
         poll_count = pool.poll_count
         self._waiting_job_ids[job.job_id] = None
         if await pool.wait_for_release(

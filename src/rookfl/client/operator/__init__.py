@@ -183,7 +183,8 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         async with asyncio.timeout(timeout_seconds):
             while (job := await self.get_job(job_id)).latest.version < version:
                 report_status(job)
-                if job.is_finished:
+                # Pending settings may continue the job once its evaluation's round ends.
+                if job.is_finished and not (job.next_config and job.active_round):
                     raise RefusalError(
                         ErrorCode.JOB_FINISHED,
                         f"job {job_id!r} is {job.state} at version {job.latest.version}, "

@@ -7,11 +7,17 @@ from collections.abc import Callable
 import msgspec
 
 from rookfl.core.devices.selection import Candidate
+from rookfl.core.formats import get_format_rules
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.pipeline import get_selection_purpose
-from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
+from rookfl.core.rounds.routed_evaluations import (
+    Absences,
+    get_return_seconds,
+    list_routed_jobs,
+    list_sharing_jobs,
+)
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
@@ -40,7 +46,7 @@ async def call_aggregators(
     # A set-aside one redirects its devices, and would delay every call.
     nodes = [node for node in nodes if node.instance not in view.snapshot.set_aside_instances]
     await asyncio.gather(*map(call, nodes))
-    if nodes and not replies and isinstance(request, peers.GetCandidates):
+    if nodes and not replies and isinstance(request, peers.GetCandidates | peers.GetAbsences):
         raise UnavailableError("no aggregator answered")
     return replies
 
@@ -86,6 +92,21 @@ class CandidateCollector:
         if candidates or not (is_evaluation and job.is_running):
             self._had_candidates = bool(candidates)
         return candidates
+
+    async def gather_absences(self, snapshot: Snapshot, job: Job) -> tuple[list[Job], float]:
+        """Return the jobs that share the devices of `job`, and when the last sleeper returns."""
+        reports = []
+        if get_format_rules(snapshot.format_version).reports_absences:
+            request = peers.GetAbsences(self._job_id)
+            replies = await call_aggregators(self._view, self._transport, request)
+            reports = [msgspec.msgpack.decode(reply, type=Absences) for reply in replies.values()]
+        named_ids = {job_id for report in reports for job_id in report.job_ids}
+        jobs = list_sharing_jobs(snapshot.jobs, job, named_ids)
+        times = [report.retargeted_return_time for report in reports]
+        if jobs:
+            # Without other jobs all devices sleep alike, so those that have returned are a sample.
+            times += [report.continued_return_time for report in reports]
+        return jobs, max(times, default=0.0)
 
     async def find_evaluator_shortage(
         self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int, is_shared: bool

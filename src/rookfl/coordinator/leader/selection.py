@@ -14,16 +14,19 @@ from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.devices.selection import Candidate, Cohort, select_cohort
 from rookfl.core.devices.slots import SlotSet
 from rookfl.core.quality.groups import create_dimensions, encode_dimensions
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import are_devices_pending, list_routed_jobs
+from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS, are_devices_pending
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 _MIN_ELIGIBLE_FRACTION = 0.1
+# From the end of a retry window until the device is a candidate.
+_ARRIVAL_SECONDS = 2.0
 
 
 class CohortSelector:
@@ -60,16 +63,9 @@ class CohortSelector:
             return None
         # An aggregator that gets no request turns its candidates away.
         candidates = await self._gather_candidates(snapshot, job, selecting)
-        is_shared = bool(job.next_evaluation) and _has_several_schedules(snapshot, job, candidates)
-        if is_shared and self._are_routed_devices_pending(snapshot, job, selecting):
-            return None
-        if (evaluation := job.next_evaluation) and (
-            reason := find_evaluation_failure(snapshot, job)
-            or await self._collector.find_evaluator_shortage(
-                snapshot, job, selecting, len(candidates), is_shared
-            )
+        if (evaluation := job.next_evaluation) and not await self._is_sample_complete(
+            snapshot, job, selecting, evaluation, len(candidates)
         ):
-            await self._writer.fail_evaluation(snapshot, job, evaluation, reason)
             return None
         count, now = len(candidates), self._loop.time()
         reached_at = opening.update_quorum_time(config, count, self._quorum_reached_at, now)
@@ -95,11 +91,14 @@ class CohortSelector:
             return delay_seconds
         if not (job.next_evaluation and find_evaluation_failure(snapshot, job)):
             candidates = await self._gather_candidates(snapshot, job, selecting)
-            if job.next_evaluation and _has_several_schedules(snapshot, job, candidates):
-                # The members of the live rounds are no candidates, unlike other jobs' devices.
+            if len(candidates) < job.cohort_size:
                 return math.inf
-            if len(candidates) >= job.cohort_size:
-                await self.invite_cohort(snapshot, job, selecting, _create_cohort(job, candidates))
+            if job.next_evaluation:
+                sharing_jobs, return_time = await self._collector.gather_absences(snapshot, job)
+                # The members of the live rounds are no candidates, unlike other jobs' devices.
+                if sharing_jobs or self._view.clock.get_time() < return_time + _ARRIVAL_SECONDS:
+                    return math.inf
+            await self.invite_cohort(snapshot, job, selecting, _create_cohort(job, candidates))
         return math.inf
 
     async def invite_cohort(
@@ -124,10 +123,37 @@ class CohortSelector:
             selecting = structs.replace(selecting, wait_reason=reason)
             await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
 
-    def _are_routed_devices_pending(self, snapshot: Snapshot, job: Job, selecting: Round) -> bool:
-        routed_jobs = list_routed_jobs(snapshot.jobs.values(), job.job_id)
-        now = self._view.clock.get_time()
-        return are_devices_pending(job, routed_jobs, selecting, now, CANDIDATE_HOLD_SECONDS)
+    async def _is_sample_complete(
+        self,
+        snapshot: Snapshot,
+        job: Job,
+        selecting: Round,
+        evaluation: FleetEvaluation,
+        count: int,
+    ) -> bool:
+        """Return whether all devices have had their chance. Fails an evaluation that cannot wait.
+
+        `count` is the number of candidates.
+        """
+        sharing_jobs, return_time = await self._collector.gather_absences(snapshot, job)
+        now, reason = self._view.clock.get_time(), find_evaluation_failure(snapshot, job)
+        if return_time > now + MAX_RETURN_SECONDS:
+            reason = (
+                "devices that were sent away before the job was retargeted or continued would be "
+                f"missing; the last returns in {return_time - now:.0f} s, so start it again then"
+            )
+        if not reason:
+            if now < return_time + _ARRIVAL_SECONDS or (
+                sharing_jobs
+                and are_devices_pending(job, sharing_jobs, selecting, now, CANDIDATE_HOLD_SECONDS)
+            ):
+                return False
+            reason = await self._collector.find_evaluator_shortage(
+                snapshot, job, selecting, count, bool(sharing_jobs)
+            )
+        if reason:
+            await self._writer.fail_evaluation(snapshot, job, evaluation, reason)
+        return not reason
 
     async def _gather_candidates(
         self, snapshot: Snapshot, job: Job, selecting: Round
@@ -160,13 +186,6 @@ class CohortSelector:
         self._offered_slots = selecting.round_id, tags
         used_tags = self._used_slots.intersect_tags(tags)
         return {key: item for key, item in candidates.items() if item.slot_tag not in used_tags}
-
-
-def _has_several_schedules(
-    snapshot: Snapshot, job: Job, candidates: Mapping[bytes, Candidate]
-) -> bool:
-    routed_jobs = list_routed_jobs(snapshot.jobs.values(), job.job_id)
-    return bool(routed_jobs) or any(item.has_other_jobs for item in candidates.values())
 
 
 def _get_selection_end(job: Job, selecting: Round) -> float:

@@ -44,8 +44,6 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     routed_job_id: str = ""
     # The `Slots.tag` of the slot that the device uses, or 0 if slots are not used up.
     slot_tag: int = 0
-    # The device's check-ins name other jobs too, whose rounds and schedules it also follows.
-    has_other_jobs: bool = False
 
 
 class Cohort(Struct, frozen=True, omit_defaults=True):

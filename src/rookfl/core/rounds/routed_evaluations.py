@@ -5,7 +5,9 @@ so these rules give all of them the same chance (journal/evaluation-weights.md).
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec import Struct
 
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
@@ -17,7 +19,18 @@ _FINISHED_PERIOD_FACTOR = 16
 _MIN_FINISHED_PERIOD_SECONDS, _MAX_FINISHED_PERIOD_SECONDS = 60.0, 86_400.0
 # A selection waits at most this long for every device to check in. With a longer period, cohorts
 # are a small part of the fleet, and the slots alone give equal chances.
-_MAX_RETURN_SECONDS = 150.0
+MAX_RETURN_SECONDS = 150.0
+
+
+class Absences(Struct, frozen=True):
+    """What an aggregator knows about the devices of a job that may not be its candidates."""
+
+    # The other jobs that their check-ins name.
+    job_ids: list[str]
+    # The cluster times by which those return that were sent away before the job's targeting
+    # changed, and before the job was continued.
+    retargeted_return_time: float
+    continued_return_time: float
 
 
 def list_routed_jobs(jobs: Iterable[Job], entry_job_id: str) -> list[Job]:
@@ -26,6 +39,21 @@ def list_routed_jobs(jobs: Iterable[Job], entry_job_id: str) -> list[Job]:
         job
         for job in jobs
         if job.targeting and job.targeting.entry_job == entry_job_id and job.has_rounds
+    ]
+
+
+def list_sharing_jobs(jobs: Mapping[str, Job], job: Job, named_ids: Iterable[str]) -> list[Job]:
+    """Return the other jobs in whose rounds the devices of `job` can be."""
+    entry_ids = {job.job_id, *named_ids}
+    if job.is_finished and job.targeting and job.targeting.entry_job:
+        # Its devices have gone to the entry job, or to a successor.
+        entry_ids.add(job.targeting.entry_job)
+    return [
+        other
+        for other in jobs.values()
+        if other.job_id != job.job_id
+        and other.has_rounds
+        and entry_ids & {other.job_id, other.targeting and other.targeting.entry_job}
     ]
 
 
@@ -73,15 +101,16 @@ def compute_slot_delay(pseudonym: bytes, period_seconds: float, max_period_secon
 
 
 def are_devices_pending(
-    entry: Job, routed_jobs: Sequence[Job], selecting: Round, now: float, hold_seconds: float
+    entry: Job, sharing_jobs: Sequence[Job], selecting: Round, now: float, hold_seconds: float
 ) -> bool:
     """Return whether devices cannot have checked in yet, in a fleet that has several schedules."""
     age_seconds = now - selecting.phase_started_at
-    if age_seconds < min(get_return_seconds(entry, routed_jobs), _MAX_RETURN_SECONDS):
+    routed_jobs = list_routed_jobs(sharing_jobs, entry.job_id)
+    if age_seconds < min(get_return_seconds(entry, routed_jobs), MAX_RETURN_SECONDS):
         return True
-    for job in [entry, *routed_jobs]:
+    for job in [entry, *sharing_jobs]:
         config = job.config
-        return_seconds = min(2 * job.max_period_seconds, _MAX_RETURN_SECONDS)
+        return_seconds = min(2 * job.max_period_seconds, MAX_RETURN_SECONDS)
         if config.check_in_period_seconds == 0:
             window_count = 1 + MAX_IDLE_WINDOW_COUNT * bool(config.round_interval_seconds)
             return_seconds = hold_seconds + window_count * config.selection_window_seconds
