@@ -39,6 +39,8 @@ class Target(NamedTuple):
     device_id: str
     request: CheckIn
     route: Route | None = None
+    # A secure job that targets the device, but needs a newer app.
+    skipped_job_id: str | None = None
 
 
 class CheckInService:
@@ -73,6 +75,9 @@ class CheckInService:
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
+        routed = self._view.snapshot.jobs.get(job_id) if job_id != entry_id else None
+        if routed and await self.masking_support.is_outdated(routed, request):
+            return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -126,7 +131,7 @@ class CheckInService:
 
     def _find_rejection(self, target: Target) -> Rejection | None:
         """Return the reply if it is a rejection that needs no wait, as most are."""
-        _, job_id, device_id, request, _ = target
+        _, job_id, device_id, request, *_ = target
         job = self._view.snapshot.jobs.get(job_id)
         if job and self.is_excluded(job, device_id, request):
             return self.create_rejection(job, device_id, is_excluded=True)
@@ -148,7 +153,7 @@ class CheckInService:
 
     async def wait_for_reply(self, target: Target) -> CheckInReply:
         """Call it within `hold_limit`."""
-        _, job_id, device_id, request, route = target
+        _, job_id, device_id, request, route, _ = target
         transaction_count = self._view.transaction_count
         await self.masking_support.check_device(await self._view.get_job(job_id), request)
         job = await self._view.get_job(job_id)
@@ -217,8 +222,11 @@ class CheckInService:
             has_waited = True
 
     def _is_rerouted(self, target: Target) -> bool:
-        entry_id, job_id, device_id, request, _ = target
-        return self._router.route_check_in(entry_id, device_id, request)[0] != job_id
+        entry_id, job_id, device_id, request, _, skipped_id = target
+        return self._router.route_check_in(entry_id, device_id, request)[0] not in (
+            job_id,
+            skipped_id,
+        )
 
     def _has_counted_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> bool:
         """Return whether the device's last slot of a fixed period is in the running selection.

@@ -22,16 +22,19 @@ class MaskingSupport:
 
     async def check_device(self, job: Job, request: CheckIn) -> None:
         """Such a device would abort every assignment, and so could cost the rounds their quorum."""
-        encodings = request.encodings
-        is_outdated = MASKED_ENCODING in encodings and MASKED_EXACT_ENCODING not in encodings
-        if job.is_finished or not (job.is_secure and is_outdated):
-            return
-        if await self._has_exact_values(job.job_id, job.salt, get_copy_settings(job.config)):
+        if await self.is_outdated(job, request):
             raise RefusalError(
                 ErrorCode.INVALID_REQUEST,
                 f"job {job.job_id!r} masks averaged tensors, and encodings lacks "
                 f"{MASKED_EXACT_ENCODING!r}; the app needs a client that is newer than 0.5.0",
             )
+
+    async def is_outdated(self, job: Job, request: CheckIn) -> bool:
+        encodings = request.encodings
+        lacks_exact = MASKED_ENCODING in encodings and MASKED_EXACT_ENCODING not in encodings
+        if job.is_finished or not (job.is_secure and lacks_exact):
+            return False
+        return await self._has_exact_values(job.job_id, job.salt, get_copy_settings(job.config))
 
     async def _inspect_model(self, job_id: str, salt: str, settings: CopySettings) -> bool:
         """`salt` is a part of the cache key. The version is not, because it changes no role."""

@@ -117,7 +117,7 @@ class MultiJobService:
                 return states
 
     def _get_state(self, target: Target, job: Job) -> _DeviceState | None:
-        _, _, device_id, request, route = target
+        _, _, device_id, request, route, _ = target
         if not route and self._check_ins.is_excluded(job, device_id, request):
             return _DeviceState(target, job, is_excluded=True)
         if is_finished(job, request):
