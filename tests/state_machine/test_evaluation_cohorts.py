@@ -140,6 +140,7 @@ def test_evaluation_waits_for_devices_that_are_busy_or_asleep(cause):
             ENTRY_ID,
             40,
             max_version=1 if cause == "continuation" else None,
+            check_in_period_seconds=4 if cause == "continuation" else UNSET,
             targeting=TargetingConfig(locales=("en",)) if cause == "targeting" else None,
         )
         fleet.add_group(100, "en")
@@ -169,6 +170,23 @@ def test_evaluation_waits_for_devices_that_are_busy_or_asleep(cause):
     run_fleet(check_fleet)
 
 
+def test_evaluation_fails_while_devices_sleep_for_long():
+    async def check_fleet(fleet):
+        await fleet.create_job(ENTRY_ID, 4, max_version=1, check_in_period_seconds=30)
+        await fleet.create_job(OTHER_ID, 4, targeting=SPANISH_TARGETING)
+        fleet.add_group(20, "en")
+        await wait_until(lambda: fleet.get_job(ENTRY_ID).is_finished)
+        await asyncio.sleep(60)
+        await fleet.commands.update_config(ENTRY_ID, "update", {"max_version": 1000})
+        await fleet.start_evaluation(ENTRY_ID, "evaluate")
+        await asyncio.sleep(30)
+        view = fleet.environment.get_hosts("coordinator")[0].view
+        evaluation = await read_evaluation(view.store, await view.read_job(ENTRY_ID), 1)
+        assert "start it again" in evaluation.failure_reason
+
+    run_fleet(check_fleet)
+
+
 def test_evaluation_has_the_groups_of_a_new_stratum_attribute():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 20, selection_window_seconds=20, check_in_period_seconds=0)
@@ -194,7 +212,8 @@ def test_finished_routed_job_without_a_quorum_returns_its_devices():
             fleet.tasks[f"es/{index}"].cancel()
         await fleet.create_job(OTHER_ID, 10, targeting=SPANISH_TARGETING)
         await fleet.start_evaluation("trial", "evaluate")
-        await asyncio.sleep(120)
+        # The selection first waits for a round in which the missing devices could still train.
+        await asyncio.sleep(CONFIG.deadline_seconds + 120)
         view = fleet.environment.get_hosts("coordinator")[0].view
         evaluation = await read_evaluation(view.store, await view.read_job("trial"), 1)
         assert evaluation.state == "failed"
