@@ -140,6 +140,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [real-cluster-checks](real-cluster-checks.md): The new round on real processes: accuracy, released SDKs and the demo
 - [stand-in](stand-in.md): A checked history at full size
 - [library-review](library-review.md): The code against its libraries and specifications
+- [remaining-limits](remaining-limits.md): Limits that may have no fix
 - [faults-found](faults-found.md): Faults that the checks found
 - [ambiguous-input](ambiguous-input.md): Input that was silently misread
 
@@ -155,20 +156,26 @@ One entry per design decision. An entry names modules and figures as they were w
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint times out on a full link, although it keeps moving
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit can serve old state until it is outvoted
+- [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counts after a 409 or 422 for another request with its update ID
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
+- [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
+- [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that cannot reach each other commit no update
 - [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step can be an eighth too long or short
+- [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brings back retired secrets
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): Three kinds of old disk can still vote while their only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's pods read the TLS keys of their whole role
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
+- [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update gets `invalid_ticket` once its ticket key is retired
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waits for a rollback after a lost sum
 - [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls still dominate the norm
 - [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric has the weights of its updates
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
+- [uploaded-model-loses-flag](bugs/uploaded-model-loses-flag.md): An uploaded copy of a flagged model loses its flag when the original job is deleted
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
 ## Fixed bugs
@@ -216,6 +223,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [expire-all-deletes-archive-of-other-job](bugs/expire-all-deletes-archive-of-other-job.md): `backup expire --all` deleted the archive of a later job with the same ID
 - [expire-keeps-noise-keys-of-deleted-job](bugs/expire-keeps-noise-keys-of-deleted-job.md): `backup expire` kept a deleted private job's sums and noise keys
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
+- [fetch-truncates-output-file](bugs/fetch-truncates-output-file.md): A failed `job fetch` or `backup fetch` destroyed the existing output file
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
 - [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
 - [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
@@ -269,6 +277,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
 - [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
+- [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
 - [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
 - [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
@@ -282,6 +291,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-failover-drops-releases](bugs/restore-failover-drops-releases.md): A restore that changed its coordinator dropped releases
 - [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
+- [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
