@@ -195,10 +195,10 @@ async def test_app_without_exact_values_is_refused_only_where_they_are_needed(cr
 async def test_old_masking_app_stays_with_the_entry_job(create_job):
     entry = await create_job(1, 1, secure_aggregation=None)
     model, targeting = MODEL | {"bn.running_var": [1, 1]}, TargetingConfig(entry_job=entry.job_id)
-    await create_job(2, 2, model=model, targeting=targeting)
+    routed = await create_job(2, 2, model=model, targeting=targeting)
     url = f"{entry.cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
     body = json.encode(CheckIn(encodings=(MASKED_ENCODING,), routed_round_ids={}))
-    token, reply = Device(entry, "old-app").token, None
+    token, reply = Device(routed, "old-app").token, None
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
         while reply is None or reply.json.get("status") in ("rejected", "pending"):
             await asyncio.sleep(0.05)
