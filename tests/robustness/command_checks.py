@@ -3,13 +3,13 @@
 import itertools
 import json
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
-from rookfl.core.aggregation.metric_weights import compute_cell_factors
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import Manifest
 from rookfl.protocol import device as wire
 from rookfl.protocol.operator import IDEMPOTENCY_KEY_HEADER
+from testkit.reference.metric_weights import compute_metric_factors
 from tests.robustness.history import AuditLog
 from tests.robustness.index import HistoryIndex
 from tests.robustness.update_checks import Violations
@@ -115,10 +115,11 @@ def _group_reports(
 ) -> dict[str, list[tuple[int, float]]]:
     """Return the weights and values of each published group. The key of the total is empty."""
     config: JobConfig = manifest.config
-    strata, factors = (
-        defaultdict(list),
-        compute_cell_factors(config, manifest.plan, manifest.updates),
-    )
+    strata = defaultdict(list)
+    completed = Counter((entry.stratum, entry.device_class) for entry in manifest.updates)
+    factors = dict.fromkeys(completed, 1)
+    if config.rules.corrects_metrics_at_close and config.correct_dropout and completed:
+        factors = compute_metric_factors(Counter(manifest.plan.cell_counts), completed)
     for entry in manifest.updates:
         uploads = index.uploads_by_id.get(entry.update_id)
         headers = uploads[0].exchange.headers if uploads else {}

@@ -1,15 +1,18 @@
 """A training round's metrics, from the accumulators to the manifest and the guard."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from rookfl.core.aggregation import planning
 from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.metric_weights import compute_cell_factors
 from rookfl.core.config import JobConfig
 from rookfl.core.quality.guard import advance_trends
 from rookfl.core.records.manifest import LearningState
+from testkit.reference.metric_weights import compute_metric_factors
 
 
 def run_rounds(config, rounds):
@@ -53,3 +56,20 @@ def test_mean_does_not_depend_on_the_range(bounds):
     devices = [("en/0", 0.003), ("en/0", 0.005)] * 10
     [(evaluation, _)] = run_rounds(JobConfig(20, metrics={"loss": bounds}), [devices])
     assert evaluation["loss"].mean == pytest.approx(0.004, rel=1e-9)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_cell_factors_equal_those_of_the_reference_model(seed):
+    generator = np.random.default_rng(seed)
+    invited, completed = Counter(), Counter({("l0/0/a", 0x1111): 1})
+    for _ in range(generator.choice([1, 5, 30, 200])):
+        locale, link_class, tier = generator.integers([1 + seed % 8, 2, 2])
+        measured_class = int("".join(map(str, generator.integers(1, 4, 5))), 16)
+        device_class = int(generator.choice([0, 15, measured_class, measured_class]))
+        cell = f"l{locale}/{link_class}/{'ab'[tier]}", device_class
+        count = int(generator.integers(1, 40))
+        invited[cell] += count
+        completed += {cell: int(generator.binomial(count, generator.random() ** 2))}
+    entries = [SimpleNamespace(stratum=s, device_class=c) for s, c in completed.elements()]
+    factors = compute_cell_factors(JobConfig(), SimpleNamespace(cell_counts=invited), entries)
+    assert {cell: factors[cell] for cell in completed} == compute_metric_factors(invited, completed)

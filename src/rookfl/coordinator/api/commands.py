@@ -188,6 +188,9 @@ class JobCommands:
                 # The reply shows it, so the next resumption accepts it.
                 regression = structs.replace(job.regression, is_unseen=UNSET)
                 job = structs.replace(job, regression=regression)
+            elif job.state == "blocked" and state == "running":
+                # This resumption only requests a retry, so it accepts no regression.
+                return job
             elif job.regression and state != "paused":
                 job = transitions.reset_guard(job, accepts_regression=state == "running")
             return structs.replace(job, requested_state=state)

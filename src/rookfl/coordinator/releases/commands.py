@@ -1,6 +1,5 @@
 """The operator commands that change what devices are served as a job's release."""
 
-import asyncio
 from collections.abc import Callable
 
 from msgspec import structs
@@ -8,7 +7,7 @@ from msgspec import structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
-from rookfl.coordinator.releases.flags import find_flagged_original
+from rookfl.coordinator.releases.flags import BlobReader, find_flagged_original, read_plain_file
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
@@ -17,7 +16,6 @@ from rookfl.core.records.quality import EvaluatedModel, FleetEvaluation
 from rookfl.core.records.releases import (
     Gate,
     History,
-    ModelFile,
     Release,
     ReleasedModel,
     ReleaseError,
@@ -28,8 +26,6 @@ from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
 from rookfl.storage.state.view import ClusterView
-from rookfl.tensors import compute_digest
-from rookfl.tensors.control_variates import remove_controls
 
 _MAX_LISTED_FAILURE_COUNT = 8
 # The comparison with a staged release must be among this many of the job's last evaluations.
@@ -65,7 +61,7 @@ class ReleaseCommands:
         subject = f"version {model.version} of job {model.job_id}"
         evaluation, flagged, recent = None, None, []
         if request.evaluation_id is None:
-            flagged = await self._find_flagged_original(model)
+            flagged = await self._find_flagged_original(model, self._replicator.read_blob)
         else:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
             if len(releases.list_served_releases(job.releases)) > 1:
@@ -91,7 +87,7 @@ class ReleaseCommands:
         await self._commit_history(job_id, command, f"released {subject}", change, operator)
 
     async def extend_rollout(self, job_id: str, key: str, request: Rollout) -> None:
-        flagged = await self._find_flagged_releases(job_id)
+        flagged = await self._find_flagged_releases(job_id, self._replicator.read_blob)
 
         def change(history: History) -> History:
             extended = releases.extend_rollout(history, request.release, request.percentage)
@@ -107,7 +103,8 @@ class ReleaseCommands:
     async def withdraw_release(
         self, job_id: str, key: str, request: Withdrawal, operator: str
     ) -> None:
-        flagged = await self._find_flagged_releases(job_id)
+        # A withdrawal is urgent, so it must not depend on reading the models of other jobs.
+        flagged = await self._find_flagged_releases(job_id, None)
 
         def change(history: History) -> History:
             unix_time = self._view.get_unix_time()
@@ -117,34 +114,41 @@ class ReleaseCommands:
         description = f"withdrew release {request.release}"
         await self._commit_history(job_id, command, description, change, operator)
 
-    async def _find_flagged_releases(self, job_id: str) -> dict[str, EvaluatedModel]:
+    async def _find_flagged_releases(
+        self, job_id: str, read_blob: BlobReader | None
+    ) -> dict[str, EvaluatedModel]:
         """Return the flagged original of each released model that passed no gate, by digest."""
         history = (await self._view.read_job(job_id)).releases
         return {
             model.digest: original
             for model in releases.list_ungated_models(history)
-            if (original := await self._find_flagged_original(model))
+            if (original := await self._find_flagged_original(model, read_blob))
         }
 
-    async def _find_flagged_original(self, model: ReleasedModel) -> EvaluatedModel | None:
+    async def _find_flagged_original(
+        self, model: ReleasedModel, read_blob: BlobReader | None
+    ) -> EvaluatedModel | None:
         jobs = self._view.snapshot.jobs
         source = jobs.get(model.job_id)
         # A restored history can name a version that the cluster lacks.
         if source is None or model.version > source.latest.version:
             return None
-        return await find_flagged_original(self._replicator.versions, jobs, source, model.version)
+        return await find_flagged_original(
+            self._replicator.versions,
+            jobs,
+            source,
+            model.version,
+            model.plain_file or None,
+            read_blob,
+        )
 
     async def _describe_model(self, source: Job, record: VersionRecord) -> ReleasedModel:
         model = ReleasedModel(source.job_id, record.version, record.model_digest, record.model_size)
         # An aggregator of format 3 serves only the stored file.
         if not source.config.control_variates or self._view.snapshot.format_version < 4:
             return model
-        blob_id = source.create_blob_id(record.version, record.model_digest)
-        content = await asyncio.to_thread(
-            remove_controls, await self._replicator.read_blob(blob_id)
-        )
-        digest = await asyncio.to_thread(compute_digest, content)
-        return structs.replace(model, plain_file=ModelFile(digest, len(content)))
+        plain_file = await read_plain_file(self._replicator.read_blob, source, record)
+        return structs.replace(model, plain_file=plain_file)
 
     async def _commit_history(
         self,

@@ -44,6 +44,8 @@ _MAX_CHANCE_FRACTION = 0.1
 _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
 _MAX_ATTRIBUTE_GROUP_COUNT = 48
+# Of the name of an attribute value's test over all locales, and of the key of its mean of ratios.
+_POOLED_SUFFIX, _RATIO_SUFFIX = "|pooled", "|ratio"
 
 
 class _Limits(NamedTuple):
@@ -182,19 +184,32 @@ def _advance_trend(
     known = _find_references(trend, metric, means)
     partition_keys, tested_groups = list(known), _list_tested_groups(means, known)
     attribute_group_count = min(_MAX_ATTRIBUTE_GROUP_COUNT, reference_count - len(means))
-    means = dict(means)
-    for group, own in compute_attribute_means(
-        config, sign, histogram, attribute_group_count
+    means, ratios = dict(means), {}
+    known_units = [key.partition("/")[2] for key in trend.references if "|" in get_locale(key)]
+    for group, attribute_means in compute_attribute_means(
+        config, sign, histogram, attribute_group_count, offset, known_units
     ).items():
         # The names of an attribute and its value would lengthen each key by up to 70 bytes.
-        own = {f"{zlib.crc32(group.encode()):x}|{key}": mean for key, mean in own.items()}
+        prefix = f"{zlib.crc32(group.encode()):x}|"
+        own = {prefix + key: mean for key, mean in attribute_means.by_locale.items()}
         means |= own
         if keys := [key for key in own if key in trend.references]:
             known |= {key: trend.references[key] for key in keys}
             tested_groups[group] = keys
+        for name, (mean, ratio) in attribute_means.pooled.items():
+            # The second separator tells the pool from a locale of its name.
+            key = f"{prefix}|{name}"
+            means[key], ratios[key + _RATIO_SUFFIX] = mean, ratio
+            if {key, key + _RATIO_SUFFIX} <= trend.references.keys():
+                known |= {item: trend.references[item] for item in (key, key + _RATIO_SUFFIX)}
+                tested_groups[group + _POOLED_SUFFIX] = [key]
     counts = {key: mean.device_count for key, mean in means.items()}
     levels = {key: _compute_level(sign, offset, mean) for key, mean in means.items()}
+    levels |= {key: _compute_level(sign, 0, ratio) for key, ratio in ratios.items()}
     changes = {key: _compute_change(reference, *levels[key]) for key, reference in known.items()}
+    for ratio_key in ratios.keys() & changes.keys():
+        key = ratio_key.removesuffix(_RATIO_SUFFIX)
+        changes[key] = _combine_pool_changes(changes[key], changes[ratio_key])
     overall = _average_changes({key: changes[key] for key in partition_keys}, counts)
     references = {}
     for key, (level, variance) in levels.items():
@@ -236,9 +251,8 @@ def _advance_trend(
         minimum + fraction * (maximum - minimum)
         for fraction in (math.exp(-sign * good_level) - offset, means[key].fraction)
     )
-    return trend, structs.replace(
-        regression, last_good_value=good_value, value=value, locale=worse_group
-    )
+    name = worse_group.removesuffix(_POOLED_SUFFIX)
+    return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
 
 
 def _list_tested_groups(
@@ -291,6 +305,21 @@ def _compute_change(reference: _Reference, level: float, variance: float) -> _Ch
     past_levels = reference.last_level, reference.recent_level, reference.best_level
     last, recent, total = (level - past_level for past_level in past_levels)
     return _Change(last, recent, total, variance, reference.recent_variance)
+
+
+def _combine_pool_changes(mean: _Change, ratio: _Change) -> _Change:
+    """Return the increases that both show.
+
+    A shift between locales raises only the mean, and an improvement of the other devices only the
+    ratio.
+    """
+    return _Change(
+        min(mean.last_increase, ratio.last_increase),
+        min(mean.recent_increase, ratio.recent_increase),
+        min(mean.total_increase, ratio.total_increase),
+        max(mean.variance, ratio.variance),
+        max(mean.recent_variance, ratio.recent_variance),
+    )
 
 
 def _average_changes(changes: Mapping[str, _Change], device_counts: Mapping[str, int]) -> _Change:

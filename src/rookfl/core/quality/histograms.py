@@ -3,6 +3,7 @@
 A few false reports can move an ordinary mean by any factor. Histograms exist only in checkpoints.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
@@ -25,6 +26,8 @@ _MIN_CUTOFF_SHARE = 1e-9
 _MAX_UNIT_RATIO = 1.25
 # Of the reports. A few false reports can control a smaller group.
 MIN_TESTED_SHARE = 0.03
+# An attribute value is pooled over its locales if their own means cover less of its reports.
+_MIN_COVERED_SHARE = 0.75
 
 Histogram = Mapping[str, MetricSum]
 
@@ -35,6 +38,14 @@ class TrimmedMean(NamedTuple):
     fraction: float
     standard_error: float
     device_count: int
+
+
+class AttributeMeans(NamedTuple):
+    """The means of one link class or attribute value, by group."""
+
+    by_locale: dict[str, TrimmedMean]
+    # The mean over all locales, and that of each value's ratio to the mean of its locale.
+    pooled: dict[str, tuple[TrimmedMean, TrimmedMean]]
 
 
 def create_histograms(
@@ -114,13 +125,20 @@ def compute_group_means(
 
 
 def compute_attribute_means(
-    config: JobConfig, sign: int, histogram: Histogram, max_group_count: int
-) -> dict[str, dict[str, TrimmedMean]]:
+    config: JobConfig,
+    sign: int,
+    histogram: Histogram,
+    max_group_count: int,
+    offset: float,
+    known_units: Iterable[str],
+) -> dict[str, AttributeMeans]:
     """Return the means of each large link class or attribute value, by its largest locales.
 
-    A mean over several locales would follow their time zones.
+    A mean over several locales follows their time zones, so it comes with a mean of ratios, which
+    does not. `offset` is added to both terms of a ratio. A unit keeps a name in `known_units`.
     """
-    units = _find_units(config, sign, _merge_attributes(histogram))
+    merged = _merge_attributes(histogram)
+    units = _name_units(_find_units(config, sign, merged), known_units)
     device_count = _count_devices(histogram)
     dimensions = ["link_class", *(f"attributes.{name}" for name in config.stratum_attributes)]
     parts = defaultdict[str, dict[str, MetricSum]](dict)
@@ -134,16 +152,40 @@ def compute_attribute_means(
     names = sorted(names, key=lambda name: -sizes[name])[:max_group_count]
 
     def get_group(key: str) -> str:
-        return _format_group(get_locale(key), units[_get_app_version(key)][1])
+        return _format_group(get_locale(key), units[_get_app_version(key)])
+
+    def get_pool(key: str) -> str:
+        return _format_group(POOLED_STRATUM, units[_get_app_version(key)])
+
+    locale_fractions = {
+        group: compute_trimmed_mean(config, sign, part.values()).fraction
+        for group, part in _list_large_groups(merged, get_group, 1).items()
+    }
+
+    def divide_bucket(key: str, bucket: MetricSum) -> MetricSum:
+        if not bucket.weight:
+            return bucket
+        total = bucket.total + offset * (bucket.weight << get_fraction_bits(config))
+        total /= locale_fractions[get_group(key)] + offset
+        return MetricSum(bucket.device_count, bucket.weight, math.ceil(total))
 
     means = {}
     for name in names:
         groups = _list_large_groups(parts[name], get_group, config.min_metric_group_size)
         keys = sorted(groups, key=lambda key: -_count_devices(groups[key]))
-        means[name] = {
+        group_count, pooled = max_group_count // len(names), {}
+        covered_count = sum(_count_devices(groups[key]) for key in keys[:group_count])
+        if covered_count < _MIN_COVERED_SHARE * sizes[name] and group_count >= 2:
+            pools = _list_large_groups(parts[name], get_pool, config.min_metric_group_size)
+            for key in sorted(pools, key=lambda key: -_count_devices(pools[key]))[:1]:
+                ratios = itertools.starmap(divide_bucket, pools[key].items())
+                mean = compute_trimmed_mean(config, sign, pools[key].values())
+                pooled[key] = mean, compute_trimmed_mean(config, sign, ratios)
+        by_locale = {
             key: compute_trimmed_mean(config, sign, groups[key].values())
-            for key in keys[: max_group_count // len(names)]
+            for key in keys[: group_count - 2 * len(pooled)]
         }
+        means[name] = AttributeMeans(by_locale, pooled)
     return means
 
 
@@ -194,6 +236,16 @@ def _find_units(config: JobConfig, sign: int, histogram: Histogram) -> dict[str,
         matches = (first for first in units.values() if _has_same_unit(means[first], means[name]))
         units[name] = next(matches, name)
     return {version: (name, f"~{units[name]}") for version, name in names.items()}
+
+
+def _name_units(units: Mapping[str, tuple[str, str]], known_units: Iterable[str]) -> dict[str, str]:
+    """Return each app version's unit, under the first known name of one of its large versions."""
+    by_known_name = {f"~{name}": unit for name, unit in units.values() if name in units}
+    names: dict[str, str] = {}
+    for name in known_units:
+        if name in by_known_name:
+            names.setdefault(by_known_name[name], name)
+    return {version: names.get(unit, unit) for version, (_, unit) in units.items()}
 
 
 def _has_same_unit(first: TrimmedMean, second: TrimmedMean) -> bool:

@@ -1,0 +1,59 @@
+"""Commands that must not remove the regression guard's flag from a model."""
+
+import asyncio
+
+import pytest
+
+from rookfl.client import RefusalError
+from rookfl.core.settings.source import SourceConfig
+from rookfl.tensors.control_variates import remove_controls
+from testkit.jobs import create_config
+from tests.integration.test_isolation import list_version_directories, wait_for_state
+from tests.integration.test_regression_guard import create_flagged_job, run_rounds
+
+
+@pytest.mark.parametrize(
+    ("original_has_controls", "copy_has_controls"), [(False, True), (True, False), (True, True)]
+)
+async def test_exported_file_keeps_its_flag_with_control_variates(
+    create_job, original_has_controls, copy_has_controls
+):
+    job = await create_flagged_job(create_job, control_variates=original_has_controls)
+    operator, job_id = job.operator, job.job_id
+    config = create_config(2, 2, control_variates=copy_has_controls)
+    for name, version in [("good", 1), ("copy", 3)]:
+        content = remove_controls(await operator.get_model(job_id, version))
+        await operator.create_job(f"{job_id}-{name}", config, content)
+    source = SourceConfig(f"{job_id}-copy", 0)
+    await operator.create_job(f"{job_id}-derived", create_config(2, 2, source=source))
+    await operator.release_version(job_id, 0)
+    await operator.release_version(job_id, 0, source_job_id=f"{job_id}-copy", percentage=1)
+    await run_rounds(job, [9])
+
+    message = f"gate_failed.* copy of {job_id}:3"
+    for name in ("copy", "derived"):
+        with pytest.raises(RefusalError, match=message):
+            await operator.release_version(f"{job_id}-{name}", 0)
+    with pytest.raises(RefusalError, match=message):
+        await operator.extend_rollout(job_id, 2, 100)
+    await operator.release_version(f"{job_id}-good", 0)
+
+
+async def test_retry_of_a_blocked_job_accepts_no_regression(create_job):
+    job = await create_flagged_job(create_job, regression_guard="alert")
+    await run_rounds(job, [9])
+    # A file in place of the version's directory makes each write of its blobs fail.
+    paths = list_version_directories(job, 6)
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    async with asyncio.TaskGroup() as task_group:
+        task_group.create_task(run_rounds(job, [9]))
+        await wait_for_state(job, "blocked")
+        status = await job.operator.resume_job(job.job_id)
+        for path in paths:
+            path.unlink()
+
+    assert status.regression.last_good_version == 1
+    with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 5 "):
+        await job.operator.release_version(job.job_id, 5)

@@ -1,0 +1,82 @@
+"""The guard's tests of attribute values that are spread over locales and app versions."""
+
+import pytest
+
+from rookfl.core.config import JobConfig
+from testkit.known_bugs import expect_bug, mark_known_bug
+from tests.unit.test_guard import draw_fleet_rounds, find_regression
+
+CONFIG = JobConfig(stratum_attributes=("tier",))
+
+
+def create_sizes(locale_count, high_count, low_count):
+    return {
+        f"l{index}/0/{tier}": count
+        for index in range(locale_count)
+        for tier, count in [("high", high_count), ("low", low_count)]
+    }
+
+
+@pytest.mark.parametrize(("metric", "factor"), [("loss", 10), ("accuracy", 0.1)])
+@pytest.mark.parametrize("sizes", [(6, 24, 6), (12, 20, 3), (20, 142, 7)])
+def test_harm_to_an_attribute_value_in_many_locales_is_found(sizes, metric, factor):
+    def get_value(stratum, _, version):
+        is_harmed = stratum.endswith("low") and version > 3
+        return (0.5 if stratum.startswith("l1") else 0.4) * (factor if is_harmed else 1)
+
+    rounds = draw_fleet_rounds(create_sizes(*sizes), ["1"], get_value)
+    regression = find_regression(rounds, CONFIG, metric)
+    assert (regression.locale, regression.version) == ("attributes.tier=low", 6)
+    assert regression.last_good_version in (2, 3)
+    assert regression.value / regression.last_good_value == pytest.approx(factor, rel=0.2)
+
+
+def test_shift_between_the_small_locales_of_an_attribute_value_is_no_regression():
+    def create_round(low_locales):
+        counts = {f"l{index}/0/high": 40 for index in range(8)}
+        counts |= {f"l{index}/0/low": 8 for index in low_locales}
+        return [(s, 1 if s < "l4" else 9) for s, count in counts.items() for _ in range(count)]
+
+    rounds = map(create_round, [range(4)] * 5 + [range(4, 8)] * 5)
+    assert find_regression(rounds, CONFIG) is None
+
+
+def test_improvement_of_only_the_other_devices_is_no_regression():
+    def get_loss(stratum, _, version):
+        return 8 if stratum.endswith("low") else 8 * 0.7**version
+
+    rounds = draw_fleet_rounds(create_sizes(6, 40, 5), ["1"], get_loss, 15)
+    assert find_regression(rounds, CONFIG) is None
+
+
+@pytest.mark.parametrize("sigma", [0.1, 0.7, 2])
+def test_noise_in_a_pooled_attribute_value_is_no_regression(sigma):
+    def get_loss(stratum, *_):
+        return 1 + int(stratum[1])
+
+    rounds = draw_fleet_rounds(create_sizes(6, 20, 3), ["1"], get_loss, 200, sigma)
+    assert find_regression(rounds, CONFIG) is None
+
+
+def create_update_rounds(later_app_versions):
+    """The app versions change in the round in which the harm to `tier=low` begins."""
+    return [
+        [
+            (stratum, loss, 1, app_version)
+            for app_version in app_versions
+            for stratum, loss in [("en/0/high", 1)] * 90 + [("en/0/low", low_loss)] * 15
+        ]
+        for app_versions, low_loss in [(["1.8", "1.9"], 1)] * 4 + [(later_app_versions, 10)] * 4
+    ]
+
+
+def test_new_app_version_keeps_the_references_of_an_attribute_value():
+    regression = find_regression(create_update_rounds(["1.10", "1.8", "1.9"]), CONFIG)
+    assert (regression.locale, regression.last_good_version) == ("attributes.tier=low", 3)
+
+
+@mark_known_bug("retired-app-version-resets-attribute-references")
+def test_retired_app_version_keeps_the_references_of_an_attribute_value():
+    assert find_regression(create_update_rounds(["1.8"]), CONFIG)
+    with expect_bug():
+        assert find_regression(create_update_rounds(["1.9"]), CONFIG)
