@@ -156,6 +156,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint times out on a full link, although it keeps moving
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit can serve old state until it is outvoted
+- [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counts after a 409 or 422 for another request with its update ID
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
@@ -168,6 +169,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's pods read the TLS keys of their whole role
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
+- [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
 - [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update gets `invalid_ticket` once its ticket key is retired
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waits for a rollback after a lost sum
@@ -200,6 +202,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [concurrent-restores-mix-evaluations](bugs/concurrent-restores-mix-evaluations.md): A restore could adopt the evaluations of a concurrent one
 - [concurrent-role-updates](bugs/concurrent-role-updates.md): Two concurrent role updates froze every tensor
 - [constants-inflate-the-step](bugs/constants-inflate-the-step.md): Large constants in a trained matrix inflated its steps
+- [control-variates-hide-flag](bugs/control-variates-hide-flag.md): Control variates hide that a model is a copy of a flagged one
 - [controls-dominate-the-norm](bugs/controls-dominate-the-norm.md): Controls and statistics inflated the first step, and got honest devices rejected
 - [copied-disk-duplicates-etcd-member](bugs/copied-disk-duplicates-etcd-member.md): A coordinator on a copy of another's disk never rejoined
 - [corrupt-etcd-page-never-recovers](bugs/corrupt-etcd-page-never-recovers.md): With etcd 3.5, a member with a damaged page crashed at every start
@@ -234,6 +237,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
 - [generate-crashes-after-failed-run](bugs/generate-crashes-after-failed-run.md): After a failed run, `deployment generate` crashed on every repetition
 - [guard-misses-groups](bugs/guard-misses-groups.md): The guard misses harm to a large group, or names a damaged version
+- [guard-misses-spread-attribute](bugs/guard-misses-spread-attribute.md): The guard misses an attribute value that is spread over locales
 - [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
@@ -295,6 +299,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
+- [retry-accepts-regression](bugs/retry-accepts-regression.md): A retry of a blocked job accepts a regression
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
 - [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
 - [reverted-disk-keeps-its-vote](bugs/reverted-disk-keeps-its-vote.md): A disk that reverted under a running coordinator kept its vote
