@@ -258,16 +258,17 @@ export class DeviceClient {
     return removeControls(decodeModel(bytes));
   }
 
-  /** Keeps at most one entry of `routed_round_ids` per named job. */
+  /** Keeps each named job's own round and its last routed round in `routed_round_ids`. */
   #recordRoutedRound({ job_id: jobId, round_id: roundId, entry_job_id: entryJobId }) {
     const namedIds = [this.#jobId, ...this.#profile.other_job_ids];
     const roundIds = { ...this.state.routed_round_ids, [jobId]: roundId };
     // By key of `routed_round_ids`: the named job through which that round was assigned.
     const entryIds = { ...this.state.entry_job_ids, [jobId]: entryJobId ?? this.#jobId };
+    const replacedEntryId = entryIds[jobId] === jobId ? null : entryIds[jobId];
     let entries = Object.keys(roundIds)
       .map((key) => [key, entryIds[key] ?? key])
-      .filter(([key, entryId]) => key === jobId || entryId !== entryIds[jobId]);
-    if (entries.length > namedIds.length)
+      .filter(([key, entryId]) => key === jobId || key === entryId || entryId !== replacedEntryId);
+    if (entries.length >= 2 * namedIds.length)
       entries = entries.filter(([, entryId]) => namedIds.includes(entryId));
     this.state.entry_job_ids = Object.fromEntries(entries);
     this.state.routed_round_ids = Object.fromEntries(entries.map(([key]) => [key, roundIds[key]]));

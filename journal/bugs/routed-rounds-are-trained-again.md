@@ -6,6 +6,6 @@ An independent tester (a model) found it. A device that was routed from two name
 
 The clients did not know to which named job an entry of `routed_round_ids` belonged, so the two routed jobs evicted each other. Python evicted the oldest entry, which could also be a needed one.
 
-All three now store each entry's named job, and a round replaces only that job's entry. An entry stored by an earlier release can cost one repeated training.
+All three now store each entry's named job, and a round replaces only an entry of that job. An entry stored by an earlier release can cost one repeated training.
 
 Test: `tests/integration/test_routed_rounds.py`.

@@ -98,6 +98,23 @@ async def test_damaged_release_is_never_returned(create_job, run_device):
     assert await asyncio.to_thread(file.read_bytes) == content
 
 
+async def test_damaged_release_of_0_5_0_keeps_its_number(create_job, run_device):
+    job = await create_job(1, 1)
+    await run_device(job, fetch="release")
+    await run_command(job, "release", "create", job.job_id, "--version=0")
+    [release] = await run_device(job, fetch="release")
+    file = Path(release["file"])
+    await asyncio.to_thread(file.write_bytes, b"damaged")
+    release_file = file.parents[1] / "release.json"
+    fields = json.loads(release_file.read_text())
+    del fields["fetched_release"]
+    release_file.write_text(json.dumps(fields))
+    assert await run_device(job, fetch="stored") == [{"event": "stored", "number": 1}]
+    async with FaultProxy(job.cluster, [("download", "not_found")] * 3) as proxy:
+        [event] = await run_device(job, proxy, fetch="release")
+    assert (event["number"], event["error"]) == (1, "not_found")
+
+
 async def test_release_number_of_0_4_0_is_kept(create_job, run_device, tmp_path):
     job = await create_job(1, 1)
     (directory := tmp_path / "0" / job.job_id).mkdir(parents=True)

@@ -49,7 +49,24 @@ async def test_device_trains_each_routed_round_once(create_job, tmp_path, langua
         await wait_until(
             lambda: max(count_updates()) > 1 or get_round_ids().keys() >= {*routed_ids}
         )
-        assert (count_updates(), get_round_ids()) == ([1, 1], dict.fromkeys(routed_ids, 1))
+        expected = dict.fromkeys([other.job_id, *routed_ids], 1)
+        assert (count_updates(), get_round_ids()) == ([1, 1], expected)
+
+
+@pytest.mark.parametrize("language", ["python", "javascript", "kotlin"])
+async def test_routed_round_keeps_the_entry_of_its_named_job(create_job, tmp_path, language):
+    command = await asyncio.to_thread(get_device_command, language)
+    main, other = await create_job(1, 1), await create_job(1, 1, max_version=1)
+    arguments = main.devices[0].token, tmp_path, [other.job_id]
+    await main.operator.pause_job(main.job_id)
+    async with (
+        FaultProxy(main.cluster) as proxy,
+        start_device_process(command, main.job_id, proxy.urls, *arguments),
+    ):
+        await other.operator.wait_for_version(other.job_id, 1, WAIT_TIMEOUT_SECONDS)
+        arm = await create_job(1, 1, targeting=TargetingConfig(entry_job=other.job_id))
+        await wait_until(lambda: arm.job_id in list_check_ins(proxy)[-1]["routed_round_ids"])
+        assert list_check_ins(proxy)[-1]["routed_round_ids"].keys() == {other.job_id, arm.job_id}
 
 
 def test_rounds_of_one_named_job_do_not_evict_those_of_another():
@@ -57,4 +74,8 @@ def test_rounds_of_one_named_job_do_not_evict_those_of_another():
     jobs.set_functions({"other": print})
     for job_id, entry_job_id in [("arm", "main"), ("other", "other"), ("other-arm", "other")]:
         round_ids = jobs.add_round_id(round_ids, job_id, 1, entry_job_id)
-    assert round_ids == {"arm": 1, "other-arm": 1}
+    assert round_ids == {"arm": 1, "other": 1, "other-arm": 1}
+    round_ids = jobs.add_round_id(round_ids, "other", 2, "other")
+    assert round_ids == {"arm": 1, "other": 2, "other-arm": 1}
+    round_ids = jobs.add_round_id(round_ids, "next-arm", 1, "other")
+    assert round_ids == {"arm": 1, "other": 2, "next-arm": 1}

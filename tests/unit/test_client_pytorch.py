@@ -204,6 +204,25 @@ def test_proximal_term_is_clipped_like_the_unscaled_gradient(is_fused, scale):
     assert module.weight[0].tolist() == pytest.approx([3 - 3 / 5, 3 - 4 / 5], abs=1e-5)
 
 
+@pytest.mark.parametrize("is_fused", [False, True])
+@pytest.mark.parametrize("is_unscaled_first", [False, True])
+@pytest.mark.parametrize("set_to_none", [False, True])
+def test_proximal_term_of_a_skipped_step_is_discarded(is_fused, is_unscaled_first, set_to_none):
+    module, model = nn.Linear(1, 1, bias=False), {"weight": np.ones((1, 1), np.float32)}
+    module.weight.data.fill_(3)
+    optimizer = torch.optim.SGD(module.parameters(), lr=0.1, fused=is_fused)
+    scaler = torch.amp.GradScaler("cpu")
+    for slope in (torch.inf, 5):
+        optimizer.zero_grad(set_to_none=set_to_none)
+        scaler.scale(slope * module.weight.sum()).backward()
+        if is_unscaled_first:
+            scaler.unscale_(optimizer)
+        add_proximal_gradient(module, model, 0.5)
+        scaler.step(optimizer)
+        scaler.update()
+    assert module.weight.item() == pytest.approx(3 - 0.1 * (5 + 0.5 * (3 - 1)))
+
+
 def test_proximal_term_works_with_sparse_adam():
     module, model = nn.Embedding(3, 2, sparse=True), {"weight": np.zeros((3, 2), np.float32)}
     module.weight.data.copy_(torch.tensor([[0.0], [-1.0], [0.0]]))

@@ -52,12 +52,13 @@ class OtherJobs:
     def add_round_id(
         self, round_ids: dict[str, int], job_id: str, round_id: int, entry_job_id: str | None = None
     ) -> dict[str, int]:
-        """Return the new `routed_round_ids`, which has at most one entry per named job."""
+        """Return the new `routed_round_ids`, with each named job's own and last routed round."""
         entry_ids = {key: self.entry_job_ids.get(key, key) for key in round_ids}
         entry_ids[job_id] = entry_job_id or self._main_job_id
-        keys = [key for key in round_ids if entry_ids[key] != entry_ids[job_id]]
+        sources = {key: (entry_id, key == entry_id) for key, entry_id in entry_ids.items()}
+        keys = [key for key in round_ids if sources[key] != sources[job_id]]
         # The oldest entries of jobs that are no longer named are evicted first.
         keys.sort(key=lambda key: self.is_named(entry_ids[key]))
-        keys = keys[max(0, len(keys) - len(self.functions)) :]
+        keys = keys[max(0, len(keys) - 2 * len(self.functions)) :]
         self.entry_job_ids = {key: entry_ids[key] for key in (*keys, job_id)}
         return {**{key: round_ids[key] for key in keys}, job_id: round_id}

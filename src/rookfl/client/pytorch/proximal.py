@@ -9,7 +9,8 @@ other scalers, a hook measures the division before the optimizer's step.
 import functools
 import math
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
+from weakref import WeakKeyDictionary
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
@@ -29,7 +30,10 @@ class _Addition(NamedTuple):
 _additions = WeakTensorKeyDictionary()
 # The keys are the parameters that have ever had a term.
 _parameters = WeakTensorKeyDictionary()
+# By scaler, since its last `update`.
+_unscaled_optimizers = WeakKeyDictionary[torch.amp.GradScaler, list[torch.optim.Optimizer]]()
 _original_unscale = torch.amp.GradScaler.unscale_
+_original_update = torch.amp.GradScaler.update
 
 
 def add_gradient_term(parameter: torch.Tensor, term: torch.Tensor) -> None:
@@ -58,10 +62,21 @@ def _restore_term(addition: _Addition, ratio: float) -> None:
 @functools.wraps(_original_unscale)
 def _unscale_gradients(self: torch.amp.GradScaler, optimizer: torch.optim.Optimizer) -> None:
     _original_unscale(self, optimizer)
-    if self.is_enabled() and _additions:
+    if not self.is_enabled():
+        return
+    _unscaled_optimizers.setdefault(self, []).append(optimizer)
+    if _additions:
         ratio = 1 / self.get_scale()
         for addition in _pop_additions(optimizer):
             _restore_term(addition, ratio)
+
+
+@functools.wraps(_original_update)
+def _update_scaler(self: torch.amp.GradScaler, *args: Any, **kwargs: Any) -> None:
+    # A skipped step runs no hook, and `zero_grad` may keep the tensors that its additions refer to.
+    for optimizer in _unscaled_optimizers.pop(self, []):
+        list(_pop_additions(optimizer))
+    _original_update(self, *args, **kwargs)
 
 
 def _restore_terms(optimizer: torch.optim.Optimizer, *_: object) -> None:
@@ -90,3 +105,4 @@ def _restore_sparse_gradients(optimizer: torch.optim.Optimizer, *_: object) -> N
 register_optimizer_step_pre_hook(_restore_terms)
 register_optimizer_step_pre_hook(_restore_sparse_gradients)
 torch.amp.GradScaler.unscale_ = _unscale_gradients  # type: ignore[method-assign]
+torch.amp.GradScaler.update = _update_scaler  # type: ignore[method-assign]

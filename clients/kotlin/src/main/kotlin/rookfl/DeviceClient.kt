@@ -211,6 +211,7 @@ constructor(
         val minimum = max(state.highestRelease, readFields(stateFile).optLong("highest_release"))
         val reply = fetchMonotonic("$jobPath/released?highest_release=$minimum", "release", minimum)
         state.highestRelease = reply.getLong("release")
+        state.fetchedRelease = readCompletedRelease()
         state.previousRelease = findStoredRelease()
         state.release = reply
         state.saveFields()
@@ -223,16 +224,23 @@ constructor(
 
     /** Version 0.4.0 stored only a number, and its file may be that of a withdrawn release. */
     private fun readFetchedRelease() =
-        max(
-            readFields(releaseFile).optLong("fetched_release"),
-            readFields(stateFile).optLong("highest_release"),
-        )
+        max(readCompletedRelease(), readFields(stateFile).optLong("highest_release"))
+
+    /** Version 0.5.0 did not store `fetched_release`, but a file exists only after its download. */
+    private fun readCompletedRelease(): Long {
+        val fields = readFields(releaseFile)
+        val completed =
+            fields.optJSONObject("release")?.takeIf {
+                it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false
+            } ?: fields.optJSONObject("previous_release")
+        return max(fields.optLong("fetched_release"), completed?.getLong("release") ?: 0)
+    }
 
     /** A concurrent download creates the new file before it deletes the previous one. */
     private tailrec fun findStoredRelease(): JSONObject? {
         fun readReleases() =
             listOf("previous_release", "release").mapNotNull(readFields(releaseFile)::optJSONObject)
-        val minimum = readFields(releaseFile).optLong("fetched_release")
+        val minimum = readCompletedRelease()
         val releases = readReleases()
         val stored =
             releases.filter { it.optJSONObject("model")?.let(::isReleasedFileIntact) != false }

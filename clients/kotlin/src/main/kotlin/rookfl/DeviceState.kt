@@ -103,12 +103,13 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
 
     fun isNamed(entryJobId: String) = entryJobId == jobId || entryJobId in options.otherJobIds
 
-    /** Keeps at most one entry of [routedRoundIds] per named job. */
+    /** Keeps each named job's own round and its last routed round in [routedRoundIds]. */
     fun recordRoutedRound(routedJobId: String, roundId: Long, entryJobId: String) {
         val roundIds = routedRoundIds ?: JSONObject()
         var entryIds = roundIds.listKeys().associateWith { entryJobIds?.opt(it) as? String ?: it }
-        entryIds = entryIds.filter { it.key != routedJobId && it.value != entryJobId }
-        if (entryIds.size > options.otherJobIds.size) entryIds = entryIds.filterValues(::isNamed)
+        val replacedEntryId = entryJobId.takeIf { it != routedJobId }
+        entryIds = (entryIds - routedJobId).filter { it.key == it.value || it.value != replacedEntryId }
+        if (entryIds.size > 2 * options.otherJobIds.size) entryIds = entryIds.filterValues(::isNamed)
         routedRoundIds = JSONObject(entryIds.mapValues { roundIds.get(it.key) }).put(routedJobId, roundId)
         entryJobIds = JSONObject(entryIds).put(routedJobId, entryJobId)
     }
