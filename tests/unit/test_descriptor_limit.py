@@ -12,6 +12,7 @@ from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.http_server.acceptor import Acceptor
 from rookfl.node.health.monitor import HealthMonitor
 from testkit.http_server import start_server
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import wait_until
 from tests.unit import test_admission
 from tests.unit.test_admission import send_request
@@ -71,6 +72,23 @@ async def test_full_connection_table_admits_a_burst_and_cuts_only_old_check_ins(
         anonymous = [await server.connect() for _ in range(10)]
         assert await anonymous[5][0].read() == b""
         assert len(server.table.request_counts) == 32
+
+
+@mark_known_bug("reconnecting-devices-displace-uploads")
+async def test_reconnecting_devices_do_not_evict_the_new_connection_of_an_upload(monkeypatch):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (50, 50))
+    async with start_server(handle_request) as server:
+        await hold_requests(server, "/check-in", 40)
+        upload_connection = await server.connect()
+        await wait_until(lambda: server.table.anonymous)
+        (upload,) = server.table.anonymous
+        # Their requests arrive after their connections, as on any link with a delay.
+        connections = [await server.connect() for _ in range(8)]
+        assert (await send_request(connections[-1], "/?waiting"))[0] == 200
+        assert server.table.evictable
+        with expect_bug():
+            assert upload in server.table.connections
+        assert (await send_request(upload_connection, "/?invited"))[0] == 200
 
 
 async def test_acceptor_pauses_without_descriptors_and_then_resumes():
