@@ -9,7 +9,7 @@ The scale was predicted from the previous sum, and the overflow test assumed tha
 the largest possible sum. At publication, the listed weights must rule out an overflow and a rounding error above 1%. Settings
 that 32 bits cannot serve are refused.
 
-A value has 24 or 32 bits instead of 16. A round that is not normalized is abandoned, with advice, if its updates are about a
-millionth of `clip_norm`. A modified app can now move a sum as far as all clipped updates together.
+A value has 24 or 32 bits instead of 16. A round that is not normalized is abandoned, with advice, if its updates are too
+small for its clip norm ([secure-average-first-round](secure-average-first-round.md)). A modified app can now move a sum as far as all clipped updates together.
 
 The tests are in `tests/unit/test_sum_precision.py`.

@@ -1,5 +1,7 @@
 """Published steps against a float64 weighted mean, in plain and secure rounds."""
 
+from contextlib import suppress
+
 import numpy as np
 import pytest
 from msgspec import structs
@@ -22,6 +24,12 @@ from testkit.virtual_masking import VirtualMaskedSum
 
 STRATUM = "en/0"
 SECURE = {"secure_aggregation": {}}
+SECURE_AVERAGE = SECURE | {
+    "correct_dropout": False,
+    "adaptive_clipping": False,
+    "reject_outliers": False,
+    "max_example_count": 1000,
+}
 AVERAGED_NAMES = "bn.running_mean", "bn.running_var", "rotary.inv_freq", "token_count"
 
 
@@ -188,6 +196,55 @@ def test_secure_round_publishes_only_within_its_error_bound():
     job.publish_round([{"w": 0 * delta}] * 24, [20] * 24)
     job.publish_round([{"w": delta}] * 24, [20] * 24)
     assert np.linalg.norm(job.model["w"] - delta) < 0.01 * np.linalg.norm(delta)
+
+
+def check_mean_step(job, norms, example_count):
+    generator, base = np.random.default_rng(job.manifest.round_id), job.model["w"]
+    values = generator.laplace(size=base.size) + generator.laplace(size=(len(norms), base.size))
+    values *= (norms / np.linalg.norm(values, axis=1))[:, None]
+    deltas = [{"w": row} for row in values.astype(np.float32)]
+    plan, mean = job.publish_round(deltas, [example_count] * len(norms)), values.mean(axis=0)
+    assert np.linalg.norm(job.model["w"] - base - mean) < 0.01 * np.linalg.norm(mean)
+    return plan
+
+
+@pytest.mark.parametrize("device_count", [6, 24, 200])
+@pytest.mark.parametrize(("norm", "example_count"), [(0.02, 10), (0.001, 10), (0.02, 2)])
+def test_upgraded_secure_job_with_a_fixed_clip_norm_publishes_the_mean(
+    device_count, norm, example_count
+):
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, device_count, **SECURE_AVERAGE)
+    job.config = downgrade_config(job.config, 4)
+    delta = np.random.default_rng(0).laplace(size=1024).astype(np.float32)
+    deltas = [{"w": delta * (norm / np.linalg.norm(delta))}] * device_count
+    for _ in range(3):
+        job.publish_round(deltas, [example_count] * device_count)
+    job.config = upgrade_config(job.config)
+    for factor in [1, 1, 20, 10, 5]:
+        check_mean_step(job, np.full(device_count, factor * norm), example_count)
+    job.roll_back()
+    check_mean_step(job, np.full(device_count, norm * 5), example_count)
+
+
+def test_secure_job_with_a_fixed_clip_norm_publishes_the_mean_of_shrinking_updates():
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
+    for index in range(12):
+        check_mean_step(job, np.full(24, 2.0**-index), 10)
+
+
+def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
+    check_mean_step(job, np.full(24, 0.02), 500)
+    assert check_mean_step(job, np.array([0.02] * 23 + [99]), 500).clip_norm == 100
+
+
+@mark_known_bug("secure-average-first-round")
+def test_first_secure_round_publishes_updates_far_below_the_clip_norm():
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
+    with suppress(publication.InvalidRoundError):
+        check_mean_step(job, np.full(24, 0.02), 10)
+    with expect_bug():
+        assert job.latest.record.version == 1
 
 
 @pytest.mark.parametrize("settings", [{}, {"adaptive_clipping": False}, SECURE], ids=str)

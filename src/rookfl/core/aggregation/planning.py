@@ -18,7 +18,11 @@ from rookfl.core.aggregation.outliers import (
     list_app_versions,
     select_reference_updates,
 )
-from rookfl.core.aggregation.secure_scales import advance_encoding, plan_encoding
+from rookfl.core.aggregation.secure_scales import (
+    advance_encoding,
+    limit_fixed_clip_norm,
+    plan_encoding,
+)
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.aggregation.tensor_scales import compute_tensor_scales
 from rookfl.core.config import JobConfig
@@ -111,6 +115,8 @@ def derive_plan(
         # A private job of release 0.2.0 has stored other factors, which its plans do not use.
         scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
         plan = bound_plan(config, structs.replace(plan, tensor_scales=scales))
+    plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
+    plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
     return structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
 
 

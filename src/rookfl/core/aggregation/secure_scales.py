@@ -12,7 +12,7 @@ from msgspec import UNSET, UnsetType
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.outliers import digest_training
 from rookfl.core.config import JobConfig
-from rookfl.core.records.manifest import RoundPlan, UpdateEntry
+from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.records.secure import SecurePlan, SecureRecord, SecureState
 from rookfl.core.secure.encoding import MAX_WORD_RMS
@@ -20,6 +20,10 @@ from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
 
 # The largest expected norm of the mean delta's rounding error, over the round's clip norm.
 MAX_CLIP_ERROR_FRACTION = 0.001
+# The largest predicted rounding error of a sum, over its norm, that keeps a fixed clip norm.
+_MAX_PREDICTED_ERROR_FRACTION = 0.0025
+# The smallest ratio of a lowered fixed clip norm to the previous round's 90th percentile of norms.
+_MIN_CLIP_NORM_RATIO = 32.0
 
 # A span is the modulus over the RMS of a slice's sum. At this one, 0.3% of the words wrap around,
 # and add a tenth to the sum's square.
@@ -88,9 +92,30 @@ def _plan_bounded_encoding(
     return narrow if is_precise else create_encoding(MAX_BIT_COUNT)
 
 
+def can_limit_fixed_clip_norm(config: JobConfig) -> bool:
+    """Return True if plans need the previous sum's norm to choose a clip norm that resolves it."""
+    is_bounded = config.secure_aggregation is not None and config.rules.bounds_secure_sums
+    return is_bounded and not (config.adaptive_clipping or config.privacy)
+
+
+def limit_fixed_clip_norm(config: JobConfig, state: LearningState, plan: RoundPlan) -> float:
+    """Return `plan.clip_norm`, or less if its scale cannot resolve a sum like the previous one."""
+    sum_norm = state.secure.sum_norm if state.secure else 0.0
+    if plan.is_normalized or not (plan.secure and sum_norm and can_limit_fixed_clip_norm(config)):
+        return plan.clip_norm
+    slice_count = plan.secure.slice_count
+    update_count = max(1, sum(plan.invited_counts.values())) / slice_count
+    weight = max(1, _sum_invited_weights(config, plan)[0]) / slice_count
+    error = estimate_rounding_error(plan.secure, update_count, weight)
+    # The error is proportional to the clip norm.
+    max_clip_norm = plan.clip_norm * _MAX_PREDICTED_ERROR_FRACTION * sum_norm / error
+    return min(plan.clip_norm, max(max_clip_norm, _MIN_CLIP_NORM_RATIO * state.clip_norm))
+
+
 def is_clip_norm_typical(config: JobConfig, plan: RoundPlan) -> bool:
     """Return False if `plan.clip_norm` is only a limit, which may be far above every norm."""
-    return plan.is_normalized or plan.clip_norm < config.clip_norm or config.privacy is not None
+    is_adapted = config.adaptive_clipping and plan.clip_norm < config.clip_norm
+    return plan.is_normalized or is_adapted or config.privacy is not None
 
 
 def estimate_rounding_error(secure: SecurePlan, update_count: float, weight: float) -> float:
@@ -124,7 +149,7 @@ def advance_encoding(
     if not (plan.secure and record):
         return UNSET
     # Devices receive the scale, so in a private job it must not depend on their data.
-    if config.privacy or config.rules.bounds_secure_sums:
+    if config.privacy or (config.rules.bounds_secure_sums and config.adaptive_clipping):
         return SecureState(plan.secure.rotation_seed + 1)
     # The next round may clip less, and a normalized round has changed the norms.
     clip_norm = config.clip_norm

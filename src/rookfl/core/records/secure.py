@@ -22,7 +22,8 @@ class SecureState(Struct, frozen=True):
     """What a published round's sum implies for the next round's scale."""
 
     rotation_seed: int = 0
-    # In format 4: the expected norm of a slice's sum over its invited weight, or 0 if unknown.
+    # The expected norm of a slice's sum over its invited weight, or 0 if unknown. Format 5 stores
+    # it only without `adaptive_clipping`.
     sum_norm: float = 0.0
     # Identifies the `training` table and the tensor roles with which that norm holds.
     training_digest: str = ""

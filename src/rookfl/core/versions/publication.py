@@ -20,6 +20,7 @@ from rookfl.core.aggregation.exact_sums import has_unchecked_outlier, split_exac
 from rookfl.core.aggregation.outliers import advance_model_age, restore_model_age
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements, decode_sum
+from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm
 from rookfl.core.aggregation.secure_statistics import get_metric_sums, list_measured_updates
 from rookfl.core.aggregation.tensor_scales import (
     expand_tensor_scales,
@@ -311,7 +312,7 @@ def derive_rollback(
     is_lost: bool = False,
     privacy_state: bytes = b"",
 ) -> Publication:
-    """Repeat an earlier version's model. The optimizer and the clip norm start afresh.
+    """Repeat an earlier version's model. The optimizer and an adaptive clip norm start afresh.
 
     The spent privacy budget stays spent. `privacy_state` is the blob of `parent.privacy_digest`.
     """
@@ -321,6 +322,9 @@ def derive_rollback(
         account = accounting.close_account(config.privacy, account)
     elif parent.privacy_digest:
         blobs[parent.privacy_digest] = privacy_state
+    state = parent_manifest.learning_state
+    if not can_limit_fixed_clip_norm(config):
+        state = structs.replace(state, clip_norm=config.clip_norm, secure=UNSET)
     manifest = structs.replace(
         parent_manifest,
         version=parent.version + 1,
@@ -330,13 +334,7 @@ def derive_rollback(
         optimizer_digest=None,
         config=config,
         plan=None,
-        learning_state=structs.replace(
-            parent_manifest.learning_state,
-            clip_norm=config.clip_norm,
-            control_clip_norm=UNSET,
-            outlier_limits=None,
-            secure=UNSET,
-        ),
+        learning_state=structs.replace(state, control_clip_norm=UNSET, outlier_limits=None),
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, restored_version),
         rollback_version=restored_version,
