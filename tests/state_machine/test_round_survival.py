@@ -173,6 +173,27 @@ def test_leaving_aggregator_keeps_an_only_copy_through_an_etcd_outage(delay_fact
     run_scenario(check_cluster)
 
 
+@pytest.mark.parametrize("delay_factor", [0, 2])
+def test_leaving_aggregator_keeps_a_checkpoint_whose_other_holder_crashes_in_an_etcd_outage(
+    delay_factor,
+):
+    async def check_cluster(environment):
+        await seal_round_without_storage(environment, checkpoint_replica_count=1)
+        head = next(head for head in read_snapshot(environment).shard_heads[JOB_ID] if head.digest)
+        leaving_host, dead_host = (environment.hosts[get_node_name(key)] for key in head.holders)
+        environment.blocked_links |= {(name, ETCD) for name in environment.hosts}
+        dead_host.process.kill()
+        await asyncio.sleep(delay_factor * NODE_TIMEOUT_SECONDS)
+        asyncio.get_running_loop().call_later(
+            5 * NODE_TIMEOUT_SECONDS, environment.blocked_links.clear
+        )
+        await restart_hosts(environment, [leaving_host], is_graceful=True)
+        set_available_disk_bytes(environment, None)
+        await assert_round_publishes(environment)
+
+    run_scenario(check_cluster)
+
+
 def test_round_survives_while_only_the_leader_reaches_etcd():
     async def check_cluster(environment):
         devices = await open_round(environment)

@@ -93,10 +93,18 @@ class ShardManager:
             async with asyncio.timeout(_ONLY_COPY_TIMEOUT_FACTOR * view.timeout_seconds):
                 with contextlib.suppress(UnavailableError):
                     await view.read()
-                while self._is_needed(view.snapshot) and (
-                    self._has_only_copy(view.snapshot)
-                    or (view.is_connected and self._loop.time() < deadline)
-                ):
+                has_lost_etcd = False
+                while True:
+                    # During an outage, and while slow transactions follow it, the snapshot can
+                    # show a crashed holder as ready, and a healthy successor as dead.
+                    has_lost_etcd |= not view.is_connected
+                    if has_lost_etcd:
+                        if not self._list_held_checkpoints(view.snapshot):
+                            return
+                    elif not self._is_needed(view.snapshot) or (
+                        self._loop.time() >= deadline and not self._has_only_copy(view.snapshot)
+                    ):
+                        return
                     await view.events.changed.wait()
 
     def _get_ready_peers(self, snapshot: Snapshot) -> set[str]:
@@ -115,12 +123,16 @@ class ShardManager:
     def _has_only_copy(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a committed checkpoint that no other ready node has."""
         ready_instances = self._get_ready_peers(snapshot)
-        return any(
-            self._view.node.instance in head.holders and ready_instances.isdisjoint(head.holders)
+        heads = self._list_held_checkpoints(snapshot)
+        return any(ready_instances.isdisjoint(head.holders) for head in heads)
+
+    def _list_held_checkpoints(self, snapshot: Snapshot) -> list[ShardHead]:
+        return [
+            head
             for heads in snapshot.shard_heads.values()
             for head in heads
-            if head.digest is not None
-        )
+            if head.digest is not None and self._view.node.instance in head.holders
+        ]
 
     def _wake_requests(self) -> None:
         for shard, _ in self._shards.values():
