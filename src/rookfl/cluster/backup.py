@@ -130,6 +130,9 @@ async def _write_locked_backup(
     is_live: bool,
 ) -> BackupFile:
     job, store = decode_job(backup.job_record), BlobStore(directory / "blobs")
+    # A coordinator up to 0.5.0 omits a record with a damaged key.
+    if any(record.version != index for index, record in enumerate(backup.versions)):
+        raise ClusterError(f"the source's versions of job {job.job_id!r} are not consecutive")
     store.delete_temporary_files()
     path = directory / f"{job.job_id}.json"
     saved = read_backup(directory, job.job_id) if path.exists() else None
@@ -175,11 +178,21 @@ async def _write_locked_backup(
 def _replace_rebuilt_records(backup: JobBackup, other: JobBackup) -> JobBackup:
     """Return `backup` with the original of each rebuilt record that `other` has."""
     versions, remaining = list(backup.versions), set(backup.rebuilt_versions)
-    for version in remaining.difference(other.rebuilt_versions):
-        pair = *versions[version : version + 1], *other.versions[version : version + 1]
-        if len(pair) == 2 and pair[0].digests == pair[1].digests:
-            versions[version] = pair[1]
-            remaining.remove(version)
+    other_rebuilt_versions = set(other.rebuilt_versions)
+    for version, (record, original) in enumerate(
+        zip(backup.versions, other.versions, strict=False)
+    ):
+        # A restored job has no `rebuilt_versions`; only the absent time identifies such a record.
+        is_rebuilt = version in remaining or (
+            record.published_unix_time is None and original.published_unix_time is not None
+        )
+        if (
+            is_rebuilt
+            and version not in other_rebuilt_versions
+            and record.digests == original.digests
+        ):
+            versions[version] = original
+            remaining.discard(version)
     return structs.replace(backup, versions=versions, rebuilt_versions=sorted(remaining))
 
 

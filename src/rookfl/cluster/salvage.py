@@ -59,6 +59,13 @@ async def salvage_jobs(
         values = await store.transact(Transaction(records.STATE_PREFIX))
         snapshot = update_snapshot(Snapshot(), values)
         reasons = dict(snapshot.unreadable_jobs)
+        for job_id in sorted({*blobs.list_job_ids()} - {*snapshot.jobs, *reasons}):
+            try:
+                # Blobs can outlast the deletion of a job, but version records cannot.
+                if await store.transact(Transaction(records.format_version_prefix(job_id))):
+                    reasons[job_id] = "it has blobs and version records, but no job record"
+            except (ProtocolError, ValueError) as error:
+                reasons[job_id] = str(error)
         for job in snapshot.jobs.values():
             try:
                 # No other member could supply a damaged record.
@@ -70,7 +77,9 @@ async def salvage_jobs(
                 evaluations = []
                 for number in get_retained_ids(job):
                     try:
-                        evaluations += await read_evaluations(store, job, [number])
+                        if not (found := await read_evaluations(store, job, [number])):
+                            raise ValueError("etcd has no record of it")
+                        evaluations += found
                     except damage_errors as error:
                         errors.append(f"job {job.job_id!r} lacks evaluation {number}: {error}")
                 backup_files.append(await write_backup(backup, read_blob, directory, evaluations))

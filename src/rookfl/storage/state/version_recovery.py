@@ -44,10 +44,18 @@ class VersionRecovery:
     async def _read_page(self, page_index: int) -> list[VersionRecord]:
         if page_index not in self._pages:
             try:
-                self._pages[page_index] = await self._index.read_page(self._job, page_index)
+                self._pages[page_index] = await self._read_complete_page(page_index)
             except self._damage_errors:
                 self._pages[page_index] = await self._rebuild_page(page_index)
         return self._pages[page_index]
+
+    async def _read_complete_page(self, page_index: int) -> list[VersionRecord]:
+        """A record with a damaged key is absent from its page, or is part of another one."""
+        page = await self._index.read_page(self._job, page_index)
+        numbers = range(PAGE_SIZE * page_index, self._job.latest.version + 1)[:PAGE_SIZE]
+        if [record.version for record in page] != list(numbers):
+            raise _LostPageError
+        return page
 
     async def _read_page_blob(self, blob_id: BlobId) -> bytes:
         if (content := await self._read_blob(blob_id)) is None:

@@ -1,0 +1,107 @@
+"""`backup salvage` exits with 0 only if everything is saved and restorable."""
+
+import asyncio
+
+import pytest
+from msgspec import structs
+
+from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
+from rookfl.cluster.directory import NODE_FILE
+from rookfl.cluster.salvage import salvage_jobs
+from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.storage.state.evaluations import format_evaluation_key
+from rookfl.storage.state.records import JOB_PREFIX, format_version_key
+from rookfl.system.errors import ClusterError
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config
+from testkit.known_bugs import expect_bug, mark_known_bug
+from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+from tests.integration.test_job_deletion import delete_job
+from tests.unit.test_restore import create_history
+
+
+@pytest.fixture
+async def job(create_cluster, transport):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    return job
+
+
+def read_coordinator_config(job):
+    return job.cluster.read_node_config(job.cluster.coordinator_names[0])
+
+
+async def stop_and_damage_etcd(job, pattern, text):
+    """Flip one bit in each copy of `text` in the member's files that match `pattern`."""
+    await asyncio.to_thread(job.cluster.stop)
+    [path] = MemberDirectory(read_coordinator_config(job)).etcd_data_directory.glob(pattern)
+    content, original = path.read_bytes(), text.encode()
+    assert original in content
+    path.write_bytes(content.replace(original, bytes([original[0] ^ 1]) + original[1:]))
+
+
+async def run_incomplete_salvage(job, directory):
+    node_file = job.cluster.directory / job.cluster.coordinator_names[0] / NODE_FILE
+    return await run_rookfl("backup", "salvage", node_file, directory, expected_code=1)
+
+
+async def test_job_with_a_damaged_key_is_named_and_a_deleted_job_is_not(job, transport, tmp_path):
+    intact, deleted = Job(job.cluster, transport), Job(job.cluster, transport)
+    for other in (intact, deleted):
+        await other.create(create_config(1, 1))
+    await delete_job(deleted)
+    await stop_and_damage_etcd(job, "member/snap/db", JOB_PREFIX + job.job_id)
+    get_job_directory(deleted, job.cluster.coordinator_names[0]).mkdir(exist_ok=True)
+
+    output = await run_incomplete_salvage(job, tmp_path)
+    assert f"job {job.job_id!r} is not saved" in output
+    assert deleted.job_id not in output
+    assert read_backup(tmp_path, intact.job_id).missing_blobs == []
+
+
+async def test_evaluation_with_a_damaged_key_is_named(job, tmp_path):
+    await job.operator.start_evaluation(job.job_id, 0)
+    await job.operator.cancel_evaluation(job.job_id, 1)
+    await stop_and_damage_etcd(job, "member/snap/db", format_evaluation_key(job.job_id, 1))
+
+    assert "lacks evaluation 1" in await run_incomplete_salvage(job, tmp_path)
+
+
+async def test_version_with_a_damaged_key_is_restored_and_periodic_backups_continue(
+    job, create_cluster, transport, tmp_path
+):
+    records = await publish_versions(job, 5)
+    await back_up_job(job.operator, job.job_id, tmp_path / "periodic")
+    await stop_and_damage_etcd(job, "member/snap/db", format_version_key(job.job_id, 1))
+
+    assert "lacks publication times" in await run_incomplete_salvage(job, tmp_path / "salvaged")
+    operator = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport).operator
+    await restore_job(operator, job.job_id, tmp_path / "salvaged", 5, 99)
+    assert (await operator.verify_version(job.job_id, 1)).is_rederived
+    saved = await back_up_job(operator, job.job_id, tmp_path / "periodic")
+    assert (saved.backup.versions, saved.backup.rebuilt_versions) == (records, [])
+
+
+async def test_backup_with_a_gap_in_its_versions_is_not_written(tmp_path):
+    backup, blobs = create_history(create_config(1, 1), version_count=4)
+
+    async def fetch_blob(blob_id):
+        return blobs[blob_id.version][blob_id.digest]
+
+    backup = structs.replace(backup, versions=backup.versions[:1] + backup.versions[2:])
+    with pytest.raises(ClusterError, match="not consecutive"):
+        await write_backup(backup, fetch_blob, tmp_path)
+    assert not list(tmp_path.glob("*.json"))
+
+
+@mark_known_bug("damaged-log-fails-salvage")
+async def test_damaged_log_entry_does_not_prevent_a_salvage(job, tmp_path):
+    records = await publish_versions(job, 2)
+    await stop_and_damage_etcd(job, "member/wal/*.wal", format_version_key(job.job_id, 1))
+
+    [result] = await asyncio.gather(
+        salvage_jobs(read_coordinator_config(job), tmp_path), return_exceptions=True
+    )
+    with expect_bug():
+        assert not isinstance(result, ClusterError)
+    assert read_backup(tmp_path, job.job_id).backup.versions == records
