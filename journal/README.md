@@ -155,6 +155,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint times out on a full link, although it keeps moving
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
+- [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log makes `backup salvage` save nothing
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit can serve old state until it is outvoted
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counts after a 409 or 422 for another request with its update ID
@@ -166,12 +167,15 @@ One entry per design decision. An entry names modules and figures as they were w
 - [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step can be an eighth too long or short
 - [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brings back retired secrets
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): Three kinds of old disk can still vote while their only witness is down
+- [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that starts while all coordinators are down excludes them
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's pods read the TLS keys of their whole role
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
+- [reconnecting-devices-displace-uploads](bugs/reconnecting-devices-displace-uploads.md): At the descriptor limit, waiting devices that reconnect displace uploads
 - [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
 - [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update gets `invalid_ticket` once its ticket key is retired
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
+- [secure-average-first-round](bugs/secure-average-first-round.md): A secure job's first round is abandoned if its updates are far below `clip_norm`
 - [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waits for a rollback after a lost sum
 - [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls still dominate the norm
 - [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric has the weights of its updates
@@ -219,6 +223,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
+- [evaluation-evicts-routed-round](bugs/evaluation-evicts-routed-round.md): A device repeated an evaluation and a routed round in a loop
 - [evaluation-scores-quantized-copy](bugs/evaluation-scores-quantized-copy.md): An evaluation scores a quantized copy
 - [evaluation-takes-other-cohort](bugs/evaluation-takes-other-cohort.md): An evaluation took a cohort that was gathered for something else
 - [evaluations-displace-last-training-round](bugs/evaluations-displace-last-training-round.md): Evaluations displaced the last training round
@@ -252,10 +257,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
+- [kotlin-upgrade-forgets-release-number](bugs/kotlin-upgrade-forgets-release-number.md): Kotlin returned release 0 for a damaged release of 0.5.0
 - [large-model-stalls-event-loops](bugs/large-model-stalls-event-loops.md): A 256 MiB model stalled the event loops
 - [late-slow-minority-learns-slowly](bugs/late-slow-minority-learns-slowly.md): A slow group that joined late left the model over 3 points behind 20 rounds later
 - [leadership-moves-between-busy-coordinators](bugs/leadership-moves-between-busy-coordinators.md): The leadership kept moving between equally busy coordinators
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
+- [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
 - [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
@@ -279,10 +286,13 @@ One entry per design decision. An entry names modules and figures as they were w
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
+- [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
 - [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
 - [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
+- [rebuilt-records-stop-periodic-backup](bugs/rebuilt-records-stop-periodic-backup.md): After the restore of rebuilt version records, the periodic backup refused the job
 - [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache
+- [refused-old-host-excludes-majority](bugs/refused-old-host-excludes-majority.md): With an external etcd, a refused old host took over and excluded a healthy majority
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
 - [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
 - [removal-trusts-unverified-blobs](bugs/removal-trusts-unverified-blobs.md): `node remove` removed the last intact copy of a version
@@ -306,7 +316,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
 - [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop
 - [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
+- [salvage-omits-job-silently](bugs/salvage-omits-job-silently.md): `backup salvage` omitted a job with a damaged key, and exited with 0
 - [salvage-overwrites-newer-backup](bugs/salvage-overwrites-newer-backup.md): A salvage replaced a newer saved job record
+- [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
 - [second-restore-ignores-tombstone](bugs/second-restore-ignores-tombstone.md): A second restore reused version numbers that the cluster knew
@@ -326,6 +338,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
 - [update-config-resets-non-finite-value](bugs/update-config-resets-non-finite-value.md): `update_config` with infinity or NaN reset the setting
 - [update-unsets-fine-tune](bugs/update-unsets-fine-tune.md): `job update` removed a private job's required `fine_tune`
+- [upgrade-blocks-secure-average](bugs/upgrade-blocks-secure-average.md): The upgrade blocked a secure job with a fixed clip norm
 - [upgraded-job-differs-from-request](bugs/upgraded-job-differs-from-request.md): An upgraded job no longer equals the request that created it
 - [valid-http-request-is-refused](bugs/valid-http-request-is-refused.md): A gzip body with two members and a 12 KB header were refused
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
