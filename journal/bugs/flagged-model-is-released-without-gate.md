@@ -14,6 +14,6 @@ Independent testers (models) released a model that the guard had flagged in five
 | `job resume` after the guard fired during an operator's pause | Every resumption accepted the regression | That one shows it, and accepts nothing |
 
 Cost: an ungated release reads the records of flagged versions, and merging flags the good versions between two old ranges.
-A model file that was exported and uploaded again has no flag once the original job is deleted.
+A [later fix](uploaded-model-loses-flag.md) keeps the flags of a deleted job.
 
 `tests/integration/test_regression_guard.py` and `tests/unit/test_last_good_version.py` show each way.

@@ -1,12 +1,19 @@
 # An uploaded copy of a flagged model loses its flag when the original job is deleted
 
-Status: open
+Status: fixed
 
-A developer (a model) found it while fixing [the other ways](flagged-model-is-released-without-gate.md). A job created from an exported file can then release it without a gate.
+A developer (a model) found it while fixing [the other ways](flagged-model-is-released-without-gate.md). A job created from an exported file could then release it without a gate.
+So could the job itself, once restored from a backup that preceded the guard's alarm.
 
-A release searches the existing jobs for a flagged version with the same digest. A deletion stores the flag only in copies that name the job in `[source]`.
+A release searched only the existing jobs for a flagged version with the same digest. A deletion stored the flag only in copies that name the job in `[source]`.
 
-A fix exists and was not tried. The deletion could also compare every job's version 0 with its flagged digests. A file uploaded after the deletion
-needs a lasting list of flagged digests, which is a new record.
+A deletion now writes its flagged versions' digests, with and without control variates, under `deleted-flags/` in etcd. A release, a job's creation and a restore read them.
+Each copy also gets the flag in its own record, so that its backup has it.
 
-Test: `tests/integration/test_regression_guard.py::test_uploaded_file_keeps_the_flag_of_a_deleted_job`.
+Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. With control variates, the deletion reads each retained flagged model.
+A regression that is accepted after a restore is flagged again by the job's next deletion.
+
+Limits: no backup has the list, so another cluster does not recognize the file. A file that is saved with other metadata has another digest.
+A job that has lost a page of version records on every coordinator leaves no list.
+
+`tests/integration/test_flagged_copies.py` shows uploads before and after the deletion, and both orders of backup and alarm.

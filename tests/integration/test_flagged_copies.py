@@ -5,10 +5,12 @@ import asyncio
 import pytest
 
 from rookfl.client import RefusalError
+from rookfl.cluster.backup import back_up_job, read_backup, restore_job
 from rookfl.core.settings.source import SourceConfig
 from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import create_config
 from tests.integration.test_isolation import list_version_directories, wait_for_state
+from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import create_flagged_job, run_rounds
 
 
@@ -37,6 +39,63 @@ async def test_exported_file_keeps_its_flag_with_control_variates(
     with pytest.raises(RefusalError, match=message):
         await operator.extend_rollout(job_id, 2, 100)
     await operator.release_version(f"{job_id}-good", 0)
+
+
+@pytest.mark.parametrize(
+    ("original_has_controls", "copy_has_controls"), [(False, False), (False, True), (True, False)]
+)
+async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(
+    create_job, tmp_path, original_has_controls, copy_has_controls
+):
+    job = await create_flagged_job(create_job, control_variates=original_has_controls)
+    operator, job_id = job.operator, job.job_id
+    await run_rounds(job, [9])
+    good, flagged = [remove_controls(await operator.get_model(job_id, n)) for n in (1, 3)]
+    config = create_config(2, 2, control_variates=copy_has_controls)
+    await operator.create_job(f"{job_id}-before", config, flagged)
+    await delete_job(job)
+    await operator.create_job(f"{job_id}-good", config, good)
+    for copy_id in (f"{job_id}-after", job_id):
+        await operator.create_job(copy_id, config, flagged)
+
+    for copy_id in (f"{job_id}-before", f"{job_id}-after", job_id):
+        with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+            await operator.release_version(copy_id, 0)
+        # The cluster into which this backup is restored may not know the deleted job.
+        await back_up_job(operator, copy_id, tmp_path)
+        assert read_backup(tmp_path, copy_id).job.is_flagged(0)
+    await operator.release_version(f"{job_id}-good", 0)
+
+
+async def test_backup_from_before_the_regression_removes_no_flag(create_job, tmp_path):
+    job = await create_flagged_job(create_job)
+    operator, job_id = job.operator, job.job_id
+    await back_up_job(operator, job_id, tmp_path)
+    await run_rounds(job, [9])
+    lost_model = await operator.get_model(job_id, 5)
+    await delete_job(job)
+    await restore_job(operator, job_id, tmp_path, 7, 99)
+    await operator.create_job(f"{job_id}-file", create_config(2, 2), lost_model)
+
+    for arguments in [(job_id, 2), (job_id, 8), (f"{job_id}-file", 0)]:
+        with pytest.raises(RefusalError, match=r"gate_failed.* has flagged"):
+            await operator.release_version(*arguments)
+    await operator.release_version(job_id, 1)
+
+
+async def test_resume_accepts_the_regression_of_a_deleted_and_restored_job(create_job, tmp_path):
+    job = await create_flagged_job(create_job)
+    operator, job_id = job.operator, job.job_id
+    await run_rounds(job, [9])
+    await back_up_job(operator, job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(operator, job_id, tmp_path, 5, 99)
+    await operator.resume_job(job_id)
+
+    content = await operator.get_model(job_id, 3)
+    await operator.create_job(f"{job_id}-file", create_config(2, 2), content)
+    for arguments in [(job_id, 3), (f"{job_id}-file", 0)]:
+        assert (await operator.release_version(*arguments)).releases[-1].model
 
 
 async def test_retry_of_a_blocked_job_accepts_no_regression(create_job):

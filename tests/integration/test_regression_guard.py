@@ -11,7 +11,6 @@ from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.core.settings.source import SourceConfig
 from rookfl.system.errors import ClusterError
 from testkit.jobs import create_config, send_request
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_job_deletion import delete_job
 
 
@@ -136,7 +135,7 @@ async def test_flag_follows_the_model_into_other_jobs(create_job, is_copied_firs
 
     await assert_copies_flagged("copy", "x", "file")
     await delete_job(job)
-    await assert_copies_flagged("copy", "x")
+    await assert_copies_flagged("copy", "x", "file")
     await operator.release_version(f"{job_id}-good", 0)
 
 
@@ -184,14 +183,3 @@ async def test_restore_falls_back_to_no_flagged_release(create_job, tmp_path, is
         await restore_job(*arguments, last_release=9, served_release=2)
     status = await restore_job(*arguments, last_release=9, served_release=1)
     assert status.releases[-1].model.version == 1
-
-
-@mark_known_bug("uploaded-model-loses-flag")
-async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(create_job):
-    job = await create_flagged_job(create_job)
-    operator, copy_id = job.operator, f"{job.job_id}-file"
-    await run_rounds(job, [9])
-    await operator.create_job(copy_id, create_config(2, 2), await operator.get_model(job.job_id, 3))
-    await delete_job(job)
-    with expect_bug(), pytest.raises(RefusalError, match="has flagged"):
-        await operator.release_version(copy_id, 0)

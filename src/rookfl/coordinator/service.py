@@ -49,7 +49,7 @@ class Coordinator:
         view.status.coordinator_names = coordinator_urls
         self.replicator = BlobReplicator(view, transport, store, coordinator_urls)
         self.commands = JobCommands(view, self.replicator, plugin_timeout_seconds)
-        self.retention = RetentionCommands(view, self.replicator.versions, self.commands)
+        self.retention = RetentionCommands(view, self.replicator, self.commands)
         self.releases = ReleaseCommands(view, self.replicator, self.commands)
         self.evaluations = EvaluationCommands(view, self.replicator, self.commands)
         self.forecaster = DiskForecaster(view, store)

@@ -19,7 +19,7 @@ from rookfl.coordinator.api.dependencies import prepare_job_write
 from rookfl.coordinator.api.idempotency import Command, identify_command, is_command_stored
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
-from rookfl.coordinator.releases.flags import find_flagged_original
+from rookfl.coordinator.releases.flags import find_deleted_original, find_flagged_original
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.restore_bounds import log_restore_bounds
@@ -45,6 +45,7 @@ from rookfl.core.versions.publication import Publication, create_initial_version
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
+from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView
@@ -136,9 +137,7 @@ class JobCommands:
                 reason = "the IDs up to this one belong to a deleted job"
                 job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
             # The flag must outlast the source job, which a backup of this one does not contain.
-            if config.source and await find_flagged_original(
-                self._replicator.versions, snapshot.jobs, job, 0
-            ):
+            if await self._is_flagged_copy(snapshot.jobs, job, model, metadata):
                 job = transitions.flag_versions(job, 0, 0)
             if is_stopped:
                 job = transitions.apply_requests(
@@ -172,6 +171,19 @@ class JobCommands:
         if record.model_digest != digest or not have_equal_settings(stored_config, config):
             message = f"job {job_id!r} exists with another model or configuration"
             raise RefusalError(ErrorCode.JOB_EXISTS, message)
+
+    async def _is_flagged_copy(
+        self, jobs: Mapping[str, Job], job: Job, model: Tensors, metadata: Metadata | None
+    ) -> bool:
+        """Return whether `model` is a flagged version of the source of `job` or a deleted job."""
+        versions, flags = self._replicator.versions, await read_deleted_flags(self._view.store)
+        if job.config.source:
+            return bool(await find_flagged_original(versions, jobs, flags, job, 0))
+        digests = {job.latest.model_digest}
+        if flags and job.config.control_variates:
+            content = await asyncio.to_thread(encode_tensors, model, metadata)
+            digests.add(await asyncio.to_thread(compute_digest, content))
+        return bool(await find_deleted_original(versions, jobs, flags, digests))
 
     async def set_state(
         self, job_id: str, key: str, state: Literal["running", "paused", "stopped"]

@@ -6,7 +6,7 @@ two concurrent ones commits.
 """
 
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from rookfl.coordinator.api.targeting import (
@@ -63,7 +63,7 @@ async def prepare_job_write(
 
 
 def prepare_job_deletion(
-    snapshot: Snapshot, fence: RelatedWrites, job_id: str
+    snapshot: Snapshot, fence: RelatedWrites, job_id: str, flagged_copy_ids: Collection[str]
 ) -> tuple[RelatedWrites, int]:
     """Return the writes of one transaction, and the number of jobs that need further ones.
 
@@ -71,7 +71,7 @@ def prepare_job_deletion(
     """
     if reason := dependencies.find_deletion_conflict(snapshot.jobs, job_id):
         raise RefusalError(ErrorCode.INVALID_REQUEST, reason)
-    jobs = dependencies.remove_references(snapshot.jobs, job_id)
+    jobs = dependencies.remove_references(snapshot.jobs, job_id, flagged_copy_ids)
     # Pins go last, because an interrupted deletion leaves a job that may use their models.
     jobs.sort(key=lambda job: job_id in snapshot.jobs[job.job_id].release_pins)
     writes = _write_jobs(snapshot, jobs[:_JOBS_PER_TRANSACTION])

@@ -8,6 +8,8 @@ from msgspec import structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.dependencies import prepare_job_deletion, read_fenced_snapshot
 from rookfl.coordinator.api.idempotency import identify_command, is_command_stored
+from rookfl.coordinator.releases.flags import list_copy_ids, list_flags_for_deletion
+from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.releases import get_last_release
 from rookfl.core.rounds.dependencies import get_protected_versions
 from rookfl.core.rounds.jobs import Job
@@ -15,6 +17,7 @@ from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, prune_model
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
+from rookfl.storage.state.deleted_flags import write_deleted_flags
 from rookfl.storage.state.evaluations import format_evaluation_prefixes
 from rookfl.storage.state.tombstones import (
     Tombstone,
@@ -22,7 +25,6 @@ from rookfl.storage.state.tombstones import (
     format_tombstone_key,
     read_tombstone,
 )
-from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -35,9 +37,12 @@ _MAX_ATTEMPT_COUNT = 10
 class RetentionCommands:
     """Each method returns once its change is committed. `key` is the idempotency key."""
 
-    def __init__(self, view: ClusterView, versions: VersionIndex, commands: JobCommands) -> None:
+    def __init__(
+        self, view: ClusterView, replicator: BlobReplicator, commands: JobCommands
+    ) -> None:
         self._view = view
-        self._versions = versions
+        self._replicator = replicator
+        self._versions = replicator.versions
         self._commit_change = commands.commit_change
 
     async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
@@ -128,13 +133,16 @@ class RetentionCommands:
                 last_release=get_last_release(job.releases).number,
                 earlier_deletions=(*previous.last_versions.items(),)[-_EARLIER_DELETION_COUNT:],
             )
-            related, remaining_count = prepare_job_deletion(snapshot, fence, job_id)
+            flags = await list_flags_for_deletion(self._replicator, job)
+            copy_ids = await list_copy_ids(self._replicator, snapshot.jobs.values(), flags)
+            related, remaining_count = prepare_job_deletion(snapshot, fence, job_id, copy_ids)
             expected = expected | snapshot.get_expected(job_key) | related.expected
             if remaining_count < min_remaining_count:
                 attempt_count, min_remaining_count = 1, remaining_count
             if remaining_count:
                 await self._view.commit(expected, related.puts)
                 continue
+            await write_deleted_flags(self._view, job, flags, expected)
             await self._view.commit(
                 expected,
                 {

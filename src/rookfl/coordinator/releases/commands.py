@@ -24,6 +24,7 @@ from rookfl.core.records.releases import (
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
+from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
 from rookfl.storage.state.view import ClusterView
 
@@ -136,6 +137,7 @@ class ReleaseCommands:
         return await find_flagged_original(
             self._replicator.versions,
             jobs,
+            await read_deleted_flags(self._view.store),
             source,
             model.version,
             model.plain_file or None,

@@ -5,14 +5,19 @@ possibly before the guard flags the original.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+import contextlib
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
+from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import EvaluatedModel, describe_version
 from rookfl.core.records.releases import ModelFile
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.transitions import flag_versions
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.deleted_flags import DeletedFlag
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.tensors import compute_digest
 from rookfl.tensors.control_variates import remove_controls
@@ -23,6 +28,7 @@ BlobReader = Callable[[BlobId], Awaitable[bytes]]
 async def find_flagged_original(
     versions: VersionIndex,
     jobs: Mapping[str, Job],
+    deleted_flags: Sequence[DeletedFlag],
     job: Job,
     version: int,
     plain_file: ModelFile | None = None,
@@ -48,7 +54,7 @@ async def find_flagged_original(
         copied = await versions.read_version(origin, source.version)
         if copied.model_digest == source.model_digest:
             return await find_flagged_original(
-                versions, others, origin, source.version, read_blob=read_blob
+                versions, others, deleted_flags, origin, source.version, read_blob=read_blob
             )
     plain_file = plain_file or await _find_plain_file(read_blob, job, record)
     digests = {
@@ -72,7 +78,69 @@ async def find_flagged_original(
                 or flagged.model_digest != (await versions.read_version(other, 0)).model_digest
             ):
                 return describe_version(other.job_id, flagged)
+    return await find_deleted_original(versions, others, deleted_flags, digests)
+
+
+async def find_deleted_original(
+    versions: VersionIndex,
+    jobs: Mapping[str, Job],
+    deleted_flags: Sequence[DeletedFlag],
+    digests: Collection[object],
+) -> EvaluatedModel | None:
+    """Return a flagged version that has one of `digests`, and that none of `jobs` contains."""
+    for model in (flag.model for flag in deleted_flags if not flag.digests.isdisjoint(digests)):
+        restored = jobs.get(model.job_id)
+        if restored is None or model.version > restored.latest.version:
+            return model
+        # A restored version has its own flag, which an operator may have accepted.
+        record = await versions.read_version(restored, model.version)
+        if record.is_lost or record.model_digest != model.model_digest:
+            return model
     return None
+
+
+async def list_flags_for_deletion(replicator: BlobReplicator, job: Job) -> list[DeletedFlag]:
+    try:
+        flagged = await _read_flagged_versions(replicator.versions, job)
+        initial = await replicator.versions.read_version(job, 0) if flagged else None
+    except UnavailableError:
+        # A job whose version records are lost must stay deletable, so that it can be restored.
+        for index in range(job.version_page_count):
+            if await replicator.is_blob_lost(await replicator.versions.read_page_id(job, index)):
+                return []
+        raise
+    by_digest = {record.model_digest: record for record in reversed(flagged)}
+    if initial and not job.is_flagged(0):
+        # Other jobs may share the initial model.
+        by_digest.pop(initial.model_digest, None)
+    return [
+        DeletedFlag(
+            describe_version(job.job_id, record), await _find_plain_digest(replicator, job, record)
+        )
+        for record in by_digest.values()
+    ]
+
+
+async def list_copy_ids(
+    replicator: BlobReplicator, jobs: Iterable[Job], flags: Sequence[DeletedFlag]
+) -> set[str]:
+    """Return the IDs of the `jobs` whose version 0 has the model of one of `flags`."""
+    digests, job_ids = {digest for flag in flags for digest in flag.digests}, set()
+    for job in jobs if flags else ():
+        # A release still compares an unreadable copy with the stored `flags`.
+        with contextlib.suppress(UnavailableError):
+            record = await replicator.versions.read_version(job, 0)
+            if digests & {record.model_digest, await _find_plain_digest(replicator, job, record)}:
+                job_ids.add(job.job_id)
+    return job_ids
+
+
+def restore_flags(job: Job, flags: Iterable[DeletedFlag]) -> Job:
+    """Add the `flags` that `job` got between its backup and its deletion."""
+    for version in sorted(flag.model.version for flag in flags):
+        if not job.is_flagged(version):
+            job = flag_versions(job, version, version)
+    return job
 
 
 async def read_plain_file(read_blob: BlobReader, job: Job, record: VersionRecord) -> ModelFile:
@@ -90,6 +158,20 @@ async def _find_plain_file(
     if read_blob and job.retained.has_model(record.version):
         return await read_plain_file(read_blob, job, record)
     return None
+
+
+async def _find_plain_digest(
+    replicator: BlobReplicator, job: Job, record: VersionRecord
+) -> str | None:
+    """Return None unless the model has control variates, and is neither pruned nor lost."""
+    if not (job.config.control_variates and job.retained.has_model(record.version)):
+        return None
+    try:
+        return (await read_plain_file(replicator.read_blob, job, record)).digest
+    except UnavailableError:
+        if await replicator.is_blob_lost(job.create_blob_id(record.version, record.model_digest)):
+            return None
+        raise
 
 
 async def _read_flagged_versions(versions: VersionIndex, job: Job) -> list[VersionRecord]:

@@ -3,7 +3,7 @@
 Retention, pruning, deletion and restoration all decide from `list_dependencies`.
 """
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 from msgspec import structs
@@ -119,10 +119,12 @@ def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
     return None
 
 
-def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
+def remove_references(
+    jobs: Mapping[str, Job], job_id: str, flagged_copy_ids: Collection[str] = ()
+) -> list[Job]:
     """Return the other jobs that lose pins or staged releases when `job_id` is deleted.
 
-    A job that started from a flagged version of it takes over that flag.
+    A job that started from a flagged version of it takes over that flag, as do `flagged_copy_ids`.
     """
     changed_jobs = []
     for job in jobs.values():
@@ -134,7 +136,9 @@ def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
         )
         changed = structs.replace(job, release_pins=pins, releases=history)
         source, deleted = job.config.source, jobs.get(job_id)
-        if source and source.job_id == job_id and deleted and deleted.is_flagged(source.version):
+        if job.job_id in flagged_copy_ids or (
+            source and source.job_id == job_id and deleted and deleted.is_flagged(source.version)
+        ):
             ranges = add_flagged_range(job.flagged_ranges, 0, 0)
             changed = structs.replace(changed, flagged_ranges=ranges)
         if job.job_id != job_id and changed != job:
