@@ -196,6 +196,8 @@ def _create_cohort(job: Job, candidates: Mapping[bytes, Candidate]) -> Cohort:
     strata = {pseudonym: candidate.stratum for pseudonym, candidate in candidates.items()}
     prefetchers = {pseudonym for pseudonym, item in candidates.items() if item.can_prefetch}
     cohort = select_cohort(strata, job.cohort_size, prefetchers)
+    if job.is_secure and all(candidates[p].supports_masked_exact for p in cohort.decode_members()):
+        cohort = structs.replace(cohort, supports_masked_exact=True)
     if job.next_evaluation is None:
         return cohort
     members = [candidates[pseudonym] for pseudonym in cohort.decode_members()]
