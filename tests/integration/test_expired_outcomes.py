@@ -4,6 +4,7 @@ import asyncio
 import json
 from urllib.parse import urlsplit
 
+import jwt
 import pytest
 
 from rookfl.client import RetryableError
@@ -15,14 +16,14 @@ from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.evaluations import format_receipts_key
 from rookfl.storage.state.records import encode_record
-from testkit.jobs import Job, create_config, encode_values, send_request
-from testkit.known_bugs import expect_bug, mark_known_bug
+from testkit.jobs import Job, create_config, encode_values, list_update_ids, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_retention import run_command
 from tests.integration.test_targeting import refresh_aggregators
 
+DELTA = {"a": [1, 0], "b": [1]}
 SCORES = json.dumps({"metrics": [{"loss": 1}]}).encode()
 
 
@@ -36,6 +37,14 @@ async def list_outcomes(job, assignment, method="GET", headers=None):
         for url in job.cluster.device_urls
     ]
     return [reply.json.get("status") or reply.json["code"] for reply in replies]
+
+
+async def assert_only_receipt(job, assignment, receipt):
+    headers = {"Rookfl-Update-Id": receipt.update_id}
+    for method in ("GET", "DELETE", "PUT"):
+        assert set(await list_outcomes(job, assignment, method, headers)) == {"accepted"}
+    assert set(await list_outcomes(job, assignment, "PUT")) == {"invalid_ticket"}
+    assert await job.devices[0].get_status() == receipt
 
 
 async def complete_evaluation(job):
@@ -92,13 +101,16 @@ async def test_restore_does_not_deny_the_scores_of_an_earlier_ticket(create_job,
         assert set(await list_outcomes(job, assignment, method)) == {"invalid_ticket"}
 
 
-@mark_known_bug("retired-ticket-key-hides-receipt")
 async def test_receipt_is_repeated_after_the_ticket_key_is_retired(create_cluster, transport):
     job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
     await job.create(create_config(1, 1))
     await publish_versions(job, 1)
     assignment = job.devices[0].assignment
-    assert set(await list_outcomes(job, assignment)) == {"accepted"}
+    receipt = await job.devices[0].get_status()
+    open_job = Job(job.cluster, transport)
+    await open_job.create(create_config(2, 2))
+    counted, missing = await open_job.open_round()
+    open_receipt = await counted.upload_values(DELTA)
     for step in [["add"], ["activate"], ["retire", "--force"]]:
         await run_command(job, "secret", *step, "ticket.key")
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
@@ -109,6 +121,22 @@ async def test_receipt_is_repeated_after_the_ticket_key_is_retired(create_cluste
         ):
             await asyncio.sleep(0.1)
 
-    outcomes = set(await list_outcomes(job, assignment))
-    with expect_bug():
-        assert outcomes == {"accepted"}
+    await assert_only_receipt(job, assignment, receipt)
+    await assert_only_receipt(open_job, counted.assignment, open_receipt)
+    # The retired key authorizes no change, and no device gets another's receipt.
+    for other in (missing.assignment, counted.assignment):
+        headers = missing.create_headers(other) | {"Rookfl-Update-Id": open_receipt.update_id}
+        for method, body in [("PUT", encode_values(DELTA)), ("DELETE", None), ("GET", None)]:
+            arguments = other.update_url, missing.token, headers, body
+            reply = await send_request(transport, method, *arguments)
+            reply.assert_refusal(403, "invalid_ticket", "ticket")
+    claims = jwt.decode(counted.assignment.ticket, options={"verify_signature": False})
+    for changes in [{"shard_index": 999}, {"round_id": 2}, {"job_id": job.job_id}]:
+        ticket = jwt.encode(claims | changes, jwt.Key.from_secret(job.cluster.device_key))
+        headers = {"Rookfl-Ticket": ticket}
+        outcomes = await list_outcomes(open_job, counted.assignment, "GET", headers)
+        assert set(outcomes) == {"invalid_ticket"}
+    missing.assignment = await missing.client.wait_for_assignment()
+    receipts = [open_receipt, await missing.upload_values(DELTA)]
+    await open_job.wait_for_values(1)
+    assert await open_job.get_update_ids(1) == list_update_ids(receipts)

@@ -94,9 +94,11 @@ async def test_secrets_rotate_without_losing_a_round(tmp_path):
         await wait_for_refusal(job, job.cluster.operator_urls[0] + "/v1/jobs", old_operator_token)
         for url in job.cluster.device_urls:
             await wait_for_refusal(job, f"{url}/v1/jobs/{job.job_id}/latest", old_token)
-        headers = {"Rookfl-Ticket": old_assignment.ticket}
+        headers = idle_device.create_headers(old_assignment)
         token = (await deployment.run_command("token", "device-0")).strip()
         reply = await send_request(job.transport, "GET", old_assignment.update_url, token, headers)
+        assert reply.json["update_id"] == receipt.update_id
+        reply = await send_request(job.transport, "PUT", old_assignment.update_url, token, headers)
         reply.assert_refusal(403, "invalid_ticket", "ticket")
         for name, node in (await deployment.read_json("secret", "status")).items():
             for secret, key_ids in node["key_ids"].items():

@@ -88,6 +88,12 @@ class JobCaches:
     def get_job_key(self, job: Job) -> bytes:
         return _derive_job_key(self._cluster_key, job.job_id, job.pseudonym_salt or job.salt)
 
+    def list_job_keys(self, job: Job) -> list[bytes]:
+        """Return the job key, and those from before each restore."""
+        salts = job.earlier_salts or ()
+        earlier_keys = (_derive_job_key(self._cluster_key, job.job_id, salt) for salt in salts)
+        return [self.get_job_key(job), *earlier_keys]
+
     def get_ticket_keys(self, job: Job) -> list[bytes]:
         """Unlike the job key, these rotate."""
         keys = self._ticket_keys.get_keys()

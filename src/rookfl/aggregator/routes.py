@@ -37,6 +37,9 @@ _UPDATE_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
 _APP_VERSION_PATTERN = re.compile(device.APP_VERSION_PATTERN)
 _RANGE_PATTERN = re.compile(r"bytes=(?:([0-9]{1,18})-([0-9]{0,18})|-([0-9]{1,18}))")
 
+# The further arguments are the path's job ID and round ID.
+_UpdateHandler = Callable[[Request, str, str], Awaitable[Response]]
+
 
 class DeviceRoutes:
     """`node_routes` has the handlers of further GET paths, which need no device token."""
@@ -62,9 +65,9 @@ class DeviceRoutes:
             ("GET", device.RELEASED_PATH, self._get_release),
             ("GET", device.MODEL_PATH, self._get_model),
             ("GET", device.DERIVED_FILE_PATH, self._get_derived_file),
-            ("PUT", device.UPDATE_PATH, self._put_update),
-            ("GET", device.UPDATE_PATH, self._get_update),
-            ("DELETE", device.UPDATE_PATH, self._delete_update),
+            ("PUT", device.UPDATE_PATH, self._add_receipt_fallback(self._put_update)),
+            ("GET", device.UPDATE_PATH, self._add_receipt_fallback(self._get_update)),
+            ("DELETE", device.UPDATE_PATH, self._add_receipt_fallback(self._delete_update)),
             ("GET", device.OUTAGES_PATH, self._get_outages),
             ("POST", device.SPEED_TEST_PATH, self._post_speed_test),
         ]
@@ -179,6 +182,28 @@ class DeviceRoutes:
         content = memoryview(model)[span.start : span.stop]
         on_sent = count_download if span.stop == len(model) else None
         return Response(HTTPStatus.PARTIAL_CONTENT, headers, content, on_sent)
+
+    def _add_receipt_fallback(self, handler: _UpdateHandler) -> _UpdateHandler:
+        """A ticket whose key is retired changes nothing, but still gets its device's receipt."""
+
+        async def handle_request(request: Request, job_id: str, round_id: str) -> Response:
+            try:
+                return await handler(request, job_id, round_id)
+            except RefusalError as refusal:
+                if refusal.code != ErrorCode.INVALID_TICKET:
+                    raise
+                receipt = await self._updates.find_retired_receipt(
+                    job_id,
+                    parse_integer(round_id, "the round ID"),
+                    self._authenticate_device(request),
+                    _get_header(request, device.TICKET_HEADER),
+                )
+                update_id = _get_header(request, device.UPDATE_ID_HEADER, default="")
+                if receipt is None or (request.method == "PUT" and receipt.update_id != update_id):
+                    raise
+                return create_json_response(receipt)
+
+        return handle_request
 
     async def _put_update(self, request: Request, job_id: str, round_id: str) -> Response:
         device_id = self._authenticate_device(request)

@@ -77,6 +77,11 @@ def verify_claims(keys: Iterable[bytes], text: str, decoder: msgspec.json.Decode
     return _decode_claims("HS256", signing_input, decoder)
 
 
+def decode_unverified_claims(text: str, decoder: msgspec.json.Decoder[T]) -> T:
+    """Call only for a sender that another credential has authenticated."""
+    return _decode_claims("HS256", text.encode(errors="replace").rpartition(b".")[0], decoder)
+
+
 def _create_signing_input(header: bytes, claims: object) -> bytes:
     return header + b"." + encode_segment(msgspec.json.encode(claims))
 

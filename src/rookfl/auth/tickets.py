@@ -38,13 +38,27 @@ def sign_ticket(ticket_keys: Sequence[bytes], ticket: Ticket) -> str:
 
 
 def verify_ticket(ticket_keys: Sequence[bytes], text: str) -> Ticket:
-    named_keys = [key for key in ticket_keys if text.startswith(_create_header(key).decode())]
+    named_keys = _select_named_keys(ticket_keys, text)
     try:
         # A ticket of release 0.1.0 has no key ID.
         return jws.verify_claims(named_keys or ticket_keys, text, _TICKET_DECODER)
     except jws.InvalidSignatureError as error:
         message = f"the ticket was not issued for this job: {error}"
         raise RefusalError(ErrorCode.INVALID_TICKET, message) from error
+
+
+def parse_retired_ticket(ticket_keys: Sequence[bytes], text: str) -> Ticket | None:
+    """Return the unverified claims of a well-formed ticket that names none of `ticket_keys`."""
+    if _select_named_keys(ticket_keys, text):
+        return None
+    try:
+        return jws.decode_unverified_claims(text, _TICKET_DECODER)
+    except jws.InvalidSignatureError:
+        return None
+
+
+def _select_named_keys(ticket_keys: Sequence[bytes], text: str) -> list[bytes]:
+    return [key for key in ticket_keys if text.startswith(_create_header(key).decode())]
 
 
 @lru_cache(maxsize=256)

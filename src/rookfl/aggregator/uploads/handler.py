@@ -16,7 +16,7 @@ from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.masked import register_report
 from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.aggregator.urls import format_update_url
-from rookfl.auth.tickets import Ticket, verify_ticket
+from rookfl.auth.tickets import Ticket, parse_retired_ticket, verify_ticket
 from rookfl.core.aggregation.accumulator import NonFiniteUpdateError
 from rookfl.core.outlier_verdicts import format_outlier
 from rookfl.core.quality.scores import DeviceScores
@@ -106,6 +106,34 @@ class UpdateService:
             raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
         self._reachability.record_request()
         return ticket
+
+    async def find_retired_receipt(
+        self, job_id: str, round_id: int, device_id: str, text: str
+    ) -> Receipt | None:
+        """Return the device's receipt for a ticket whose key a rotation or a restore has replaced.
+
+        The unverified claims only locate the record. `device_id` determines the pseudonym.
+        """
+        job = await self._view.get_job(job_id)
+        ticket = parse_retired_ticket(self._caches.get_ticket_keys(job), text)
+        if ticket is None or (ticket.job_id, ticket.round_id) != (job_id, round_id):
+            return None
+        if not any(
+            ticket.pseudonym == job.compute_pseudonym(job_key, round_id, device_id).hex()
+            for job_key in self._caches.list_job_keys(job)
+        ):
+            return None
+        heads = self._view.snapshot.shard_heads.get(job_id, ())
+        has_shard = (round_id, ticket.shard_index) in ((h.round_id, h.index) for h in heads)
+        if not (has_shard or job.has_round_ended(round_id)):
+            return None
+        self._reachability.record_request()
+        try:
+            outcome = await self._resolve_ticket(ticket)
+        except RefusalError:
+            # The claims may be wrong, and a restore may have lost the round, so no 409 is certain.
+            return None
+        return outcome if isinstance(outcome, Receipt) else None
 
     async def upload_update(self, ticket: Ticket, upload: Upload) -> Receipt:
         _check_base(ticket, upload)

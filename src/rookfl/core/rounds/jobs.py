@@ -87,6 +87,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     generation: int = 0
     # The first `salt` of a restored private job, which keeps the tags of its devices.
     pseudonym_salt: str | None = None
+    # In a restored job: the salts of the pseudonyms in its earlier manifests.
+    earlier_salts: tuple[str, ...] | UnsetType = UNSET
     # In a restored job: what tombstones identify it by, across all of its restores.
     lineage_digest: str | UnsetType = UNSET
     # Those of the most recent operator commands, oldest first. `format_command_key` has more.
