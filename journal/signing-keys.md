@@ -59,6 +59,6 @@ The dangerous mistake is a step that overtakes a host: activating a peer token t
 received cuts that node off. So `activate` and `retire` ask every registered node for the IDs of its
 loaded keys. The CA's rotation uses the same three steps and the same check, with restarts.
 
-A limit remains. After `retire ticket.key`, a device that asks for the receipt of an old ticket gets
-`invalid_ticket` although its update may be counted. So the command refuses for an hour after the
+After `retire ticket.key`, an old ticket can [only read its receipt](bugs/retired-ticket-key-hides-receipt.md),
+and its upload gets `invalid_ticket`. So the command refuses for an hour after the
 activation, and then waits for the active rounds.

@@ -1,11 +1,17 @@
-# A delayed upload counts after a 409 or 422 for another request with its update ID
+# A delayed upload counted after a 409 or 422 for another request with its update ID
 
-Status: open
+Status: fixed
 
-A developer (a model) found it [by reading](../delayed-uploads.md), and the test confirms it. The protocol says that either status rules out earlier requests with the same update ID.
-A valid request whose head is still in the network counts after an invalid one has been refused. The three clients never send two different requests with one ID.
+A developer (a model) found it by reading, and a test confirmed it. The protocol says that either status rules out earlier requests with the same update ID.
+A valid request that was still in the network counted after an invalid one had been refused.
 
-The server cannot tell the delayed request from the corrected upload that the protocol allows. Refusing both would break apps that correct an upload, and
-telling them apart needs a sequence number in each request. Neither was tried.
+**Cause.** The delayed request has the same bytes as the corrected upload that the protocol allows.
 
-Test: `tests/integration/test_delayed_uploads.py`.
+**Fix.** After such a refusal, an upload with that ticket and update ID needs a [nonce in its URL](../delayed-uploads.md). Without it, the reply is
+`wrong_node` with that URL, which installed clients follow. The owner commits a hash bucket of the ID in the shard's head before it refuses, so its
+successors ask for a nonce too.
+
+**Cost and limits.** A corrected upload with the same ID needs a second request, and may send its body twice. So does 1 in 256 of a shard's other uploads
+per refusal, after a change of the owner. Refusals add up to 256 etcd transactions per shard and round. Until a job has format 5, a new owner knows no refusal.
+
+**Tests.** `tests/integration/test_delayed_uploads.py`.

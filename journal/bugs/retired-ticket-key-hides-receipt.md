@@ -1,14 +1,18 @@
-# A counted update gets `invalid_ticket` once its ticket key is retired
+# A counted update got `invalid_ticket` once its ticket key was retired
 
-Status: open
+Status: fixed
 
-The [design of the rotation](../signing-keys.md) noted it. A retry should get the same receipt. It gets status 403, which rules out no earlier request, so clients report an unknown
-outcome. Without `--force`, the key is retired an hour after the activation at the earliest.
+A developer (a model) noted it in the [design of the rotation](../signing-keys.md). A retry should get the same receipt. It got status 403,
+so clients reported an unknown outcome. A restore had the same effect, because it changes the salt of the job's keys.
 
-An aggregator verifies the ticket before it looks for a receipt, and a retired key may have leaked. A fix may exist and was not tried: the device's token and the
-URL's round determine the pseudonym, so a receipt could be looked up without the ticket.
+**Cause.** An aggregator verified the ticket before it looked for a receipt.
 
-A restore has the same effect, because it changes the salt of the job's ticket keys. The lead that an evaluation's ticket then gets `round_abandoned` was false.
+**Fix.** A retired key may have leaked, so its ticket still authorizes no upload and no abort. Its claims only locate the record, and the pseudonym
+must be the one that the device's token and the URL's round give. A committed receipt is returned, and every other outcome stays `invalid_ticket`.
+A restored job keeps its earlier salts for this comparison.
 
-Tests, in `tests/integration/test_expired_outcomes.py`: `test_receipt_is_repeated_after_the_ticket_key_is_retired`, and
-`test_restore_does_not_deny_the_scores_of_an_earlier_ticket`, which passes.
+**Cost and limits.** The job's record grows by 34 bytes per restore. A restore cannot return what the backup lacks: the receipts of later rounds,
+and those of evaluations. With another `cluster.key`, no pseudonym matches. Clients then report an unknown outcome.
+
+**Tests.** In `tests/integration/test_expired_outcomes.py`: `test_receipt_is_repeated_after_the_ticket_key_is_retired` and
+`test_receipt_is_repeated_after_restores`. `test_secrets_rotate_without_losing_a_round` expected the 403 for a counted update, and now expects it for a new upload.

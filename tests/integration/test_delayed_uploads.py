@@ -1,15 +1,40 @@
 """A request that the network delays beyond the refusal of a later one."""
 
 import asyncio
+import math
+import signal
 from contextlib import closing
 from urllib.parse import urlsplit
 
-from testkit.jobs import encode_values
-from testkit.known_bugs import expect_bug, mark_known_bug
+import pytest
+
+from rookfl.protocol.device import Missing
+from testkit.jobs import Job, create_config, encode_values, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.test_drain import find_owner
+
+DELTA = {"a": [1, 0], "b": [1]}
+BODY = encode_values(DELTA)
+REFUSED_REQUESTS = {
+    "future_base": (BODY, {"Rookfl-Base-Version": "9"}),
+    "invalid_example_count": (BODY, {"Rookfl-Example-Count": "0"}),
+    "non_finite_update": (encode_values(DELTA | {"b": [math.nan]}), {}),
+}
 
 
-@mark_known_bug("delayed-upload-counts-after-refusal")
+async def send_refused_upload(device, headers, code):
+    body, changes = REFUSED_REQUESTS[code]
+    assert (await device.send_upload(body, headers | changes)).json["code"] == code
+
+
+async def deliver_delayed_upload(device, headers, url):
+    """Its sender has given it up, and so repeats nothing. Return the error's `url`."""
+    arguments = url, device.token, headers, BODY
+    reply = await send_request(device.transport, "PUT", *arguments, is_retried=False)
+    assert reply.status == 503
+    return reply.json.get("url", url)
+
+
 async def test_refusal_rules_out_a_delayed_request_with_its_update_id(create_job):
     job = await create_job(1, 1)
     [device] = await job.open_round()
@@ -29,5 +54,46 @@ async def test_refusal_rules_out_a_delayed_request_with_its_update_id(create_job
         writer.write(b"\r\n\r\n" + body)
         status_line = await asyncio.wait_for(reader.readline(), WAIT_TIMEOUT_SECONDS)
 
-    with expect_bug():
-        assert b" 200 " not in status_line
+    assert b" 200 " not in status_line
+
+
+@pytest.mark.parametrize("code", REFUSED_REQUESTS)
+async def test_only_an_upload_sent_after_the_last_refusal_counts(create_job, code):
+    job = await create_job(1, 1)
+    [device] = await job.open_round()
+    headers, url = device.create_headers(), device.assignment.update_url
+    for _ in range(2):
+        await send_refused_upload(device, headers, code)
+        url = await deliver_delayed_upload(device, headers, url)
+    assert isinstance(await device.get_status(), Missing)
+
+    await device.upload_values(DELTA, update_id=headers["Rookfl-Update-Id"])
+    await job.wait_for_values(1)
+    assert await job.get_update_ids(1) == [headers["Rookfl-Update-Id"]]
+
+
+async def test_every_one_of_many_refusals_rules_out_a_delayed_upload(create_job):
+    job = await create_job(1, 1)
+    [device] = await job.open_round()
+    uploads = [device.create_headers() for _ in range(20)]
+    for headers in uploads:
+        await send_refused_upload(device, headers, "future_base")
+    for headers in uploads:
+        await deliver_delayed_upload(device, headers, device.assignment.update_url)
+    await device.upload_values(DELTA)
+
+
+async def test_refusal_rules_out_a_delayed_upload_at_the_next_owner(create_cluster, transport):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1))
+    [device] = await job.open_round()
+    headers, owner = device.create_headers(), find_owner(job.cluster, device)
+    await send_refused_upload(device, headers, "future_base")
+    successor_url = job.cluster.device_urls[1 - job.cluster.aggregator_names.index(owner)]
+    await asyncio.to_thread(job.cluster.stop_node, owner, signal.SIGKILL)
+
+    url = successor_url + urlsplit(device.assignment.update_url).path
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while "?" not in await deliver_delayed_upload(device, headers, url):  # noqa: ASYNC110
+            await asyncio.sleep(0.1)
+    assert (await device.send_upload(BODY, headers, url=url)).json["status"] == "accepted"

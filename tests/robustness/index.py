@@ -33,7 +33,7 @@ from tests.robustness.history import (
 # `Fault.start` is when the fault was complete; its first effects come slightly earlier.
 FAULT_LEAD_SECONDS = 0.3
 
-_UPDATE_URL_PATTERN = re.compile(r"/rounds/(\d+)/update$")
+_UPDATE_URL_PATTERN = re.compile(r"/rounds/(\d+)/update(?:\?|$)")
 
 
 @dataclass(frozen=True)

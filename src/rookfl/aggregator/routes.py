@@ -273,6 +273,7 @@ def _parse_upload(request: Request, device_id: str, update_id: str) -> Upload:
         body=request.body,
         metrics=_parse_metrics(request),
         app_version=_parse_app_version(request),
+        nonce=dict(parse_qsl(request.query)).get(device.NONCE_PARAMETER, ""),
     )
 
 

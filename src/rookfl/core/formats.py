@@ -86,10 +86,13 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     restarts_on_kind_change: bool
     # Aggregators tell the leader which devices an evaluation's selection must wait for.
     reports_absences: bool
+    # A shard's head has `refusal_buckets`.
+    commits_refusals: bool
 
 
 _FORMAT_2_RULES = FormatRules(
     reports_absences=False,
+    commits_refusals=False,
     default_training={"proximal_mu": 0.1, "max_step_count": 4},
     decays_vectors=True,
     scales_by_row_count=False,
@@ -161,6 +164,7 @@ _FORMAT_4_RULES = structs.replace(
 _FORMAT_5_RULES = structs.replace(
     _FORMAT_4_RULES,
     reports_absences=True,
+    commits_refusals=True,
     bounds_adaptive_steps=True,
     fits_completion_interactions=True,
     max_direction_ratio=4,

@@ -42,6 +42,7 @@ DIFFERENCE_ENCODING = "difference"
 MASKED_ENCODING = "masked"
 # In `CheckIn.encodings`, beside "masked": the device accepts a plan with `exact`.
 MASKED_EXACT_ENCODING = "masked_exact"
+NONCE_PARAMETER = "nonce"
 HIGHEST_RELEASE_PARAMETER = "highest_release"
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.

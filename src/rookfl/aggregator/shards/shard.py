@@ -13,6 +13,7 @@ from msgspec import structs
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.round_cache import RoundContext
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
+from rookfl.aggregator.shards.refusals import RefusedUpdates
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.auth.tickets import Ticket
 from rookfl.core.aggregation.accumulator import Accumulator
@@ -71,6 +72,7 @@ class Shard:
         self.last_error = ""
         # Fires when the shard loads, commits or stops, and when etcd becomes unreachable.
         self.changed = Signal()
+        self.refusals = RefusedUpdates(head.refusal_buckets or b"")
         self._view = view
         self._caches = caches
         self._checkpoints = checkpoints
@@ -204,6 +206,17 @@ class Shard:
             self._accumulator.add_abort(ticket.pseudonym)
         self._mark_uncommitted(ticket.pseudonym)
 
+    async def commit_refusal(self, pseudonym: str, update_id: str) -> bool:
+        """Return True once no later owner can miss the refusal, or False if the shard stops."""
+        bucket = self.refusals.add_refusal(pseudonym, update_id)
+        self._work_added.set()
+        while self._has_uncommitted_refusal() and bucket not in (self.head.refusal_buckets or b""):
+            if self._is_stopped:
+                return False
+            self._view.check_connection()
+            await self.changed.wait()
+        return True
+
     def observe_phase(self, phase: Phase) -> None:
         """Call with every snapshot, which may also show that a replica has died."""
         self._is_draining |= phase is Phase.DRAINING
@@ -235,10 +248,16 @@ class Shard:
         while not self._is_stopped:
             self._work_added.clear()
             delay_seconds = self._get_commit_delay()
-            if delay_seconds is None or delay_seconds > 0:
-                await wait_for_event(self._work_added, delay_seconds)
-            else:
+            if delay_seconds is not None and delay_seconds <= 0:
                 await self._commit_batch()
+            elif self._has_uncommitted_refusal():
+                await self._commit_head(self.head)
+            else:
+                await wait_for_event(self._work_added, delay_seconds)
+
+    def _has_uncommitted_refusal(self) -> bool:
+        is_committed = self.refusals.buckets == (self.head.refusal_buckets or b"")
+        return self.context.config.rules.commits_refusals and not is_committed
 
     def _get_round_age(self) -> float:
         round_ = self._view.snapshot.jobs[self.head.job_id].active_round
@@ -344,27 +363,10 @@ class Shard:
             targets = self._checkpoints.get_replica_targets(head)
             head = structs.replace(head, holders=[n.instance for n in (self._view.node, *targets)])
 
-        # Another release may encode an equal head differently, so etcd compares the stored bytes.
-        content = self._view.snapshot.values.get(format_head_key(head))
-        if content is None or decode_record(content, ShardHead) != self.head:
-            self.stop()
+        if not await self._commit_head(head):
             return
-        # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
-        expected = {
-            format_head_key(head): content,
-            format_gate_key(head.job_id): encode_record(head.round_id),
-        }
-        # Repeating the same transaction until etcd answers resolves an unknown outcome.
-        snapshot = await self._retry_operation(
-            lambda: self._view.commit(expected, {format_head_key(head): head})
-        )
-        if snapshot.values.get(format_head_key(head)) != encode_record(head):
-            self.stop()
-            return
-        self.head = head
         self._uncommitted -= batch
         self._replications.pop(head.digest, None)
-        self.changed.notify()
         timer.end_step("commit")
         if batch:
             self._commit_seconds = self._loop.time() - self._last_commit_at
@@ -377,6 +379,31 @@ class Shard:
                 *(head.job_id, head.round_id, head.index, head.sequence),
                 *(self._replicated_size, self._uploaded_size, self._max_receipt_seconds, timer),
             )
+
+    async def _commit_head(self, head: ShardHead) -> bool:
+        """Store `head` with the present refusals. Stop and return False if the epoch has ended."""
+        if self.refusals.buckets and self.context.config.rules.commits_refusals:
+            head = structs.replace(head, refusal_buckets=self.refusals.buckets)
+        # Another release may encode an equal head differently, so etcd compares the stored bytes.
+        content = self._view.snapshot.values.get(format_head_key(head))
+        if content is None or decode_record(content, ShardHead) != self.head:
+            self.stop()
+            return False
+        # The head's value holds the epoch and the sequence number; the gate is gone after the seal.
+        expected = {
+            format_head_key(head): content,
+            format_gate_key(head.job_id): encode_record(head.round_id),
+        }
+        # Repeating the same transaction until etcd answers resolves an unknown outcome.
+        snapshot = await self._retry_operation(
+            lambda: self._view.commit(expected, {format_head_key(head): head})
+        )
+        if snapshot.values.get(format_head_key(head)) != encode_record(head):
+            self.stop()
+            return False
+        self.head = head
+        self.changed.notify()
+        return True
 
     async def _encode_checkpoint(self) -> tuple[ShardHead, memoryview]:
         """Return the present sum, and a head with its counts and digest. Reuses the last result."""

@@ -29,6 +29,7 @@ from rookfl.http_server.bodies import Body
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.device import (
     METRICS_HEADER,
+    NONCE_PARAMETER,
     SCORES_UPDATE_ID,
     Aborted,
     Missing,
@@ -63,6 +64,7 @@ class Upload:
     metrics: Mapping[str, float] = field(default_factory=dict)
     app_version: str = UNKNOWN_APP_VERSION
     device_id: str = ""
+    nonce: str = ""
 
 
 class UpdateService:
@@ -140,6 +142,7 @@ class UpdateService:
         self._arrivals.record_request(ticket)
         outcome = await self._resolve_ticket(ticket)
         if isinstance(outcome, Shard):
+            self._check_nonce(outcome, ticket, upload)
             await self._receive_update(outcome, ticket, upload)
             outcome = await self._resolve_ticket(ticket, waits_for_transfer=True)
         if isinstance(outcome, Shard):
@@ -161,15 +164,18 @@ class UpdateService:
                 # This node may have lost the shard since its last read.
                 await self._view.read()
             try:
-                outcome = await self._resolve_ticket(ticket)
+                while isinstance(outcome := await self._resolve_ticket(ticket), Shard):
+                    if transfer := self._get_transfer(outcome, ticket):
+                        transfer.discard_update(update_id)
+                    with self._hold_limit:
+                        if await outcome.commit_refusal(ticket.pseudonym, update_id):
+                            break
             except RefusalError as refusal:
                 if refusal.code not in CONCLUSIVE_CODES:
                     raise
             else:
                 if isinstance(outcome, Receipt) and outcome.update_id == update_id:
                     return outcome
-                if isinstance(outcome, Shard) and (transfer := self._get_transfer(outcome, ticket)):
-                    transfer.discard_update(update_id)
         raise error
 
     async def get_status(self, ticket: Ticket) -> UpdateStatus:
@@ -229,6 +235,14 @@ class UpdateService:
                 # owner knows whether it counts the update, so no refusal would be certain.
                 self._view.check_connection()
                 await self._view.events.changed.wait()
+
+    def _check_nonce(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
+        """No await may separate this from the start of the transfer, which a refusal discards."""
+        nonce = shard.refusals.get_required_nonce(ticket.pseudonym, upload.update_id)
+        if nonce not in (None, upload.nonce):
+            url = f"{format_update_url(self._view.snapshot, ticket)}?{NONCE_PARAMETER}={nonce}"
+            message = "this request may precede a refusal of its update ID; repeat it at `url`"
+            raise RetryableError(ErrorCode.WRONG_NODE, message, url)
 
     def _redirect_to_owner(self, job: Job, ticket: Ticket) -> None:
         round_ = job.active_round

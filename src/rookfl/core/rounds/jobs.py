@@ -312,6 +312,8 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     is_drained: bool = False
     # By slice index, in a secure job.
     slice_totals: dict[int, SliceTotals] | UnsetType = UNSET
+    # The hash buckets of the update IDs that got status 409 or 422 while their ticket was valid.
+    refusal_buckets: bytes | UnsetType = UNSET
 
 
 def select_summed_heads(heads: Sequence[ShardHead]) -> list[ShardHead]:
