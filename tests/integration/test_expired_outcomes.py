@@ -101,6 +101,27 @@ async def test_restore_does_not_deny_the_scores_of_an_earlier_ticket(create_job,
         assert set(await list_outcomes(job, assignment, method)) == {"invalid_ticket"}
 
 
+async def test_receipt_is_repeated_after_restores(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_versions(job, 1)
+    [device] = job.devices
+    assignment, receipt = device.assignment, await device.get_status()
+    await back_up_job(job.operator, job.job_id, tmp_path / "first")
+    await job.open_round()
+    await device.upload_values(DELTA)
+    await job.wait_for_values(2)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path / "first", 2, 99)
+    await back_up_job(job.operator, job.job_id, tmp_path / "second")
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path / "second", 3, 199)
+
+    # The backup lacks version 2, which has counted this update.
+    assert set(await list_outcomes(job, device.assignment)) == {"invalid_ticket"}
+    device.assignment = assignment
+    await assert_only_receipt(job, assignment, receipt)
+
+
 async def test_receipt_is_repeated_after_the_ticket_key_is_retired(create_cluster, transport):
     job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
     await job.create(create_config(1, 1))

@@ -373,6 +373,7 @@ def _create_restored_job(
         # Tickets and privacy noise from before the restore must never be valid or used again.
         salt=restore.salt,
         pseudonym_salt=(job.pseudonym_salt or job.salt) if job.is_private else None,
+        earlier_salts=UNSET if job.is_private else (*(job.earlier_salts or ()), job.salt),
         lineage_digest=lineage_digest,
         generation=tombstone.next_generation,
         recent_versions=versions[-1:],
