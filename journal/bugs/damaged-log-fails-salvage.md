@@ -1,12 +1,18 @@
-# One flipped bit in etcd's log makes `backup salvage` save nothing
+# One flipped bit in etcd's log made `backup salvage` save nothing
 
-Status: open
+Status: fixed
 
-Found by an independent tester (a model). The command fails with "etcd does not start on the data", although etcd's
-database and every blob are intact. It changes nothing on the source.
+Found by an independent tester (a model). The command failed with "etcd does not start on the data", although etcd's
+database and every blob were intact. A zeroed block or a lost file of the log, a damaged page of the database, and a damaged
+record of a node did the same.
 
-**Cause.** `_serve_copy` in `cluster/salvage.py` starts etcd only on a copy that includes the write-ahead log.
+**Cause.** The only way to the records was an etcd that started on a copy of all the data. The whole state was then decoded at once.
 
-**Fix to try.** Fall back to `member/snap/db` alone, and exit with 1, because the database may lack the log's last entries.
+**Fix.** If the log fails its checkpoint, or etcd does not serve the copy, `DatabaseFile` reads `member/snap/db` directly. It skips damaged
+pages, and takes what they lacked from the tree of the previous commit. Each job's record is decoded on its own.
+Starting etcd on the database alone was rejected, because etcd cannot skip a page.
 
-**Test.** `tests/integration/test_salvage.py::test_damaged_log_entry_does_not_prevent_a_salvage`, expected to fail.
+**Cost and limits.** About 140 lines that depend on bbolt's file format, checked against etcd 3.4 and 3.5. The command then exits with 1, because
+the database lacks up to 0.1 s of the log, and a lost page can hide a record's last value. A job whose only record was on a lost page is named, and not saved.
+
+**Test.** The tests `test_damaged_..._does_not_prevent_a_salvage` in `tests/integration/test_salvage.py`, and `tests/integration/test_database_file.py`.

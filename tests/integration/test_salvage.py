@@ -1,7 +1,9 @@
 """`backup salvage` exits with 0 only if everything is saved and restorable."""
 
 import asyncio
+import struct
 
+import aiohttp
 import pytest
 from msgspec import structs
 
@@ -9,13 +11,15 @@ from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_b
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.salvage import salvage_jobs
 from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.evaluations import format_evaluation_key
 from rookfl.storage.state.records import JOB_PREFIX, format_version_key
 from rookfl.system.errors import ClusterError
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+from tests.integration.test_etcd_disk_faults import PAGE_SIZE, zero_block
 from tests.integration.test_job_deletion import delete_job
 from tests.unit.test_restore import create_history
 
@@ -94,14 +98,42 @@ async def test_backup_with_a_gap_in_its_versions_is_not_written(tmp_path):
     assert not list(tmp_path.glob("*.json"))
 
 
-@mark_known_bug("damaged-log-fails-salvage")
-async def test_damaged_log_entry_does_not_prevent_a_salvage(job, tmp_path):
-    records = await publish_versions(job, 2)
-    await stop_and_damage_etcd(job, "member/wal/*.wal", format_version_key(job.job_id, 1))
+@pytest.mark.parametrize("damage", ["flipped_bit", "zeroed_block", "deleted_file"])
+async def test_damaged_log_does_not_prevent_a_salvage(job, tmp_path, damage):
+    records, key = await publish_versions(job, 2), format_version_key(job.job_id, 1)
+    await stop_and_damage_etcd(job, "member/wal/*.wal", key)
+    [path] = MemberDirectory(read_coordinator_config(job)).log_directory.glob("*.wal")
+    if damage == "zeroed_block":
+        zero_block(path, PAGE_SIZE)
+    elif damage == "deleted_file":
+        path.unlink()
 
-    [result] = await asyncio.gather(
-        salvage_jobs(read_coordinator_config(job), tmp_path), return_exceptions=True
-    )
-    with expect_bug():
-        assert not isinstance(result, ClusterError)
+    assert "may lack the last changes" in await run_incomplete_salvage(job, tmp_path)
+    saved = read_backup(tmp_path, job.job_id)
+    assert (saved.backup.versions, saved.missing_blobs) == (records, [])
+
+
+async def test_damaged_node_records_do_not_prevent_a_salvage(job, tmp_path):
+    await stop_and_damage_etcd(job, "member/snap/db", "peer_url")
+
+    [saved], errors = await salvage_jobs(read_coordinator_config(job), tmp_path)
+    assert (saved.job.job_id, errors) == (job.job_id, [])
+
+
+async def test_damaged_database_page_does_not_prevent_a_salvage(job, tmp_path):
+    records = await publish_versions(job, 2)
+    config, puts = read_coordinator_config(job), {f"filler/{n}": bytes(500) for n in range(40)}
+    async with aiohttp.ClientSession() as session:
+        store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
+        await store.transact(Transaction("filler/", puts=puts))
+    await asyncio.to_thread(job.cluster.stop)
+    path = MemberDirectory(config).etcd_data_directory / "member/snap/db"
+    content = path.read_bytes()
+    for offset in range(0, len(content), PAGE_SIZE):
+        page = content[offset : offset + PAGE_SIZE]
+        is_single_leaf = struct.unpack_from("<QH2xI", page) == (offset // PAGE_SIZE, 2, 0)
+        if is_single_leaf and b"filler/20" in page:
+            zero_block(path, offset)
+
+    assert "records may be absent or outdated" in await run_incomplete_salvage(job, tmp_path)
     assert read_backup(tmp_path, job.job_id).backup.versions == records

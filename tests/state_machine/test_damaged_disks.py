@@ -90,3 +90,17 @@ def test_coordinator_has_not_caught_up_on_an_undecodable_job():
         assert await host.service.handle_peer_request(AwaitCatchUp()) == JOB_ID.encode()
 
     run_scenario(check_cluster)
+
+
+def test_emptied_disk_gets_the_model_of_a_version_without_a_record():
+    async def check_cluster(environment):
+        host = (await publish_versions(environment))[0]
+        record = records.decode_record(environment.values.pop(VERSION_KEY), VersionRecord)
+        host.disk.blobs.clear()
+        await restart_hosts(environment, [host])
+        await asyncio.sleep(SCRUB_SECONDS)
+
+        assert host.view.is_ready
+        assert record.model_digest in host.disk.list_blobs(JOB_ID, 1)
+
+    run_scenario(check_cluster)

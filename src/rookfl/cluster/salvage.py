@@ -16,7 +16,9 @@ from rookfl.cluster.backup import BackupFile, write_backup
 from rookfl.cluster.directory import CA_FILE, CERTIFICATE_FILE, KEY_FILE
 from rookfl.cluster.local import choose_loopback_address, find_free_ports
 from rookfl.core.records.identifiers import BlobId
+from rookfl.core.rounds.jobs import Job
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.log_checkpoint import is_log_intact
 from rookfl.etcd_supervisor.member_state import MemberDirectory
 from rookfl.etcd_supervisor.process import create_tls_flags, run_etcd
 from rookfl.node.config import CoordinatorConfig, EtcdMemberConfig, PeerTlsConfig, format_url
@@ -24,8 +26,9 @@ from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.etcd.database_file import DatabaseFile
 from rookfl.storage.etcd.gateway import EtcdStore
-from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.etcd.transactions import MetadataStore, Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.audit import get_head, read_audit_page
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluations
@@ -43,7 +46,8 @@ async def salvage_jobs(
     config: CoordinatorConfig, directory: Path
 ) -> tuple[list[BackupFile], list[str]]:
     """Return the backups written and the errors of the rest. The source data is not changed."""
-    if config.etcd_member is None or not MemberDirectory(config).has_etcd_data():
+    has_data = MemberDirectory(config).has_etcd_data() or _get_database_path(config).exists()
+    if config.etcd_member is None or not has_data:
         raise ClusterError(f"{config.name} has no etcd data in {config.data_directory}")
     _check_members_are_stopped(config.etcd_member)
     blobs, saved_blobs = BlobStore(config.data_directory / "blobs"), BlobStore(directory / "blobs")
@@ -54,19 +58,32 @@ async def salvage_jobs(
     async def read_archived_blob(blob_id: BlobId) -> bytes | None:
         return blobs.read_blob(blob_id) or saved_blobs.read_blob(blob_id)
 
-    backup_files, errors = [], []
-    async with _serve_copy(config, config.etcd_member) as store:
-        values = await store.transact(Transaction(records.STATE_PREFIX))
-        snapshot = update_snapshot(Snapshot(), values)
-        reasons = dict(snapshot.unreadable_jobs)
-        for job_id in sorted({*blobs.list_job_ids()} - {*snapshot.jobs, *reasons}):
+    backup_files, errors = [], list[str]()
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            _check_log(MemberDirectory(config))
+            store: MetadataStore
+            store = await stack.enter_async_context(_serve_copy(config, config.etcd_member))
+            values = await store.transact(Transaction(records.STATE_PREFIX))
+            is_database_damaged = False
+        except (ClusterError, UnavailableError, OSError, ValueError) as error:
+            store = DatabaseFile(_get_database_path(config), config.etcd_prefix)
+            values = await store.transact(Transaction(records.STATE_PREFIX))
+            errors.append(
+                f"{error}, so only its database file was read, which may lack the last changes"
+            )
+            if is_database_damaged := store.is_damaged:
+                errors.append("that file is damaged, so records may be absent or outdated")
+        snapshot, jobs, reasons = _decode_state(values)
+        for job_id in sorted({*blobs.list_job_ids()} - {*jobs, *reasons}):
             try:
                 # Blobs can outlast the deletion of a job, but version records cannot.
-                if await store.transact(Transaction(records.format_version_prefix(job_id))):
-                    reasons[job_id] = "it has blobs and version records, but no job record"
+                prefix = records.format_version_prefix(job_id)
+                if is_database_damaged or await store.transact(Transaction(prefix)):
+                    reasons[job_id] = "it has blobs, but no job record"
             except (ProtocolError, ValueError) as error:
                 reasons[job_id] = str(error)
-        for job in snapshot.jobs.values():
+        for job in jobs.values():
             try:
                 # No other member could supply a damaged record.
                 damage_errors = UnavailableError, ValueError
@@ -91,6 +108,39 @@ async def salvage_jobs(
         except (ClusterError, ProtocolError, OSError, ValueError) as error:
             errors.append(f"the audit log is not saved: {error}")
     return backup_files, errors
+
+
+def _decode_state(values: dict[str, bytes]) -> tuple[Snapshot, dict[str, Job], dict[str, str]]:
+    """Return a snapshot without jobs, the jobs, and why the other jobs cannot be decoded.
+
+    A backup needs no record of a node or a shard, so damage to one must not cost a job.
+    """
+    snapshot, jobs, reasons = Snapshot(), {}, {}
+    for key, value in values.items():
+        if key.startswith(records.JOB_PREFIX):
+            job_id = key.removeprefix(records.JOB_PREFIX)
+            try:
+                if (job := records.decode_job(value)).job_id != job_id or not job.recent_versions:
+                    raise ValueError("job_id differs from the key, or recent_versions is empty")
+                jobs[job_id] = job
+            except Exception as error:  # The migration of a damaged record can raise any error.
+                reasons[job_id] = f"its record cannot be decoded: {error!r}"
+        # Heartbeats precede nodes, and every node of a snapshot needs one.
+        elif key.removeprefix(records.NODE_PREFIX) in (key, *snapshot.heartbeats):
+            with contextlib.suppress(ValueError):
+                snapshot = update_snapshot(snapshot, {key: value})
+    return snapshot, jobs, reasons
+
+
+def _get_database_path(config: CoordinatorConfig) -> Path:
+    return MemberDirectory(config).etcd_data_directory / "member" / "snap" / "db"
+
+
+def _check_log(directory: MemberDirectory) -> None:
+    """etcd starts on a log that has lost its end, and then answers no transaction."""
+    checkpoint = directory.read_state().log_checkpoint
+    if not (directory.has_etcd_data() and is_log_intact(directory.log_directory, checkpoint)):
+        raise ClusterError(f"etcd's log in {directory.log_directory} is damaged")
 
 
 def _check_members_are_stopped(member: EtcdMemberConfig) -> None:

@@ -5,10 +5,12 @@ import contextlib
 import itertools
 import logging
 from collections.abc import Iterable
+from functools import partial
 
 import msgspec
 from msgspec import Struct
 
+from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.replication.replicator import BlobReplicator, BlobWriteError
 from rookfl.coordinator.replication.unpublished import UnpublishedSecretEraser
 from rookfl.core.records.identifiers import BlobId
@@ -19,7 +21,8 @@ from rookfl.core.settings.retention import RetainedBlobs
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.tombstones import read_tombstone
-from rookfl.storage.state.versions import PAGE_SIZE
+from rookfl.storage.state.version_recovery import VersionRecovery
+from rookfl.storage.state.versions import PAGE_SIZE, MissingVersionError
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.tasks import start_task
 
@@ -271,12 +274,23 @@ class BlobRecovery:
             if len(versions) == 1:
                 return [await self._versions.read_version(job, versions[0])]
             page = await self._versions.read_page(job, page_index)
+        except MissingVersionError:
+            page = await self._rebuild_page(job, page_index)
         except UnavailableError:
             page_id = await self._versions.read_page_id(job, page_index)
             if not await self._replicator.is_blob_lost(page_id):
                 raise
             return []
         return [record for record in reversed(page) if record.version in versions]
+
+    async def _rebuild_page(self, job: Job, page_index: int) -> list[VersionRecord]:
+        """The blobs of a version without a record must be kept complete too."""
+        current = (await self._view.read()).jobs.get(job.job_id)
+        if current is None or current.salt != job.salt:
+            raise UnavailableError(f"job {job.job_id!r} was deleted meanwhile")
+        read_blob = partial(read_blob_unless_lost, self._replicator)
+        recovery = VersionRecovery(self._view.store, job, read_blob)
+        return await recovery.read_versions(PAGE_SIZE * page_index, PAGE_SIZE)
 
     def _retain_blobs(
         self, job: Job, records: Iterable[VersionRecord]

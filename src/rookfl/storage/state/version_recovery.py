@@ -7,7 +7,12 @@ from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.etcd.transactions import MetadataStore
-from rookfl.storage.state.versions import PAGE_SIZE, VersionIndex
+from rookfl.storage.state.versions import (
+    PAGE_SIZE,
+    MissingVersionError,
+    VersionIndex,
+    list_page_versions,
+)
 
 
 class _LostPageError(Exception):
@@ -28,7 +33,11 @@ class VersionRecovery:
         self.rebuilt_versions: list[int] = []
         self._job = job
         self._read_blob = read_blob
-        self._damage_errors: tuple[type[Exception], ...] = (_LostPageError, *damage_errors)
+        self._damage_errors: tuple[type[Exception], ...] = (
+            _LostPageError,
+            MissingVersionError,
+            *damage_errors,
+        )
         self._index = VersionIndex(store, self._read_page_blob)
         self._pages: dict[int, list[VersionRecord]] = {}
 
@@ -52,8 +61,7 @@ class VersionRecovery:
     async def _read_complete_page(self, page_index: int) -> list[VersionRecord]:
         """A record with a damaged key is absent from its page, or is part of another one."""
         page = await self._index.read_page(self._job, page_index)
-        numbers = range(PAGE_SIZE * page_index, self._job.latest.version + 1)[:PAGE_SIZE]
-        if [record.version for record in page] != list(numbers):
+        if len(page) != len(list_page_versions(self._job, page_index)):
             raise _LostPageError
         return page
 

@@ -18,6 +18,10 @@ _PAGE_DIGIT_COUNT = 2
 PAGE_SIZE: int = 10**_PAGE_DIGIT_COUNT
 
 
+class MissingVersionError(UnavailableError):
+    """A version's record is absent, as it is from an etcd member that has damaged its key."""
+
+
 class VersionIndex:
     """Methods raise `UnavailableError` if the job has been deleted since `job` was read."""
 
@@ -35,20 +39,33 @@ class VersionIndex:
             )
         if version >= job.recent_versions[0].version:
             return job.recent_versions[version - job.recent_versions[0].version]
-        page_index, offset = divmod(version, PAGE_SIZE)
+        page_index = version // PAGE_SIZE
         key = records.format_version_key(job.job_id, version)
-        if found := await self._read_unpaged_versions(job, page_index, key):
-            return found[0]
-        return convert_fields((await self._read_page_blob(job, page_index))[offset], VersionRecord)
+        found = await self._read_unpaged_versions(job, page_index, key) or [
+            convert_fields(fields, VersionRecord)
+            for fields in await self._read_page_blob(job, page_index)
+            if fields["version"] == version
+        ]
+        if not found or found[0].version != version:
+            raise MissingVersionError(f"job {job.job_id!r} lacks the record of version {version}")
+        return found[0]
 
     async def read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
+        """Only a blob that a release up to 0.5.0 has stored can lack a record."""
         prefix = format_page_prefix(job.job_id, page_index)
-        versions = await self._read_unpaged_versions(job, page_index, prefix) or [
+        unpaged = await self._read_unpaged_versions(job, page_index, prefix)
+        versions = unpaged or [
             convert_fields(fields, VersionRecord)
             for fields in await self._read_page_blob(job, page_index)
         ]
         # An interrupted restore can leave records of later versions.
-        return [record for record in versions if record.version <= job.latest.version]
+        by_version = {record.version: record for record in versions}
+        numbers = list_page_versions(job, page_index)
+        if unpaged and (missing := [number for number in numbers if number not in by_version]):
+            raise MissingVersionError(
+                f"etcd sent page {page_index} of job {job.job_id!r} without version {missing[0]}"
+            )
+        return [by_version[number] for number in numbers if number in by_version]
 
     async def read_all_versions(
         self, job: Job, first_version: int = 0, max_count: int | None = None
@@ -64,7 +81,7 @@ class VersionIndex:
     async def read_page_id(self, job: Job, page_index: int) -> BlobId:
         key = format_page_key(job.job_id, page_index)
         if (digest := await self._store.read_value(key)) is None:
-            raise UnavailableError(f"job {job.job_id!r} has no page {page_index} of versions")
+            raise MissingVersionError(f"job {job.job_id!r} has no page {page_index} of versions")
         return job.create_blob_id(PAGES_VERSION, records.decode_record(digest, str))
 
     async def _read_unpaged_versions(
@@ -83,6 +100,10 @@ class VersionIndex:
     async def _read_page_blob(self, job: Job, page_index: int) -> list[Fields]:
         content = await self._read_blob(await self.read_page_id(job, page_index))
         return msgspec.json.decode(content, type=list[Fields])
+
+
+def list_page_versions(job: Job, page_index: int) -> range:
+    return range(PAGE_SIZE * page_index, job.latest.version + 1)[:PAGE_SIZE]
 
 
 def encode_page(versions: Iterable[VersionRecord]) -> bytes:

@@ -1,0 +1,152 @@
+"""Reads the database file of a stopped etcd member, on whose data etcd does not start.
+
+The file is a bbolt B+ tree. Its bucket `key` maps each revision to a protobuf `KeyValue`.
+"""
+
+import os
+import struct
+from bisect import bisect_left
+from collections.abc import Iterator
+from pathlib import Path
+
+from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply, Transaction
+
+# Page ID, flags, element count, and the number of further pages that the node occupies.
+_PAGE_HEADER = struct.Struct("<QHHI")
+# Magic number, page size, root page ID, transaction ID and checksum.
+_META = struct.Struct("<I4xI4xQ24xQQ")
+# Child page ID.
+_BRANCH_ELEMENT = struct.Struct("<8xQ")
+# Offset from the element to its key, key size and value size.
+_LEAF_ELEMENT = struct.Struct("<4xIII")
+# Root page ID. With 0, a leaf follows inline.
+_BUCKET_HEADER = struct.Struct("<Q8x")
+_MAGIC_NUMBER = 0xED0CDAED
+_BRANCH_FLAG, _LEAF_FLAG = 1, 2
+_PAGE_SIZES = 2**12, 2**14, 2**16
+# A deletion's revision has one more byte.
+_REVISION_SIZE = 17
+_KEY_FIELD, _VALUE_FIELD = 1, 5
+_VARINT_TYPE, _BYTES_TYPE = 0, 2
+
+
+class DatabaseFile(MetadataStore):
+    """The latest readable value of each key under `prefix`. The constructor blocks."""
+
+    def __init__(self, path: Path, prefix: str) -> None:
+        # If True, a key can be absent or have an earlier value.
+        self.is_damaged = False
+        with path.open("rb") as file:
+            self._descriptor, self._size = file.fileno(), path.stat().st_size
+            revisions = self._read_revisions()
+        entries: dict[str, Entry] = {}
+        for revision, content in sorted(revisions.items()):
+            try:
+                fields = _decode_bytes_fields(content)
+                key = fields[_KEY_FIELD].decode()
+            except (LookupError, ValueError):
+                self.is_damaged = True
+                continue
+            if len(revision) > _REVISION_SIZE:
+                entries.pop(key, None)
+            elif key.startswith(prefix):
+                value, number = fields.get(_VALUE_FIELD, b""), int.from_bytes(revision[:8], "big")
+                entries[key] = Entry(key.removeprefix(prefix), value, number)
+        self._entries = sorted(entries.values())
+        self._revision = max((entry.revision for entry in self._entries), default=0)
+
+    async def run_transaction(self, transaction: Transaction) -> Reply:
+        assert transaction == Transaction(transaction.read_keys), "the database is read-only"
+        entries: list[Entry] = []
+        for start, end, _, min_revision in transaction.read_ranges:
+            first, stop = (bisect_left(self._entries, (key,)) for key in (start, end))
+            entries += (item for item in self._entries[first:stop] if item.revision >= min_revision)
+        return Reply(entries, self._revision, True)
+
+    def _read_revisions(self) -> dict[bytes, bytes]:
+        """The tree of the previous commit supplies revisions that a damaged one has lost."""
+        metas = [meta for offset in (0, *_PAGE_SIZES) if (meta := self._read_meta(offset))]
+        self.is_damaged = len(metas) < 2
+        revisions: dict[bytes, bytes] = {}
+        for _, self._page_size, root_id in sorted(metas, reverse=True):
+            if (
+                bucket := dict(self._read_bucket(_BUCKET_HEADER.pack(root_id))).get(b"key")
+            ) is None:
+                self.is_damaged = True
+            else:
+                revisions = dict(self._read_bucket(bucket)) | revisions
+            if not self.is_damaged:
+                break
+        return revisions
+
+    def _read_meta(self, offset: int) -> tuple[int, int, int] | None:
+        """Return the transaction ID, page size and root page ID of an intact meta page."""
+        try:
+            content = os.pread(self._descriptor, _META.size, offset + _PAGE_HEADER.size)
+            magic_number, page_size, root_id, transaction_id, checksum = _META.unpack(content)
+        except (OSError, struct.error):
+            return None
+        is_intact = magic_number == _MAGIC_NUMBER and checksum == _compute_fnv_hash(content[:-8])
+        return (transaction_id, page_size, root_id) if is_intact else None
+
+    def _read_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the keys and values of all readable leaves, in any order."""
+        page_ids, visited_ids = [int.from_bytes(bucket[:8], "little")], set[int]()
+        while page_ids:
+            try:
+                if (page_id := page_ids.pop()) in visited_ids:
+                    raise ValueError(f"page {page_id} has two parents")
+                visited_ids.add(page_id)
+                node = self._read_node(page_id) if page_id else bucket[_BUCKET_HEADER.size :]
+                _, flags, count, _ = _PAGE_HEADER.unpack_from(node)
+                if flags not in (_BRANCH_FLAG, _LEAF_FLAG):
+                    raise ValueError(f"page {page_id} has the flags {flags}")
+                for index in range(count):
+                    offset = _PAGE_HEADER.size + index * _LEAF_ELEMENT.size
+                    if flags == _BRANCH_FLAG:
+                        page_ids += _BRANCH_ELEMENT.unpack_from(node, offset)
+                        continue
+                    key_offset, key_size, value_size = _LEAF_ELEMENT.unpack_from(node, offset)
+                    yield struct.unpack_from(f"{key_size}s{value_size}s", node, offset + key_offset)
+            except (OSError, ValueError, struct.error):
+                self.is_damaged = True
+
+    def _read_node(self, page_id: int) -> bytes:
+        offset = min(page_id * self._page_size, self._size)
+        header = os.pread(self._descriptor, _PAGE_HEADER.size, offset)
+        stored_id, _, _, overflow_count = _PAGE_HEADER.unpack(header)
+        size = (1 + overflow_count) * self._page_size
+        if stored_id != page_id or offset + size > self._size:
+            raise ValueError(f"page {page_id} has a damaged header")
+        return os.pread(self._descriptor, size, offset)
+
+
+def _decode_bytes_fields(content: bytes) -> dict[int, bytes]:
+    """Return the length-delimited fields of a protobuf message, by number."""
+    fields, offset = {}, 0
+    while offset < len(content):
+        number, wire_type = divmod(content[offset], 8)
+        size, offset = _decode_varint(content, offset + 1)
+        if wire_type == _BYTES_TYPE and offset + size <= len(content):
+            fields[number], offset = content[offset : offset + size], offset + size
+        elif wire_type != _VARINT_TYPE or not number:
+            raise ValueError(f"field {number} is damaged")
+    return fields
+
+
+def _decode_varint(content: bytes, offset: int) -> tuple[int, int]:
+    """Return the value at `offset`, and the offset after it."""
+    value = 0
+    for index, byte in enumerate(content[offset : offset + 10]):
+        value |= (byte & 0x7F) << 7 * index
+        if byte < 0x80:
+            return value, offset + index + 1
+    raise ValueError(f"the integer at offset {offset} has no end")
+
+
+def _compute_fnv_hash(content: bytes) -> int:
+    """FNV-1a with 64 bits."""
+    value = 0xCBF29CE484222325
+    for byte in content:
+        value = (value ^ byte) * 0x100000001B3 % 2**64
+    return value
