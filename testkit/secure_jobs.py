@@ -35,10 +35,12 @@ async def check_version(job, version, updates, receipts):
     parent = decode_values(await job.operator.get_model(job.job_id, version - 1))["w"]
     deltas, weights = zip(*((delta["w"], count) for delta, count in updates), strict=True)
     expected = np.average(deltas, axis=0, weights=weights)
-    step = np.subtract(values, parent)
-    # The restored norm of a first round comes from a histogram, whose bins are 25% wide.
-    factor = step @ expected / (expected @ expected)
-    assert 0.8 < factor < 1.25
+    step, factor = np.subtract(values, parent), 1
+    plan = (await job.operator.get_manifest(job.job_id, version)).plan
+    if plan.is_normalized and not plan.secure.max_summed_norm:
+        # The restored norm comes from a histogram, whose bins are 25% wide.
+        factor = step @ expected / (expected @ expected)
+        assert 0.8 < factor < 1.25
     np.testing.assert_allclose(step, factor * expected, atol=_TOLERANCE)
     assert await job.get_update_ids(version) == list_update_ids(receipts)
 

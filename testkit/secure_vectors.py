@@ -100,6 +100,7 @@ def list_encoding_vectors():
         create_encoding_vector("mixed strides", slice_count=4, slice_index=3, segments=segments),
         create_encoding_vector("clipped", slice_count=2, slice_index=1, clip_norm=0.5),
         create_encoding_vector("normalized", is_normalized=True),
+        create_encoding_vector("summed norm", is_normalized=True, max_summed_norm=100.0),
         create_encoding_vector("private", slice_count=2, clip_norm=2.0, is_private=True),
         create_encoding_vector("tensor rules", tensor_scales={"a": 4.0}, frozen_tensors=("größe",)),
         create_encoding_vector("zero", "zero", is_normalized=True, metrics={"loss": 101.0}),

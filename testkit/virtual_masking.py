@@ -5,6 +5,7 @@ from msgspec import structs
 
 from rookfl.core.aggregation import kernels
 from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.aggregation.metric_weights import get_metric_factors
 from rookfl.core.aggregation.planning import compute_weight, estimate_work
 from rookfl.core.aggregation.secure_rounds import Unmasking, list_updates
 from rookfl.core.masking.descriptor import Attempt
@@ -17,6 +18,7 @@ from rookfl.core.secure.parameters import (
     create_encoding_parameters,
 )
 from rookfl.core.secure.slices import get_slice_index
+from rookfl.core.secure.tail import MAX_METRIC_FACTOR
 from rookfl.tensors import get_schema
 from testkit.masking import HolderKeys
 
@@ -35,6 +37,8 @@ class VirtualMaskedSum(Accumulator):
         keys = _HOLDERS.create_descriptor(attempt).attempt_keys
         self.descriptor = create_descriptor(self.parameters, attempt, keys)
         self._base_vector = encoding.flatten_update(self.parameters, model)
+        self._metric_factors = get_metric_factors(plan)
+        self._control_span = encoding.find_control_span(self.parameters, model)
         super().__init__(sums.get_sum_length(self.descriptor))
 
     def add_delta(self, key, pseudonym, delta, stratum, example_count, metrics, device_class=0):
@@ -43,9 +47,12 @@ class VirtualMaskedSum(Accumulator):
         weight = compute_weight(config, self._plan, stratum, example_count, 0.0, device_class)
         slice_index = get_slice_index(pseudonym, parameters.slice_count)
         update_id = f"{self.report_count:032x}"
+        metric_factor = self._metric_factors.get((stratum, device_class), MAX_METRIC_FACTOR)
         try:
             arguments = self._base_vector, delta, slice_index, weight, metrics or {}
-            update = encoding.encode_vector(parameters, *arguments, self._generator)
+            update = encoding.encode_vector(
+                parameters, *arguments, self._generator, metric_factor, self._control_span
+            )
         except encoding.UnusableUpdateError as error:
             if error.cause is None:
                 return self.add_abort(key)

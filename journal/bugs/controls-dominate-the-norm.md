@@ -10,7 +10,7 @@ or it is zero if the app ignores controls. The optimizer's safe rate grows with 
 
 In a plain round of format 5, controls are measured and clipped apart, with their own adaptive norm, and enter no outlier test.
 The optimizer gets the norm without statistics and counters, whose part each entry records. In the test the first step was 32 times too large, and is now unchanged by either.
-A secure round estimates that norm from its sum, which misses statistics that cancel in the mean, and it [only scales the controls down](secure-job-rejects-devices-with-controls.md).
+A secure round estimates that norm from its sum, which misses statistics that cancel in the mean, and [its devices clip the controls](secure-job-rejects-devices-with-controls.md).
 The cost is one more number per entry of such a model, and the controls of different updates are no longer added in one pass.
 
 `tests/unit/test_delta_parts.py` shows all four.

@@ -9,7 +9,7 @@ became the reference of the corrected ones.
 From format 5 on, checkpoints sum metrics by stratum and device class, weighted only by example counts. At the close, the completion model
 is fitted to that round alone, and scales the sums and the guard's histograms. With 3,600 reports of two metrics,
 that takes 27 ms, a checkpoint's reports have 1.2 MB instead of 0.8 MB, and adding an update takes about 55 µs more.
-[A secure job's mean](secure-metrics-use-training-weights.md) is not fixed.
+[A secure job's mean](secure-metrics-use-training-weights.md) needed a fix of its own.
 
 The dashboard had a related error: a locale with one pooled stratum showed the mean of its other strata. It now shows no mean if over 5% of its updates are pooled.
 

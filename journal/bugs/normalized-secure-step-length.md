@@ -1,10 +1,15 @@
-# A normalized secure round's step can be an eighth too long or short
+# A normalized secure round's step was up to an eighth too long or short
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found a first version that was 8% off the plain mean. The leader restores the magnitude from an
-unweighted histogram with four bins per octave, so the error is larger if weights and norms are correlated. The reports of a
-normalized round hold no other trace of the norms, so no fix on the servers exists. A new tail word would exclude installed apps from every secure
-job, and a round without normalization would let one faulty device set the step. Neither was implemented.
+An independent tester (a model) found a first version that was 8% off the plain mean. The leader restored the magnitude from an
+unweighted histogram with four bins per octave, so the error was larger if weights and norms were correlated.
 
-The test is `test_normalized_secure_round_restores_the_step_length` in `tests/unit/test_sum_precision.py`.
+The cohort now records whether every member declared `masked_exact`. If so, a normalized round's tail has one more word, the weighted norm
+up to `clip_norm`, which every other round reveals too. The step then has the length of a plain job's within 0.01%, if no norm exceeds three times the third quartile.
+
+That sum includes larger norms, which a plain job omits. They are discounted by their share of the histogram. If a few would dominate the sum,
+the histogram alone still sets the length, because a weighted sum per bin would identify devices. So it does with
+[an installed app in the cohort](installed-apps-limit-secure-statistics.md). A report grows by 8 bytes.
+
+The tests are the `normalized_secure` ones in `tests/unit/test_sum_precision.py`, and `test_plan_has_fields_that_installed_apps_refuse_only_without_them`.

@@ -1,13 +1,15 @@
-# In a secure job with a tiny local rate, controls still dominate the norm
+# In a secure job with a tiny local rate, controls dominated the norm
 
-Status: open
+Status: fixed
 
-This is what remains of [the bug in plain jobs](controls-dominate-the-norm.md). It needs `control_variates`, secure aggregation, and some apps that ignore controls.
-Updates with controls are then clipped more than the others, and a minority of them can be rejected as outliers.
+A developer (a model) found that [the bug in plain jobs](controls-dominate-the-norm.md) remained with secure aggregation. The device measured and clipped its whole
+delta, with controls at a fixed scale of 1/256. If the local rates totaled under about 0.0001, a minority that sent controls was rejected as outliers.
 
-In a secure job the device measures and clips its whole delta, and gives the verdict, so the fix of plain jobs would not reach installed apps. They do apply tensor scales.
-A job created in format 5 therefore scales its controls by 1/256, which costs 32-bit words and 256 times the rounding noise in the controls.
-That helps while the rates of a device's local steps total about 0.004 or more. Below about 0.0001, and in a job from 0.5.0 below 0.02, the minority is rejected.
-The server cannot adapt the scale: it sees only sums, in which the minority's controls are diluted and already clipped.
+The Python client, which alone sends controls, now measures its delta without them, and shortens them to what the other tensors leave of the
+clip norm. The plan lowers their scale as the base's controls outgrow the clip norm, until they fit. With 2 to 56 of 64 devices sending controls, at rates
+down to 1e-7, no device is rejected and every step is within 5% of the mean.
 
-`test_secure_job_with_a_tiny_local_rate_accepts_a_minority_with_controls` in `tests/unit/test_delta_parts.py` shows it.
+The cost is a slower start: the controls reach the mean gradient within 2 rounds at a rate of 0.001, 4 at 2e-5 and 8 at 1e-7, instead of 1.
+The adapted scale alone was tried, because it reaches [installed apps](installed-apps-limit-secure-statistics.md). At 2e-5 it still rejected 8 of them for one round, and at 1e-7 for good.
+
+The tests are the secure ones in `tests/unit/test_delta_parts.py`.

@@ -1,13 +1,17 @@
-# A secure job's mean metric has the weights of its updates
+# A secure job's mean metric had the weights of its updates
 
-Status: open
+Status: fixed
 
-A developer (a model) found this while fixing [the same error in other jobs](metrics-use-training-weights.md).
+A developer (a model) found this while fixing [the same error in other jobs](metrics-use-training-weights.md). Devices multiplied each metric by their
+update's weight before they masked it, so the mean favored small locales and devices with few steps.
 
-A secure job's devices multiply each metric by their update's weight before they mask it, so the overall mean favors small locales,
-and the first round's corrects no dropout. The guard is not affected, because its secure histograms only count devices.
+An assignment now has a `metric_factor`, which turns that weight into the example count times the inverse of the predicted completion rate.
+A plan uses it unless [an installed app is in the cohort](installed-apps-limit-secure-statistics.md).
 
-The servers get one sum, and a sum per stratum could hold a single device, so they cannot change the weights. A fix needs a second
-weight in the signed parameters and in all three clients, and installed apps would keep applying the first. It was not attempted.
+Key holders see only the updates' weights, so a device protects itself in two ways. It keeps the factor within a range of 16 to 1. And it lowers
+it at random by up to a fifth, because two sums of one model could otherwise differ in the metric weight of one device alone. That noise is 6% of the
+mean's standard error, so the cluster test's tolerance is 0.03 for 100 devices, and the seeded test's 0.01 for 1,000.
 
-`test_mean_does_not_favor_a_small_locale` in `tests/integration/test_secure_rounds.py` shows it.
+A job's first round still corrects no dropout. Devices must weight before it is known, and a sum per stratum could hold a single device.
+
+The tests are in `tests/unit/test_secure_metrics.py`, and `test_mean_does_not_favor_a_small_locale` in `tests/integration/test_secure_rounds.py`.

@@ -17,7 +17,7 @@ from rookfl.core.records.outliers import OutlierLimits, OutlierRule
 from rookfl.core.secure.encoding import compute_max_body_norm, encode_update, flatten_update
 from rookfl.core.secure.parameters import decode_parameters
 from rookfl.core.secure.slices import Segment
-from rookfl.core.secure.tail import count_tail_words, decode_limbs
+from rookfl.core.secure.tail import count_tail_words, decode_limbs, split_tail
 from rookfl.protocol.secure import envelopes, masks
 from rookfl.protocol.secure.reports import parse_report
 from rookfl.tensors import encode_tensors
@@ -157,6 +157,23 @@ def test_report_unmasks_to_the_words_of_the_python_encoder(run_cases):
         assert tail.size == expected.tail.size
         if (parameters := decode_parameters(descriptor)).exact:
             check_limbs(parameters, tail[count:], expected.tail[count:])
+
+
+def test_report_has_the_weighted_norm_and_a_bounded_random_metric_weight(run_cases):
+    exact, norm = ExactValues(((0, 4),), 9.0), math.hypot(*map(np.linalg.norm, DELTA.values()))
+    variants = [(0.5, 0, 1 / 16), (100.0, 2**40, 1), *[(100.0, 1024, 1 / 4)] * 40]
+    changes = {"is_normalized": True, "exact": exact, "has_metric_factors": True}
+    descriptors = {x: create_descriptor(max_summed_norm=x, **changes) for x in (0.5, 100.0)}
+    cases = [create_case(descriptors[limit], metric_factor=x) for limit, x, _ in variants]
+    ratios = []
+    for (limit, _, fraction), result in zip(variants, run_cases(cases), strict=True):
+        tail = open_report(descriptors[limit], result)[2].tolist()
+        assert tail[-1] == pytest.approx(2**46 * 8 / 12 * min(1, norm / limit), rel=1e-5)
+        loss, maximum = map(split_tail(tail, METRIC_RANGES).metrics.get, ("loss", "maximum"))
+        assert loss.total == pytest.approx(loss.weight * 5 / 16, abs=0.5)
+        assert maximum.weight == loss.weight
+        ratios.append(loss.weight / (tail[0] * fraction))
+    assert 0.7999 < min(ratios) < 0.9 < max(ratios) < 1.0001
 
 
 def check_limbs(parameters, limbs, expected_limbs):

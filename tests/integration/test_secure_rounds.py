@@ -17,7 +17,7 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.node.key_holders.client import open_key_holder_client
-from rookfl.protocol.device import MASKED_ENCODING, CheckIn
+from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, Assignment, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
 from testkit.known_bugs import expect_bug, mark_known_bug
@@ -408,7 +408,6 @@ async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job
         await job.operator.update_config(job.job_id, {"metrics": metrics})
 
 
-@mark_known_bug("secure-metrics-use-training-weights")
 async def test_mean_does_not_favor_a_small_locale(create_job):
     job = await create_job(100, 100, correct_dropout=True)
     for index, device in enumerate(job.devices):
@@ -421,5 +420,34 @@ async def test_mean_does_not_favor_a_small_locale(create_job):
     await asyncio.gather(*(item.client.run_round(partial(train, loss)) for item, loss in devices))
     await job.wait_for_values(1)
     mean = (await job.operator.get_manifest(job.job_id, 1)).evaluation["loss"].mean
-    with expect_bug():
-        assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.01)
+    # The devices' random weights give the mean a standard deviation of 0.005.
+    assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.03)
+
+
+@pytest.mark.parametrize("has_installed_app", [False, True])
+async def test_plan_has_fields_that_installed_apps_refuse_only_without_them(
+    create_job, has_installed_app
+):
+    settings = {"correct_dropout": True, "population_shares": {"locale": {"de": 0.1}}}
+    job = await create_job(20, 19, adaptive_clipping=True, **settings)
+    device = job.devices.pop()
+    url = f"{job.cluster.device_urls[0]}/v1/jobs/{job.job_id}/check-in"
+    encodings = (MASKED_ENCODING, MASKED_EXACT_ENCODING)[: 2 - has_installed_app]
+    body = json.encode(CheckIn("de-DE", encodings=encodings))
+
+    async def join_round():
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                reply = await send_request(job.transport, "POST", url, device.token, body=body)
+                if reply.json["status"] == "assigned":
+                    return json.decode(json.encode(reply.json), type=Assignment)
+                await asyncio.sleep(0.05)
+
+    device.assignment, _ = await asyncio.gather(join_round(), job.open_round())
+    plan = json.decode(device.assignment.secure.descriptor.plan)
+    for field in ("max_summed_norm", "has_metric_factors"):
+        assert (field in plan) != has_installed_app
+    await device.abort_update()
+    await job.report_updates(*[({"w": [1] * SIZE}, 1)] * 19)
+    tolerance = 0.125 if has_installed_app else 0.002
+    assert (await job.wait_for_values(1))["w"] == pytest.approx([1] * SIZE, abs=tolerance)

@@ -125,9 +125,14 @@ def check_disclosure(index: HistoryIndex) -> Violations:
 
 def check_metrics(index: HistoryIndex) -> Violations:
     """E1: each metric is the weighted mean of the listed updates' valid values, with no strata."""
+    tails = {item.update_id: item.tail for item in index.history.select_events(MaskedReport)}
     for manifest in index.round_manifests:
+        weights = {entry.update_id: entry.weight for entry in manifest.updates}
+        if manifest.plan.secure.metric_factors:
+            weights = {key: _get_metric_weight(manifest, tails.get(key, {})) for key in weights}
+            yield from _check_metric_weights(manifest, weights)
         for name, (minimum, maximum) in manifest.config.metrics.items():
-            values = [(e.weight, create_metrics(e.update_id).get(name)) for e in manifest.updates]
+            values = [(weight, create_metrics(key).get(name)) for key, weight in weights.items()]
             values = [(w, v) for w, v in values if v is not None and minimum <= v <= maximum]
             summary = manifest.evaluation.get(name)
             subject = f"metric {name} of version {manifest.version}"
@@ -139,6 +144,23 @@ def check_metrics(index: HistoryIndex) -> Violations:
                 has_strata = summary.strata.keys() - {"other"}
                 if not is_close or summary.device_count != len(values) or has_strata:
                     yield "E1", f"{subject} is {summary}; expected {mean} of {len(values)}"
+
+
+def _get_metric_weight(manifest: Manifest, tail: dict[int, int]) -> int:
+    """Return the weight that a phone drew for its metrics, or 0 if none was valid."""
+    indices = range(len(manifest.config.metrics))
+    return max(tail.get(_METRIC_OFFSET + _METRIC_WORD_COUNT * index + 2, 0) for index in indices)
+
+
+def _check_metric_weights(manifest: Manifest, weights: dict[str, int]) -> Violations:
+    plan = manifest.plan
+    factors = dict(zip(sorted(plan.cell_counts), plan.secure.metric_factors, strict=True))
+    max_weight = msgspec.json.decode(manifest.secure.descriptor.plan)["max_weight"]
+    for entry in manifest.updates:
+        factor, weight = factors[entry.stratum, entry.device_class], weights[entry.update_id]
+        planned = 2**30 * entry.weight / max_weight * factor / 4096
+        if weight and not 0.8 * planned - 1 <= weight <= planned + 1:
+            yield "E1", f"update {entry.update_id} has a metric weight of {weight}, not {planned}"
 
 
 def _hide_small_metrics(tail: np.ndarray, min_count: int) -> list[int]:

@@ -66,6 +66,7 @@ class Reporter:
                 decode_quantized(create_body(run, delta_id)),
                 slice_index=secure.slice_index,
                 correction=secure.correction,
+                metric_factor=secure.metric_factor,
                 example_count=example_count,
                 metrics=create_metrics(update_id),
                 generator=np.random.default_rng(random.Random(update_id).getrandbits(64)),

@@ -10,13 +10,13 @@ from rookfl.core.aggregation.outliers import create_base_vector
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.secure import encoding as secure_encoding
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import get_schema
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.builders import STRATUM
 from tests.unit.test_sum_precision import SECURE, InProcessJob
 
@@ -178,9 +178,45 @@ def test_secure_job_averages_devices_with_and_without_controls(control_count, ra
         assert max(publish_secure_round(job, control_count, rate)) < 0.25
 
 
-@mark_known_bug("secure-job-rejects-devices-with-controls")
-def test_secure_job_with_a_tiny_local_rate_accepts_a_minority_with_controls():
-    job = InProcessJob(MODEL, DEVICE_COUNT, control_variates=True, **SECURE)
-    publish_secure_round(job, 8, 2e-5)
-    with expect_bug():
-        publish_secure_round(job, 8, 2e-5)
+def create_secure_job():
+    """Its model starts at zero, so that float32 resolves tiny steps."""
+    model = {name: np.zeros_like(tensor) for name, tensor in MODEL.items()}
+    return InProcessJob(model, DEVICE_COUNT, control_variates=True, **SECURE)
+
+
+@pytest.mark.parametrize("rate", [1e-3, 2e-5, 1e-7])
+@pytest.mark.parametrize("control_count", [2, 8, 56])
+def test_secure_job_with_a_tiny_local_rate_counts_devices_with_controls(control_count, rate):
+    job = create_secure_job()
+    for _ in range(3):
+        assert publish_secure_round(job, control_count, rate)[0] < 0.05
+
+
+@pytest.mark.parametrize(("rate", "round_count"), [(1e-3, 2), (2e-5, 4), (1e-7, 8)])
+def test_secure_controls_reach_the_mean_gradient_with_a_tiny_local_rate(rate, round_count):
+    job = create_secure_job()
+    for _ in range(round_count):
+        publish_secure_round(job, DEVICE_COUNT, rate)
+    assert compute_relative_error(job.model["rookfl.control/w"], draw_gradients(0).mean(0)) < 0.01
+
+
+def test_secure_job_scales_the_controls_of_apps_that_measure_the_whole_delta(monkeypatch):
+    monkeypatch.setattr(secure_encoding, "find_control_span", lambda *_: None)
+    job = create_secure_job()
+    publish_secure_round(job, 8, 1e-3)
+    assert max(publish_secure_round(job, 8, 1e-3)) < 0.02
+
+
+def test_secure_job_bounds_or_refuses_faulty_controls_and_gradients():
+    job = InProcessJob(MODEL, DEVICE_COUNT, control_variates=True, quorum=DEVICE_COUNT, **SECURE)
+    for _ in range(3):
+        publish_secure_round(job, DEVICE_COUNT, 2e-5)
+    name, base, gradients = "rookfl.control/w", job.model, draw_gradients(1)
+    first, *others = (create_delta(base, gradient, rate=2e-5) for gradient in gradients)
+    diverged = create_delta(base, 1000 * gradients[0], rate=2e-5)
+    for delta in (diverged, first | {name: np.full(SHAPE, np.nan, np.float32)}):
+        with pytest.raises(publication.InvalidRoundError, match="63 updates arrived"):
+            job.publish_round([delta, *others], [1] * DEVICE_COUNT)
+    first[name] = np.full(SHAPE, 1e30, np.float32)
+    job.publish_round([first, *others], [1] * DEVICE_COUNT)
+    assert np.linalg.norm(job.model[name]) < 2 * np.linalg.norm(gradients[0])

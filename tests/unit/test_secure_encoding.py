@@ -255,12 +255,13 @@ def test_wrapped_sum_is_refused_and_the_retry_succeeds():
     assert compute_error(job.run_round(deltas), deltas) < 0.15
 
 
-@pytest.mark.parametrize("tail_index", [0, 1, 2, 340, -1, -70])
+@pytest.mark.parametrize("tail_index", [0, 1, 2, 340, -1, -2, -71])
 def test_impossible_tail_is_refused(tail_index):
     job = SecureJob()
     masked = job.sum_deltas(job.draw_deltas())
     tail = np.zeros(masked.descriptor.tail_count, np.int64)
-    tail[tail_index] = 2**50
+    # The last word is a sum of norms, whose unit is 2^46.
+    tail[tail_index] = 2**60 if tail_index == -1 else 2**50
     masked.add_words(0, np.zeros(masked.descriptor.value_count, np.int64), tail)
     with pytest.raises(publication.InvalidRoundError, match="invalid statistics"):
         job.publish(masked)

@@ -9,7 +9,7 @@ from safetensors.numpy import load, save
 
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.core.aggregation.accumulator import Accumulator
-from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.planning import derive_plan
 from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
@@ -34,6 +34,8 @@ AVERAGED_NAMES = "bn.running_mean", "bn.running_var", "rotary.inv_freq", "token_
 
 
 class InProcessJob:
+    supports_masked_exact = True
+
     def __init__(self, model, device_count, **settings):
         table = {"cohort_size": device_count, "optimizer": {"kind": "average"}, **settings}
         self.config = convert_job_config(table)
@@ -51,7 +53,8 @@ class InProcessJob:
 
     def publish_round(self, deltas, example_counts):
         config, round_id = self.config, self.manifest.round_id + 1
-        plan = create_plan(config, self.manifest.learning_state, {STRATUM: config.cohort_size})
+        state, cell_counts = self.manifest.learning_state, {(STRATUM, 0): config.cohort_size}
+        plan = derive_plan(config, state, cell_counts, "none", self.supports_masked_exact)
         model, roles = decode_model(config, self.content)
         plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
         total = Accumulator(count_sum_values(plan, schema))
@@ -262,9 +265,41 @@ def test_trained_tensor_that_resembles_a_mask_stays_trained():
     assert job.model["weight"].tolist() == [[3 * 8, 3 * -16_384]]
 
 
-@mark_known_bug("normalized-secure-step-length")
-def test_normalized_secure_round_restores_the_step_length():
+@pytest.mark.parametrize("norm", [1e-6, 1, 1.24, 500])
+def test_normalized_secure_round_restores_the_step_length(norm):
     job = InProcessJob({"w": np.zeros(1, np.float32)}, 24, **SECURE)
+    job.publish_round([{"w": np.float32([norm])}] * 24, [4] * 24)
+    assert job.model["w"][0] == pytest.approx(min(norm, job.config.clip_norm), rel=1e-4)
+
+
+def compare_normalized_steps(norms, example_counts):
+    """Return a secure job's first step over a plain job's."""
+    jobs = [InProcessJob({"w": np.zeros(1, np.float32)}, len(norms), **x) for x in (SECURE, {})]
+    for job in jobs:
+        deltas = [{"w": np.float32([norm])} for norm in norms]
+        assert job.publish_round(deltas, example_counts).is_normalized
+    return jobs[0].model["w"][0] / jobs[1].model["w"][0]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_normalized_secure_step_is_the_plain_one_if_norms_grow_with_weights(seed):
+    generator = np.random.default_rng(seed)
+    counts = generator.integers(1, 5, generator.choice([24, 200]))
+    norms = counts * generator.uniform(1, 1.5, counts.size) * 10 ** generator.uniform(-4, 1)
+    norms[:2] = 0
+    assert compare_normalized_steps(norms, counts.tolist()) == pytest.approx(1, abs=1e-4)
+
+
+@pytest.mark.parametrize("faulty_norm", [5, 30, 1e6])
+def test_heavy_faulty_device_does_not_set_a_normalized_secure_step(faulty_norm):
+    ratio = compare_normalized_steps([*np.linspace(1, 1.25, 23), faulty_norm], [1] * 23 + [4])
+    assert ratio == pytest.approx(1, abs=0.02)
+
+
+@mark_known_bug("installed-apps-limit-secure-statistics")
+def test_normalized_secure_round_with_an_installed_app_restores_the_step_length():
+    job = InProcessJob({"w": np.zeros(1, np.float32)}, 24, **SECURE)
+    job.supports_masked_exact = False
     job.publish_round([{"w": np.float32([1])}] * 24, [4] * 24)
     with expect_bug():
         assert job.model["w"][0] == pytest.approx(1, rel=0.01)

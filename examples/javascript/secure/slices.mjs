@@ -3,7 +3,7 @@
 import { formatHex } from "../download.mjs";
 import { expandKey, hashParts, joinBytes } from "./cryptography.mjs";
 import { CHECKSUM_LENGTH, DeviceRefusal, checkSafety } from "./descriptor.mjs";
-import { createTail, encodeLimbs } from "./tail.mjs";
+import { createTail, drawMetricRatio, encodeLimbs, encodeNorm } from "./tail.mjs";
 
 // With fewer values, an honest delta can resemble the model or noise by chance.
 const MIN_VALUE_COUNT = 256;
@@ -18,7 +18,8 @@ const MAX_EXACT_WEIGHT = 2 ** 32;
 // A plan with another field may need another encoding, and a wrong report ruins the whole sum.
 const PLAN_FIELDS = (
   "segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private exact " +
-  "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges training"
+  "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges " +
+  "training max_summed_norm has_metric_factors"
 ).split(" ");
 
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
@@ -183,6 +184,10 @@ export async function encodeSlice(secure, base, delta, { exampleCount, metrics }
     weightFraction,
     metrics ?? {},
     ranges,
-  ).concat(encodeLimbs(plan.exact, baseVector, vector, measurement.norm, weightFraction));
+    plan.has_metric_factors ? drawMetricRatio(secure.metric_factor) : 1,
+  ).concat(
+    encodeLimbs(plan.exact, baseVector, vector, measurement.norm, weightFraction),
+    encodeNorm(plan.max_summed_norm, measurement.norm, weightFraction),
+  );
   return { weight, words: roundValues(plan, values), tail };
 }

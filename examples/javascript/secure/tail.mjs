@@ -7,6 +7,13 @@ const LIMB_RADIX = 2 ** 46;
 // A delta is a multiple of its base value's precision. Without noise of that size, servers could
 // choose weights with which the low bits of an exact sum are those of one device.
 const DITHER_FRACTION = 2 ** -23;
+// The word of the plan's `max_summed_norm` at the largest weight.
+const NORM_UNIT = 2 ** 46;
+// Key holders check only the updates' weights, so a device bounds how far its metrics' differ.
+const [MIN_METRIC_FACTOR, MAX_METRIC_FACTOR] = [256, 4096];
+// A device lowers that factor at random by up to this fraction. Otherwise the other devices could
+// cancel in the difference of two sums of one model, which the key holders would not notice.
+const METRIC_JITTER = 0.2;
 const BINS_PER_OCTAVE = 4;
 const DENSITY_BIN_COUNT = 32;
 const METRIC_SCALAR_COUNT = 4;
@@ -65,6 +72,18 @@ export function encodeLimbs(exact, base, delta, norm, weightFraction) {
   });
 }
 
+/** Returns the word that the plan's `max_summed_norm` field asks for, or none. */
+export function encodeNorm(maxNorm, norm, weightFraction) {
+  return maxNorm ? [Math.round(NORM_UNIT * weightFraction * Math.min(1, norm / maxNorm))] : [];
+}
+
+/** Returns the metrics' weight over the update's, for an assignment's `metric_factor`. */
+export function drawMetricRatio(factor) {
+  const value = Number.isFinite(factor) ? factor : MAX_METRIC_FACTOR;
+  const bounded = Math.min(Math.max(value, MIN_METRIC_FACTOR), MAX_METRIC_FACTOR);
+  return (bounded / MAX_METRIC_FACTOR) * (1 - METRIC_JITTER * Math.random());
+}
+
 /** The fractions are the clipped norm over the clip norm, and the weight over the largest. */
 export function createTail(
   { norm, density, containsBase },
@@ -72,8 +91,10 @@ export function createTail(
   weightFraction,
   metrics,
   ranges,
+  metricRatio,
 ) {
   const weight = Math.max(1, Math.round(TAIL_UNIT * weightFraction));
+  const metricWeight = Math.max(1, Math.round(weight * metricRatio));
   return [
     Math.round(weight * clippedFraction),
     Number(containsBase),
@@ -82,6 +103,6 @@ export function createTail(
       Math.min(Math.floor(density * DENSITY_BIN_COUNT), DENSITY_BIN_COUNT - 1),
       DENSITY_BIN_COUNT,
     ),
-    ...ranges.flatMap(([name, range]) => encodeMetric(metrics[name], range, weight)),
+    ...ranges.flatMap(([name, range]) => encodeMetric(metrics[name], range, metricWeight)),
   ];
 }

@@ -3,12 +3,14 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 from async_lru import alru_cache
 
 from rookfl import tensors
 from rookfl.aggregator.uploads.parser import get_max_update_size
+from rookfl.core.aggregation.metric_weights import get_metric_factors
 from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
 from rookfl.core.aggregation.planning import compute_weight
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
@@ -22,6 +24,7 @@ from rookfl.core.rounds.jobs import Job, PlannedRound
 from rookfl.core.rounds.secure_rounds import derive_descriptor
 from rookfl.core.secure.slices import get_slice_index
 from rookfl.core.secure.sums import get_sum_length
+from rookfl.core.secure.tail import MAX_METRIC_FACTOR
 from rookfl.core.tensor_roles import decode_model
 from rookfl.protocol.device import SecureAssignment
 from rookfl.protocol.encodings import find_exact_tensors
@@ -61,13 +64,18 @@ class RoundContext:
             return get_sum_length(self.descriptor)
         return count_sum_values(self.plan, self.schema)
 
+    @cached_property
+    def _metric_factors(self) -> dict[tuple[str, int], int]:
+        return get_metric_factors(self.plan)
+
     def create_secure_assignment(self, pseudonym: bytes) -> SecureAssignment | None:
         if self.descriptor is None:
             return None
         stratum, device_class = self.members[pseudonym], self.device_classes[pseudonym]
         correction = compute_weight(self.config, self.plan, stratum, 1, device_class=device_class)
         slice_index = get_slice_index(pseudonym.hex(), self.descriptor.slice_count)
-        return SecureAssignment(self.descriptor, slice_index, correction)
+        metric_factor = self._metric_factors.get((stratum, device_class), MAX_METRIC_FACTOR)
+        return SecureAssignment(self.descriptor, slice_index, correction, metric_factor)
 
 
 class RoundCache:

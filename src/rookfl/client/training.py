@@ -255,6 +255,7 @@ def create_delta_update(
             delta,
             slice_index=secure.slice_index,
             correction=secure.correction,
+            metric_factor=secure.metric_factor,
             example_count=example_count,
             metrics=check_metric_ranges(metrics, assignment),
             generator=np.random.default_rng(seed),

@@ -137,6 +137,8 @@ class SecureAssignment(Struct, frozen=True):
     slice_index: NonNegativeInt
     # The report's weight is this times the example count, which the plan caps.
     correction: Annotated[int, Meta(ge=1, le=2**32)]
+    # If the plan has `has_metric_factors`: the metrics' weight, in 4,096ths of the report's.
+    metric_factor: int = 4096
 
 
 class Assignment(Struct, frozen=True, tag_field="status", tag="assigned"):

@@ -247,9 +247,10 @@ class RoundOpener:
         latest = await asyncio.to_thread(decode_manifest, manifest)
         state, members = latest.learning_state, cohort.list_members()
         relaxation = choose_relaxation(config, latest, job.last_training_round)
+        options = relaxation, cohort.supports_masked_exact
         if early := await self.classifier.get_result(job, latest, cohort):
             cells = count_cells(members, early.device_classes)
-            plan = await asyncio.to_thread(derive_plan, config, state, cells, relaxation)
+            plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)
             return remove_tensor_rules(plan, config), early.device_classes, early.budget
         budget = await self._budgets.choose_budget(
             job, latest, cohort.list_timed_members(), is_evaluation
@@ -259,7 +260,7 @@ class RoundOpener:
             device_classes = classify_members(config, members)
         else:
             plan, device_classes = await asyncio.to_thread(
-                plan_round, config, state, members, budget, relaxation
+                plan_round, config, state, members, budget, *options
             )
         return remove_tensor_rules(plan, config), device_classes, budget
 

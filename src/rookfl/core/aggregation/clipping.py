@@ -52,17 +52,26 @@ def compute_unit_scale(
     config: JobConfig, plan: RoundPlan, entries: Collection[UpdateEntry]
 ) -> float:
     """Return the fixed-point value that stands for 1 in the round's mean delta."""
-    nonzero = [entry for entry in entries if entry.norm > 0] if plan.is_normalized else []
-    if not nonzero:
+    ordinary = select_ordinary_updates(config, plan, entries) if plan.is_normalized else []
+    if not ordinary:
         return plan.unit_scale
+    total = math.fsum(entry.weight * min(entry.norm, config.clip_norm) for entry in ordinary)
+    return plan.unit_scale * plan.clip_norm * sum(entry.weight for entry in ordinary) / total
+
+
+def select_ordinary_updates(
+    config: JobConfig, plan: RoundPlan, entries: Collection[UpdateEntry]
+) -> list[UpdateEntry]:
+    """Return the updates whose mean norm a normalized round restores. Others are larger or 0."""
+    nonzero = [entry for entry in entries if entry.norm > 0]
+    if not nonzero:
+        return []
     rule = plan.outlier_rule
     if config.rules.isolates_changed_devices and rule and rule.relaxation == "limits":
         unchanged = select_unchanged_updates(rule, nonzero)
         nonzero = unchanged if len(unchanged) >= MIN_GROUP_SHARE * len(nonzero) else nonzero
     max_norm = _compute_max_ordinary_norm(entry.norm for entry in nonzero)
-    ordinary = [entry for entry in nonzero if entry.norm <= max_norm]
-    total = math.fsum(entry.weight * min(entry.norm, config.clip_norm) for entry in ordinary)
-    return plan.unit_scale * plan.clip_norm * sum(entry.weight for entry in ordinary) / total
+    return [entry for entry in nonzero if entry.norm <= max_norm]
 
 
 def compute_next_clip_norm(plan: RoundPlan, entries: Collection[UpdateEntry]) -> float:

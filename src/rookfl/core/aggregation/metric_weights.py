@@ -4,10 +4,12 @@ The weights of the updates do not suit metrics. They favor small locales and fol
 training, and in a job's first round they correct no dropout.
 """
 
+import math
 from collections import Counter
 from collections.abc import Collection, Mapping
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from rookfl.core.config import JobConfig
 from rookfl.core.quality.histograms import scale_histograms
@@ -19,7 +21,8 @@ from rookfl.core.records.evaluation import (
     add_metric_sums,
     summarize_metrics,
 )
-from rookfl.core.records.manifest import RoundPlan, UpdateEntry
+from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
+from rookfl.core.secure.tail import MAX_METRIC_FACTOR, MIN_METRIC_FACTOR
 from rookfl.core.weighting import completion
 from rookfl.core.weighting.measured_weights import Cell
 
@@ -71,6 +74,36 @@ def correct_metrics(
             add_metric_sums(corrected, {name: {cells[key][0]: scaled}})
     stratum_factors = _average_by_stratum(factors, entries)
     return summarize_metrics(config, corrected), scale_histograms(histograms, stratum_factors)
+
+
+def plan_metric_factors(
+    config: JobConfig, state: LearningState, plan: RoundPlan
+) -> tuple[int, ...] | UnsetType:
+    """Return `SecurePlan.metric_factors`, or UNSET if the updates' weights suit the metrics.
+
+    A device masks its metrics before the round closes, so the dropout is that of earlier rounds.
+    """
+    cell_counts = plan.cell_counts
+    cells = sorted(cell_counts)
+    if not (config.correct_dropout and config.metrics and cells):
+        return UNSET
+    rows = completion.create_cell_rows(config.rules, cells)
+    statistics = state.groups.missing if state.groups else {}
+    weights = [plan.strata[name].get_classes()[index].correction_weight for name, index in cells]
+    ratios = completion.predict_represented_counts(statistics, rows) / weights
+    # If the ratios exceed the range of the factors, that range stays around the median device.
+    span = MAX_METRIC_FACTOR / MIN_METRIC_FACTOR
+    median = np.median(np.repeat(ratios, [cell_counts[cell] for cell in cells]))
+    max_ratio = min(ratios.max(), max(math.sqrt(span) * median, span * ratios.min()))
+    scaled = np.rint(MAX_METRIC_FACTOR * ratios / max_ratio)
+    factors = tuple(map(int, np.clip(scaled, MIN_METRIC_FACTOR, MAX_METRIC_FACTOR)))
+    return factors if len(set(factors)) > 1 else UNSET
+
+
+def get_metric_factors(plan: RoundPlan) -> dict[Cell, int]:
+    if not (plan.secure and plan.secure.metric_factors):
+        return {}
+    return dict(zip(sorted(plan.cell_counts), plan.secure.metric_factors, strict=True))
 
 
 def _average_by_stratum(

@@ -12,6 +12,7 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
 from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
+from rookfl.core.aggregation.metric_weights import plan_metric_factors
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
     create_outlier_rule,
@@ -59,13 +60,15 @@ def plan_round(
     members: Sequence[Member],
     budget: RoundBudget | None = None,
     relaxation: Relaxation = "none",
+    supports_masked_exact: bool = True,
 ) -> tuple[RoundPlan, list[int]]:
     """Return the plan and each member's device class."""
     device_classes = [OLD_CLIENT_CLASS] * len(members)
     if config.rules.weighting == "reports":
         device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
-    return derive_plan(config, state, cell_counts, relaxation), device_classes
+    plan = derive_plan(config, state, cell_counts, relaxation, supports_masked_exact)
+    return plan, device_classes
 
 
 def count_cells(members: Sequence[Member], device_classes: Sequence[int]) -> Counter[Cell]:
@@ -84,7 +87,11 @@ def create_plan(
 
 
 def derive_plan(
-    config: JobConfig, state: LearningState, cell_counts: Mapping[Cell, int], relaxation: Relaxation
+    config: JobConfig,
+    state: LearningState,
+    cell_counts: Mapping[Cell, int],
+    relaxation: Relaxation,
+    supports_masked_exact: bool = True,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
     clip_norm = config.clip_norm
@@ -117,7 +124,14 @@ def derive_plan(
         plan = bound_plan(config, structs.replace(plan, tensor_scales=scales))
     plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
     plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
-    return structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
+    secure = plan_encoding(config, state.secure, plan, relaxation)
+    if secure and supports_masked_exact and config.rules.has_exact_sums:
+        secure = structs.replace(
+            secure,
+            max_summed_norm=config.clip_norm if secure.is_normalized else UNSET,
+            metric_factors=plan_metric_factors(config, state, plan),
+        )
+    return structs.replace(plan, secure=secure)
 
 
 def compute_weight(

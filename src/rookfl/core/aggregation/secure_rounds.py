@@ -30,6 +30,7 @@ from rookfl.core.secure.rotation import unrotate_words
 from rookfl.core.secure.slices import get_slice_index, iterate_spans
 from rookfl.core.secure.sums import MaskSums, get_sum_length, remove_masks
 from rookfl.core.secure.tail import (
+    NORM_UNIT,
     TAIL_UNIT,
     TailTotals,
     count_tail_words,
@@ -43,6 +44,8 @@ from rookfl.tensors import IntVector, Schema
 _MAX_ERROR_FRACTION = 0.01
 # Covers the floating-point error of a device's norm and rotation.
 _NORM_TOLERANCE = 1.001
+# With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
+_MIN_NORM_WORD = 8
 
 
 class Unmasking(NamedTuple):
@@ -63,6 +66,8 @@ class DecodedSum(NamedTuple):
     record: SecureRecord
     # The weighted sum of `RoundPlan.exact`, in units of its clip norm.
     exact_total: NDArray[np.float64]
+    # The weighted mean of the nonzero norms, each limited to `max_summed_norm`, or 0 if unknown.
+    mean_norm: float
 
 
 def list_updates(
@@ -104,6 +109,8 @@ def decode_sum(
     if masked_total.size != (length := get_sum_length(descriptor)):
         raise MaskingError(f"the masked sum has {masked_total.size} values; expected {length}")
     bodies, tail = remove_masks(descriptor, masked_total, unmasking.mask_sums)
+    tail, norm_words = np.split(tail, [tail.size - bool(parameters.max_summed_norm)])
+    norm_word = int(norm_words.sum())
     tail, limbs = np.split(tail, [count_tail_words(len(config.metrics))])
     deviations = [_compute_deviation(body) for body in bodies]
     deviation, modulus = max(deviations), 1 << parameters.bit_count
@@ -113,7 +120,7 @@ def decode_sum(
             "device has sent invalid values, or the updates exceed a scale of format 4"
         )
     totals = split_tail(tail.tolist(), config.metrics)
-    if not is_tail_possible(totals, len(entries)):
+    if not (is_tail_possible(totals, len(entries)) and 0 <= norm_word <= len(entries) * NORM_UNIT):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid statistics")
     if config.rules.bounds_secure_sums:
         _check_bounds(config, plan, parameters, entries, deviations, totals)
@@ -136,7 +143,16 @@ def decode_sum(
         min(1.0, parameters.body_length / parameters.parameter_count),
         SecureRecord(descriptor, unmasking.header_digest, signatures, deviation, listed_tail),
         decode_limbs(limbs) * parameters.max_weight,
+        _decode_mean_norm(parameters, norm_word, totals),
     )
+
+
+def _decode_mean_norm(parameters: EncodingParameters, norm_word: int, totals: TailTotals) -> float:
+    # In a normalized round, each nonzero update adds its whole weight.
+    weight, limit = totals.clipped_norm_total / TAIL_UNIT, parameters.max_summed_norm
+    if not (limit and weight) or norm_word < _MIN_NORM_WORD * sum(totals.norm_counts[1:]):
+        return 0.0
+    return limit * min(1.0, norm_word / NORM_UNIT / weight)
 
 
 def _check_bounds(

@@ -1,9 +1,12 @@
 """What the sum of a secure round's tails shows, in the forms that a plain round has."""
 
+import math
 from collections.abc import Callable, Collection, Sequence
+from statistics import fmean
 
 from msgspec import UnsetType
 
+from rookfl.core.aggregation.clipping import select_ordinary_updates
 from rookfl.core.config import JobConfig
 from rookfl.core.records.evaluation import (
     INVALID_KEY,
@@ -12,7 +15,7 @@ from rookfl.core.records.evaluation import (
     MetricSums,
     add_metric_sums,
 )
-from rookfl.core.records.manifest import Manifest, UpdateEntry
+from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.secure.tail import (
     DENSITY_BIN_COUNT,
@@ -22,6 +25,9 @@ from rookfl.core.secure.tail import (
     TailTotals,
     split_tail,
 )
+
+# The largest relative distance of a norm from the middle of its bin.
+_MAX_BIN_ERROR = 1 / 8
 
 
 def is_tail_possible(totals: TailTotals, update_count: int) -> bool:
@@ -61,6 +67,28 @@ def list_measured_updates(
         UpdateEntry("", "", "", 1, 1, norm, 0.0, 0, density=density, base_projection=projection)
         for norm, density, projection in zip(norms, densities, projections, strict=True)
     ]
+
+
+def compute_norm_correction(
+    config: JobConfig,
+    plan: RoundPlan,
+    weights: Sequence[int],
+    measured: Collection[UpdateEntry],
+    mean_norm: float,
+) -> float:
+    """Return the ordinary updates' weighted mean norm over its estimate from `measured`.
+
+    `mean_norm` is `DecodedSum.mean_norm`. It includes the updates that are not ordinary, whose
+    weights are unknown. The result is 1 if they would add more error than the bins do.
+    """
+    norms = sorted(min(entry.norm, config.clip_norm) for entry in measured if entry.norm)
+    if not norms:
+        return 1.0
+    count, mean_weight = len(select_ordinary_updates(config, plan, measured)), fmean(weights)
+    relative_deviation = fmean(abs(weight / mean_weight - 1) for weight in weights)
+    error = math.fsum(norms[count:]) * (relative_deviation + _MAX_BIN_ERROR)
+    error += max(norms[count:], default=0.0) * (max(weights) / mean_weight - 1)
+    return 1.0 if error > _MAX_BIN_ERROR * math.fsum(norms[:count]) else mean_norm / fmean(norms)
 
 
 def get_metric_sums(config: JobConfig, record: SecureRecord) -> MetricSums:

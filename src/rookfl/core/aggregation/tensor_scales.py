@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import UNSET, UnsetType, structs
 
 from rookfl import tensors
-from rookfl.core.aggregation.kernels import LIMB_COUNT
+from rookfl.core.aggregation.kernels import LIMB_COUNT, compute_norm, wrap_vector
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.tensor_roles import select_tensors
@@ -26,9 +26,11 @@ _MIN_STATISTIC_SCALE = 2.0**-24
 # A float32 delta holds every count up to 2**24, which then adds at most 1 to the norm.
 _EXACT_INTEGER_SCALE = 2.0**-24
 _MIN_EXACT_STATISTIC_SCALE = 2.0**-40
-# A secure round has one norm per update. Controls then dominate it only if the local rates total
-# less than this, and a smaller factor would leave too much of the sum's rounding noise in them.
+# In a secure round, controls share the clip norm with the trained tensors. The scaled controls of
+# the base have at most about this fraction of it, which leaves room for a device's far larger ones.
+# A smaller factor would leave too much of the sum's rounding noise in them.
 _SECURE_CONTROL_SCALE = 2.0**-8
+_MIN_SECURE_CONTROL_SCALE = 2.0**-40
 # An exact value adds 24 bytes to a plain sum, or 16 to a masked upload. ResNet-152 has 152,000.
 MAX_EXACT_VALUE_COUNT = 2**18
 
@@ -39,6 +41,8 @@ def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: R
         return plan
     summed = {name: tensor for name, tensor in base.items() if roles[name] != "frozen"}
     scales = compute_tensor_scales(config, summed, roles)
+    if config.secure_aggregation and (names := list(filter(is_control, scales))):
+        scales |= dict.fromkeys(names, _compute_secure_control_scale(plan, base, names))
     if config.rules.separates_norms and not (config.privacy or config.secure_aggregation):
         controls = _list_spans(summed, set(filter(is_control, summed)))
         plan = structs.replace(
@@ -52,6 +56,13 @@ def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: R
         frozen_tensors=select_tensors(roles, "frozen") or UNSET,
         exact=_plan_exact_values(plan, config, summed, roles),
     )
+
+
+def _compute_secure_control_scale(plan: RoundPlan, base: Tensors, names: list[str]) -> float:
+    """A control is a gradient, so it exceeds the trained delta by the inverse of the local rate."""
+    norm = compute_norm(wrap_vector(np.concatenate([base[n].ravel() for n in names], dtype="f4")))
+    ratio = _round_up_to_power_of_two(plan.clip_norm / max(norm, plan.clip_norm))
+    return max(_MIN_SECURE_CONTROL_SCALE, _SECURE_CONTROL_SCALE * ratio)
 
 
 def remove_tensor_rules(plan: RoundPlan, config: JobConfig) -> RoundPlan:

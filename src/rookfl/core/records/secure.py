@@ -1,6 +1,6 @@
 """What plans and manifests record about secure aggregation. `core/secure/` has the encoding."""
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from rookfl.core.masking.descriptor import Descriptor
 
@@ -16,6 +16,15 @@ class SecurePlan(Struct, frozen=True):
     rotation_seed: int
     # Every update is scaled to the clip norm.
     is_normalized: bool = False
+    # Apps of release 0.5.0 would abort a round with either field below, so only a cohort without
+    # them gets these. Devices also sum their weighted norms, each limited to this value.
+    max_summed_norm: float | UnsetType = UNSET
+    # For each cell of `RoundPlan.cell_counts`, in sorted order: `SecureAssignment.metric_factor`.
+    metric_factors: tuple[int, ...] | UnsetType = UNSET
+
+    @property
+    def needs_masked_exact(self) -> bool:
+        return bool(self.max_summed_norm or self.metric_factors)
 
 
 class SecureState(Struct, frozen=True):

@@ -1,7 +1,7 @@
 """A device's delta as small integers, whose sum over devices decodes to the weighted sum."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -14,8 +14,9 @@ from rookfl.core.records.outliers import OutlierCause
 from rookfl.core.secure.parameters import EncodingParameters, decode_parameters
 from rookfl.core.secure.rotation import rotate_values
 from rookfl.core.secure.slices import iterate_spans
-from rookfl.core.secure.tail import create_tail, encode_limbs
-from rookfl.tensors import FloatVector, IntVector, Tensors
+from rookfl.core.secure.tail import MAX_METRIC_FACTOR, NORM_UNIT, create_tail, encode_limbs
+from rookfl.tensors import FloatVector, IntVector, Tensors, get_schema, iterate_slices
+from rookfl.tensors.control_variates import is_control
 
 _CHUNK_LENGTH = 4096
 # Limits the size of temporary arrays (journal/device-memory.md).
@@ -31,6 +32,11 @@ MAX_WORD_RMS = 2**22
 _DITHER_FRACTION = 2.0**-23
 # A weight that is smaller by more would put its device below the last bit of the others' noise.
 _MAX_EXACT_WEIGHT = 2**32
+# Controls may have this fraction of the other tensors' norm even if the delta is then clipped,
+# which shortens those tensors by at most another 3%.
+_MIN_CONTROL_FRACTION = 0.25
+# Their limit in a normalized round, with which the other tensors keep at least 89% of the norm.
+_NORMALIZED_CONTROL_FRACTION = 0.5
 
 
 class UnusableUpdateError(ValueError):
@@ -60,6 +66,7 @@ def encode_update(
     example_count: int,
     metrics: Mapping[str, float],
     generator: np.random.Generator,
+    metric_factor: int = MAX_METRIC_FACTOR,
     can_clear_tensors: bool = False,
 ) -> EncodedUpdate:
     """Raises `UnusableUpdateError`, or `MaskingError` if the assignment is inconsistent.
@@ -69,10 +76,22 @@ def encode_update(
     parameters = decode_parameters(descriptor)
     weight = correction * min(example_count, parameters.max_example_count)
     parts = _list_parts(parameters, base), _list_parts(parameters, delta)
+    options = metric_factor, find_control_span(parameters, delta)
     if can_clear_tensors:
         base.clear()
         delta.clear()
-    return _encode_parts(parameters, *parts, slice_index, weight, metrics, generator)
+    return _encode_parts(parameters, *parts, slice_index, weight, metrics, generator, *options)
+
+
+def find_control_span(parameters: EncodingParameters, tensors: Tensors) -> tuple[int, int] | None:
+    """Return the controls' range in `flatten_update`'s vector, or None unless the plan scales them.
+
+    Unscaled controls would not fit a clip norm that follows only the other tensors.
+    """
+    schema = {n: x for n, x in get_schema(tensors).items() if n not in parameters.frozen_tensors}
+    names = set(filter(is_control, parameters.tensor_scales))
+    spans = [span for name, span in iterate_slices(schema) if name in names]
+    return (spans[0].start, spans[-1].stop) if spans else None
 
 
 def flatten_update(parameters: EncodingParameters, tensors: Tensors) -> FloatVector:
@@ -98,9 +117,13 @@ def encode_vector(
     weight: int,
     metrics: Mapping[str, float],
     generator: np.random.Generator,
+    metric_factor: int = MAX_METRIC_FACTOR,
+    control_span: tuple[int, int] | None = None,
 ) -> EncodedUpdate:
     """`base` and `delta` are from `flatten_update`."""
-    return _encode_parts(parameters, [base], [delta], slice_index, weight, metrics, generator)
+    base_parts, delta_parts = (np.split(vector, control_span or ()) for vector in (base, delta))
+    arguments = slice_index, weight, metrics, generator, metric_factor, control_span
+    return _encode_parts(parameters, base_parts, delta_parts, *arguments)
 
 
 def _encode_parts(
@@ -111,11 +134,15 @@ def _encode_parts(
     weight: int,
     metrics: Mapping[str, float],
     generator: np.random.Generator,
+    metric_factor: int,
+    control_span: tuple[int, int] | None,
 ) -> EncodedUpdate:
     """Empties `base` and `delta` as soon as it has read them."""
     _check_arguments(parameters, sum(part.size for part in delta), slice_index, weight)
+    controls = _remove_controls(delta, control_span) if control_span else {}
     measurement = _measure_delta(delta, base)
-    limbs = _encode_exact_values(parameters, base, delta, measurement.norm, weight, generator)
+    delta_norm = _restore_controls(parameters, delta, controls, measurement.norm)
+    limbs = _encode_exact_values(parameters, base, delta, delta_norm, weight, generator)
     base.clear()
     if cause := outlier_verdicts.find_outlier_cause(parameters.outlier_rule, measurement):
         message = outlier_verdicts.format_outlier(parameters.outlier_rule, cause, measurement)
@@ -123,7 +150,7 @@ def _encode_parts(
     values = _select_slice(parameters, delta, slice_index)
     delta.clear()
 
-    norm, clip_norm = measurement.norm, parameters.clip_norm
+    norm, clip_norm = delta_norm, parameters.clip_norm
     if parameters.is_private:
         norm = _compute_norm(values)
     clipped_norm = clip_norm if parameters.is_normalized and norm else min(norm, clip_norm)
@@ -139,8 +166,12 @@ def _encode_parts(
         metrics,
         parameters.metric_ranges,
         generator,
+        metric_factor if parameters.has_metric_factors else None,
     )
     tail = np.concatenate([tail, limbs])
+    if limit := parameters.max_summed_norm:
+        fraction = weight / parameters.max_weight * min(1.0, delta_norm / limit)
+        tail = np.append(tail, round(NORM_UNIT * fraction))
     return EncodedUpdate(weight, _round_values(parameters, values, generator), tail)
 
 
@@ -162,6 +193,40 @@ def _check_arguments(
         raise MaskingError(f"slice_index is {slice_index}; expected below {parameters.slice_count}")
     if not 1 <= weight <= parameters.max_weight:
         raise MaskingError(f"weight is {weight}; expected 1 to {parameters.max_weight}")
+
+
+def _remove_controls(delta: list[FloatVector], span: tuple[int, int]) -> dict[int, FloatVector]:
+    """Replace the parts within `span` by zeros, and return them by index."""
+    controls, start = {}, 0
+    for index, part in enumerate(delta):
+        if span[0] <= start < span[1]:
+            controls[index], delta[index] = part, np.zeros(part.size, np.float32)
+        start += part.size
+    return controls
+
+
+def _restore_controls(
+    parameters: EncodingParameters,
+    delta: list[FloatVector],
+    controls: dict[int, FloatVector],
+    norm: float,
+) -> float:
+    """Move `controls` into `delta`, clipped to what its `norm` leaves. Return the new norm."""
+    control_norm = _compute_finite_norm(controls.values())
+    limit = _NORMALIZED_CONTROL_FRACTION * norm
+    if not parameters.is_normalized:
+        remainder = math.sqrt(max(0.0, parameters.clip_norm * parameters.clip_norm - norm * norm))
+        limit = max(remainder, _MIN_CONTROL_FRACTION * norm)
+    while controls:
+        index, part = controls.popitem()
+        delta[index] = part * np.float32(limit / control_norm) if control_norm > limit else part
+    return math.hypot(norm, min(control_norm, limit))
+
+
+def _compute_finite_norm(parts: Iterable[FloatVector]) -> float:
+    if not math.isfinite(norm := math.hypot(*map(_compute_norm, parts))):
+        raise UnusableUpdateError("the update holds NaN or infinity")
+    return norm
 
 
 def _select_slice(
@@ -208,8 +273,7 @@ def _select_values(parts: list[FloatVector], indices: IntVector) -> NDArray[np.f
 
 
 def _measure_delta(delta: list[FloatVector], base: list[FloatVector]) -> Measurement:
-    if not math.isfinite(norm := math.hypot(*map(_compute_norm, delta))):
-        raise UnusableUpdateError("the update holds NaN or infinity")
+    norm = _compute_finite_norm(delta)
     with np.errstate(over="ignore"):
         l1_norm = sum(float(np.abs(p[span]).sum()) for p in delta for span in _list_batches(p))
     density = outlier_verdicts.compute_density(l1_norm, norm, sum(part.size for part in delta))

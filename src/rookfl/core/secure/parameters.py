@@ -52,6 +52,9 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
     # A device refuses an assignment with other settings, so that no server can single it out.
     training: TrainingSettings
     exact: ExactValues | UnsetType = UNSET
+    max_summed_norm: PositiveFloat | UnsetType = UNSET
+    # Devices apply their assignment's `metric_factor`.
+    has_metric_factors: bool | UnsetType = UNSET
 
     @property
     def parameter_count(self) -> int:
@@ -64,7 +67,7 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
     @property
     def tail_length(self) -> int:
         limb_count = 2 * self.exact.value_count if self.exact else 0
-        return count_tail_words(len(self.metric_ranges)) + limb_count
+        return count_tail_words(len(self.metric_ranges)) + limb_count + bool(self.max_summed_norm)
 
 
 def create_encoding_parameters(
@@ -94,6 +97,8 @@ def create_encoding_parameters(
         metric_ranges=config.metrics,
         training=config.assigned_training,
         exact=plan.exact,
+        max_summed_norm=plan.secure.max_summed_norm,
+        has_metric_factors=bool(plan.secure.metric_factors) or UNSET,
     )
 
 

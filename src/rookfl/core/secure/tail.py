@@ -5,6 +5,7 @@
     a one-hot bin of the norm, and one of the density
     per metric: 1 if it is valid, 1 if it is invalid, the weight, the weighted value, a one-hot bin
     per value of `RoundPlan.exact`: its high and its low limb, weighted
+    with `SecurePlan.max_summed_norm`: the limited norm over that limit, weighted
 
 Servers know each device's weight, so a weighted bin would name the devices in it. Bins only count.
 """
@@ -23,6 +24,13 @@ from rookfl.tensors import IntVector
 TAIL_UNIT = 2**30
 # The limbs of 2**16 devices add up to at most 2**62.
 _LIMB_RADIX = 2.0**46
+# The word of `SecurePlan.max_summed_norm` at the largest weight.
+NORM_UNIT = 2**46
+# Key holders check only the updates' weights, so a device bounds how far its metrics' differ.
+MIN_METRIC_FACTOR, MAX_METRIC_FACTOR = 256, 4096
+# A device lowers that factor at random by up to this fraction. Otherwise the other devices could
+# cancel in the difference of two sums of one model, which the key holders would not notice.
+_METRIC_JITTER = 0.2
 
 _BINS_PER_OCTAVE = 4
 
@@ -90,14 +98,21 @@ def create_tail(
     metrics: Mapping[str, float],
     metric_ranges: Mapping[str, tuple[float, float]],
     generator: np.random.Generator,
+    metric_factor: int | None,
 ) -> IntVector:
-    """The fractions are the clipped norm over the clip norm, and the weight over the largest."""
+    """The fractions are the clipped norm over the clip norm, and the weight over the largest.
+
+    With a `metric_factor` of None, the metrics have the update's weight.
+    """
     words = np.zeros(count_tail_words(len(metric_ranges)), np.int64)
     weight = max(1, round(TAIL_UNIT * weight_fraction))
     words[:_NORM_OFFSET] = round(weight * clipped_fraction), contains_base(measurement)
     words[_NORM_OFFSET + NORM_BINS.find_bin(measurement.norm)] = 1
     density_bin = min(int(measurement.density * DENSITY_BIN_COUNT), DENSITY_BIN_COUNT - 1)
     words[_DENSITY_OFFSET + density_bin] = 1
+    if metric_factor is not None:
+        factor = min(max(metric_factor, MIN_METRIC_FACTOR), MAX_METRIC_FACTOR) / MAX_METRIC_FACTOR
+        weight = max(1, round(weight * factor * (1 - _METRIC_JITTER * generator.random())))
     rows = words[_METRIC_OFFSET:].reshape(-1, _METRIC_LENGTH)
     for row, (name, (minimum, maximum)) in zip(rows, sorted(metric_ranges.items()), strict=True):
         if name not in metrics:

@@ -21,7 +21,11 @@ from rookfl.core.aggregation.outliers import advance_model_age, restore_model_ag
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements, decode_sum
 from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm
-from rookfl.core.aggregation.secure_statistics import get_metric_sums, list_measured_updates
+from rookfl.core.aggregation.secure_statistics import (
+    compute_norm_correction,
+    get_metric_sums,
+    list_measured_updates,
+)
 from rookfl.core.aggregation.tensor_scales import (
     expand_tensor_scales,
     get_sum_schema,
@@ -192,14 +196,14 @@ def derive_version(
     sum_tensors: Tensors = {SUM_TENSOR_NAME: total}
     secure: SecureRecord | UnsetType = UNSET
     values: Vector | IntVector = total
-    update_fraction = 1.0
+    update_fraction, mean_norm = 1.0, 0.0
     norm_total = math.fsum(e.weight * compute_trained_norm(e) * e.scale for e in updates)
     if plan.secure:
         assert unmasking is not None
         attempt = Attempt(parent_manifest.job_id, round_id, parent.version, parent.model_digest)
         try:
             check_endorsements(attempt, updates, unmasking)
-            values, norm_total, update_fraction, secure, exact_total = decode_sum(
+            values, norm_total, update_fraction, secure, exact_total, mean_norm = decode_sum(
                 config, plan, tensors.get_schema(model), total, updates, unmasking
             )
         except MaskingError as error:
@@ -215,6 +219,8 @@ def derive_version(
         weights = [entry.weight for entry in updates]
         measured = list_measured_updates(config, updates, secure)
         divisor = sum(weights) * compute_unit_scale(config, plan, measured)
+        if mean_norm:
+            divisor /= compute_norm_correction(config, plan, weights, measured, mean_norm)
         mean_delta, norm = values / divisor, norm_total / divisor
         if plan.control_span:
             span = slice(*plan.control_span)

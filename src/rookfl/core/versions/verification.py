@@ -225,7 +225,10 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
     # The abandoned attempt that caused a relaxation has no manifest.
     relaxation: Relaxation = "limits" if plan.is_normalized else "none"
     relaxation = plan.outlier_rule.relaxation if plan.outlier_rule else relaxation
-    expected_plan = planning.derive_plan(config, parent.learning_state, invited_counts, relaxation)
+    supports_masked_exact = bool(plan.secure and plan.secure.needs_masked_exact)
+    expected_plan = planning.derive_plan(
+        config, parent.learning_state, invited_counts, relaxation, supports_masked_exact
+    )
     _require(
         remove_tensor_rules(plan, config) == remove_tensor_rules(expected_plan, config),
         "the plan does not follow from the parent's learning state",

@@ -25,7 +25,7 @@ private const val MAX_WORD_RMS = 1 shl 22
 private val PLAN_FIELDS =
     ("segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private " +
             "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges " +
-            "training exact")
+            "training exact max_summed_norm has_metric_factors")
         .split(" ")
 
 /** Sorts by code points, as the servers do. `sorted` would compare UTF-16 units. */
@@ -67,7 +67,7 @@ private class SliceCursor(segments: List<Segment>, private val sliceIndex: Int) 
 /** Checks, clips, weights and rotates the device's slice of its delta (docs/protocol.md). */
 internal class SliceEncoder(
     private val descriptor: Descriptor,
-    secureAssignment: JSONObject,
+    private val secureAssignment: JSONObject,
     private val base: ModelFile,
 ) {
     private val sliceIndex = secureAssignment.getInt("slice_index")
@@ -113,12 +113,20 @@ internal class SliceEncoder(
         rotateValues(values, plan.getLong("rotation_seed"))
         val weightFraction = weight.toDouble() / maxWeight
         val tail =
-            createTail(measurement, clippedNorm / clipNorm, weightFraction, result.metrics, metricRanges)
+            createTail(
+                measurement,
+                clippedNorm / clipNorm,
+                weightFraction,
+                result.metrics,
+                metricRanges,
+                drawMetricRatio(plan, secureAssignment),
+            )
         val limbs = exact?.encodeLimbs(measurement.norm, weightFraction) ?: LongArray(0)
+        val normWords = encodeNorm(plan, measurement.norm, weightFraction)
         val maxNorm = if (isPrivate) computeMaxNorm() else Double.POSITIVE_INFINITY
         // Devices with equal seeds would add up their rounding errors.
         val random = Random(SecureRandom().nextLong())
-        return EncodedUpdate(weight, tail + limbs, maxNorm) { words, start, count ->
+        return EncodedUpdate(weight, tail + limbs + normWords, maxNorm) { words, start, count ->
             for (index in 0 until count) {
                 val value = values[start + index].toDouble()
                 words[index] = floor(value + random.nextFloat()).toLong().toInt()
