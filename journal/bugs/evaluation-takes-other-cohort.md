@@ -25,7 +25,7 @@ routed job, and so were no candidates from which the leader could learn of them.
 The leader now asks the aggregators which jobs are named together and when the last sleeper returns, and waits for both. It fails the evaluation if that is over 150 s away.
 An aggregator keeps this in memory, so a restart of all of them forgets it.
 
-No gate compares its cohort with the fleet afterwards: the cluster has no count of the fleet's parts, only of the cohorts that they fill.
+A gate also [compares its cohort with the fleet](gate-omits-part-of-fleet.md).
 
 ## Cost
 

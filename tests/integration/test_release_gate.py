@@ -11,7 +11,6 @@ import pytest
 from rookfl.client import AsyncDeviceClient, Gate, RefusalError, TrainingResult
 from rookfl.core.config import TargetingConfig
 from testkit.guides import run_guide
-from testkit.jobs import Device
 from tests.integration.test_access import create_named_client
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_targeting import PRIVATE, refresh_aggregators
@@ -29,7 +28,7 @@ async def test_gate_needs_a_passing_comparison_with_the_current_release(create_j
         return TrainingResult(model, 1, metrics={"loss": [5, 3, 4, 1][int(model["b"][0]) - 10]})
 
     async def release_version(version, **options):
-        rounds = [Device(job, name).client.run_round(score_model) for name in "ab"]
+        rounds = [device.client.run_round(score_model) for device in job.devices]
         request = operator.release_version(job_id, version, gate=Gate(), **options)
         return (await asyncio.gather(request, *rounds, return_exceptions=True))[0]
 
@@ -59,7 +58,7 @@ async def test_candidate_outlasts_retention_until_its_release(create_job):
     def score_model(model, settings):
         return TrainingResult(model, 1, metrics={"loss": 20 - float(model["b"][0])})
 
-    await asyncio.gather(*(Device(job, name).client.run_round(score_model) for name in "ab"))
+    await asyncio.gather(*(device.client.run_round(score_model) for device in job.devices))
     await operator.wait_for_evaluation(job_id, 1)
     status = await operator.release_version(job_id, 1, evaluation_id=1)
     assert status.releases[-1].model.version == 1
@@ -129,7 +128,7 @@ async def score_and_release(job, get_loss, version, **options):
         while True:
             await device.client.run_round(score_model)
 
-    tasks = [asyncio.create_task(score_models(Device(job, name))) for name in "ab"]
+    tasks = [asyncio.create_task(score_models(device)) for device in job.devices]
     try:
         return await job.operator.release_version(job.job_id, version, gate=Gate(), **options)
     finally:

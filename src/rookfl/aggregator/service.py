@@ -88,6 +88,8 @@ class Aggregator:
                 return msgspec.msgpack.encode(
                     self.check_ins.absences.report_absences(request.job_id)
                 )
+            case peers.GetCensus():
+                return msgspec.msgpack.encode(await self.check_ins.report_census(request.job_id))
             case peers.TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots())
             case peers.GetReadiness():

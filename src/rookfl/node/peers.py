@@ -162,6 +162,12 @@ class GetAbsences(Struct, frozen=True, tag=True):
     job_id: str
 
 
+class GetCensus(Struct, frozen=True, tag=True):
+    """To an aggregator of format 5. The reply has each `SampledDevice` of the job, by rank."""
+
+    job_id: str
+
+
 class TakeSlots(Struct, frozen=True, tag=True):
     """To an aggregator. The reply has, by job, the unused slots seen since the last request."""
 
@@ -213,6 +219,7 @@ PeerRequest = (
     | PutCheckpoint
     | GetCandidates
     | GetAbsences
+    | GetCensus
     | TakeSlots
     | GetReadiness
     | ReadState

@@ -2,7 +2,7 @@
 
 from typing import Literal, NamedTuple, TypeVar, get_args
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.outliers import POOLED_APP_VERSION, merge_outlier_counts
@@ -70,4 +70,4 @@ def redact_evaluation(evaluation: FleetEvaluation, audience: Audience) -> FleetE
     """The devices of a plain job's evaluation may be routed to a private job."""
     if can_disclose("metric_values", audience, evaluation.is_private):
         return evaluation
-    return structs.replace(evaluation, metrics={})
+    return structs.replace(evaluation, metrics={}, underrepresented_groups=UNSET)

@@ -2,8 +2,11 @@
 
 from typing import NamedTuple
 
+from msgspec import structs
+
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.absences import AbsenceTracker
+from rookfl.aggregator.checkin.census import FleetCensus
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import MaskingSupport
@@ -16,7 +19,9 @@ from rookfl.aggregator.redirects import DeviceRedirector
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.core.devices.readiness import MemberStatus
+from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import Slots
+from rookfl.core.quality import census
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.device import (
@@ -54,6 +59,7 @@ class CheckInService:
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.masking_support = MaskingSupport(view, caches)
+        self._census = FleetCensus(view, caches)
         self._view = view
         self._caches = caches
         self._models = models
@@ -72,12 +78,15 @@ class CheckInService:
             return await self.wait_for_reply(target)
 
     async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
+        self._census.record_check_in(entry_id, entry_id, device_id, request)
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
         routed = self._view.snapshot.jobs.get(job_id) if job_id != entry_id else None
         if routed and await self.masking_support.is_outdated(routed, request):
             return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
+        if routed:
+            self._census.record_check_in(job_id, entry_id, device_id, request)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -86,6 +95,31 @@ class CheckInService:
             if route:
                 return Target(entry_id, entry_id, device_id, request, route)
         return Target(entry_id, job_id, device_id, routed_request)
+
+    async def report_census(self, job_id: str) -> dict[int, census.SampledDevice]:
+        """Describe the job's sampled devices, by rank, under the current settings and routes."""
+        job, devices = await self._view.get_job(job_id), {}
+        for rank, (time, entry_id, device_id, request) in self._census.get_entries(job).items():
+            routed = self._view.snapshot.jobs.get(
+                self._router.route_check_in(job_id, device_id, request)[0], job
+            )
+            if entry_id != job_id or await self.masking_support.is_outdated(routed, request):
+                routed = job
+            cause = None if request.can_evaluate else census.OLD_APP_CAUSE
+            if routed.is_secure:
+                cause = census.SECURE_JOB_CAUSE
+            elif routed.targeting and not matches_check_in(routed.targeting, device_id, request):
+                # An arm is a random sample. A device gets the releases only of a job that it names.
+                conditions = structs.replace(routed.targeting, experiment=None, arm=None)
+                if entry_id != job_id or matches_check_in(conditions, device_id, request):
+                    continue
+                cause = census.TARGETING_CAUSE
+            values = map((request.attributes or {}).get, job.config.stratum_attributes)
+            is_ascii = not job.config.rules.has_distinct_strata
+            stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
+            profile = Candidate(stratum, False, request.app_version, routed.job_id)
+            devices[rank] = census.SampledDevice(time, profile, cause)
+        return devices
 
     async def _find_evaluator_route(
         self, entry_id: str, job_id: str, device_id: str, request: CheckIn, completed_round_id: int

@@ -10,8 +10,9 @@ from rookfl.cli.common.operator_session import JobIdArgument, operator_command, 
 from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import print_json, print_table
 from rookfl.cli.job.history import BeforeOption, CountOption
-from rookfl.core.quality.gate import list_score_shortages
+from rookfl.core.quality.gate import list_missing_groups, list_score_shortages
 from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.releases import Gate
 from rookfl.core.settings.targeting import JOB_ID_PATTERN
 from rookfl.protocol.evaluations import VersionReference
 from rookfl.protocol.operator import DEFAULT_LIST_COUNT, format_unix_time
@@ -114,7 +115,8 @@ def print_evaluation(evaluation: FleetEvaluation, as_json: bool) -> None:
     ]
     if rows:
         print_table(["METRIC", "GROUP", "DEVICES", "CANDIDATE", "BASELINE", "DIFFERENCE"], rows)
-    for shortage in list_score_shortages(evaluation.metrics.values()):
+    shortages = list_score_shortages(evaluation.metrics.values())
+    for shortage in list_missing_groups(Gate(), evaluation) + shortages:
         print(f"Warning: {shortage}")
     for name, scores in evaluation.metrics.items():
         counts = scores.candidate_invalid_count, scores.baseline_invalid_count

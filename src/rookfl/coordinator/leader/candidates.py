@@ -8,6 +8,7 @@ import msgspec
 
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.formats import get_format_rules
+from rookfl.core.quality.census import SampledDevice, merge_samples
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
@@ -26,6 +27,7 @@ from rookfl.storage.state.view import ClusterView
 # In multiples of node_timeout_seconds.
 _CALL_TIMEOUT_FACTOR = 0.5
 _CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate | str])
+_CENSUS_DECODER = msgspec.msgpack.Decoder(dict[int, SampledDevice])
 
 
 async def call_aggregators(
@@ -46,7 +48,8 @@ async def call_aggregators(
     # A set-aside one redirects its devices, and would delay every call.
     nodes = [node for node in nodes if node.instance not in view.snapshot.set_aside_instances]
     await asyncio.gather(*map(call, nodes))
-    if nodes and not replies and isinstance(request, peers.GetCandidates | peers.GetAbsences):
+    needs_reply = isinstance(request, peers.GetCandidates | peers.GetAbsences | peers.GetCensus)
+    if nodes and needs_reply and not replies:
         raise UnavailableError("no aggregator answered")
     return replies
 
@@ -107,6 +110,11 @@ class CandidateCollector:
             # Without other jobs all devices sleep alike, so those that have returned are a sample.
             times += [report.continued_return_time for report in reports]
         return jobs, max(times, default=0.0)
+
+    async def gather_census(self) -> list[SampledDevice]:
+        """Return a uniform sample of the job's devices. Every aggregator must have format 5."""
+        replies = await call_aggregators(self._view, self._transport, peers.GetCensus(self._job_id))
+        return merge_samples(map(_CENSUS_DECODER.decode, replies.values()))
 
     async def find_evaluator_shortage(
         self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int, is_shared: bool

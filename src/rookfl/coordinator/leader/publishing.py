@@ -23,6 +23,7 @@ from rookfl.core.aggregation.evaluation_rounds import (
     summarize_round,
 )
 from rookfl.core.optimizer_interface import OptimizerError
+from rookfl.core.quality.census import decode_fleet_groups
 from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import transitions
@@ -154,6 +155,7 @@ class RoundPublisher:
             device_count=len(accumulator.entries),
             is_private=has_private_devices(snapshot, cohort),
             metrics=metrics,
+            underrepresented_groups=decode_fleet_groups(cohort.underrepresented_groups),
         )
         receipts = create_receipts(active.round_id, accumulator.entries.values())
         return await self._writer.end_evaluation(snapshot, job, evaluation, receipts)

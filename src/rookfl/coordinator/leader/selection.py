@@ -13,6 +13,8 @@ from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.devices.selection import Candidate, Cohort, select_cohort
 from rookfl.core.devices.slots import SlotSet
+from rookfl.core.formats import get_format_rules
+from rookfl.core.quality.census import encode_fleet_groups, list_underrepresented_groups
 from rookfl.core.quality.groups import create_dimensions, encode_dimensions
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
@@ -74,7 +76,7 @@ class CohortSelector:
         if reason:
             await self.report_wait(snapshot, job, selecting, reason)
             return None
-        return _create_cohort(job, candidates)
+        return await self._create_compared_cohort(snapshot, job, candidates)
 
     async def invite_ahead(self, snapshot: Snapshot, job: Job) -> float:
         """For a job with live rounds: invite the next cohort if it is full.
@@ -98,7 +100,8 @@ class CohortSelector:
                 # The members of the live rounds are no candidates, unlike other jobs' devices.
                 if sharing_jobs or self._view.clock.get_time() < return_time + _ARRIVAL_SECONDS:
                     return math.inf
-            await self.invite_cohort(snapshot, job, selecting, _create_cohort(job, candidates))
+            cohort = await self._create_compared_cohort(snapshot, job, candidates)
+            await self.invite_cohort(snapshot, job, selecting, cohort)
         return math.inf
 
     async def invite_cohort(
@@ -122,6 +125,18 @@ class CohortSelector:
             self._wait_reported_at = now
             selecting = structs.replace(selecting, wait_reason=reason)
             await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
+
+    async def _create_compared_cohort(
+        self, snapshot: Snapshot, job: Job, candidates: Mapping[bytes, Candidate]
+    ) -> Cohort:
+        """The cohort of an evaluation also gets the groups of the fleet that it underrepresents."""
+        cohort = _create_cohort(job, candidates)
+        if not (job.next_evaluation and get_format_rules(snapshot.format_version).reports_absences):
+            return cohort
+        members = [candidates[pseudonym] for pseudonym in cohort.decode_members()]
+        sample = await self._collector.gather_census()
+        groups = list_underrepresented_groups(job.config, job.job_id, members, sample)
+        return structs.replace(cohort, underrepresented_groups=encode_fleet_groups(groups))
 
     async def _is_sample_complete(
         self,

@@ -1,8 +1,8 @@
 """The operator commands that change what devices are served as a job's release."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
@@ -22,6 +22,7 @@ from rookfl.core.records.releases import (
     get_gate_baseline,
 )
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.routed_evaluations import list_routed_jobs
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.deleted_flags import read_deleted_flags
@@ -77,6 +78,7 @@ class ReleaseCommands:
             if evaluation:
                 job = self._view.snapshot.get_job(job_id)
                 _check_gate(job, model, request.gate or Gate(), evaluation, recent)
+                _check_secure_routes(self._view.snapshot.jobs.values(), job_id, evaluation)
             elif flagged:
                 remedy = "release it through a gate, or release an earlier version"
                 raise _create_flag_error(model, flagged, remedy)
@@ -206,6 +208,17 @@ def _check_gate(
             )
         comparison = max(comparisons, key=lambda item: item.state == "completed")
         _check_comparison(job, model, gate, comparison, release)
+
+
+def _check_secure_routes(jobs: Iterable[Job], job_id: str, evaluation: FleetEvaluation) -> None:
+    """An evaluation from before format 5 does not show how many devices it has omitted."""
+    for routed in list_routed_jobs(jobs, job_id):
+        if routed.is_secure and evaluation.underrepresented_groups is UNSET:
+            raise RefusalError(
+                ErrorCode.GATE_FAILED,
+                f"evaluation {evaluation.evaluation_id} may omit the devices of the secure job "
+                f"{routed.job_id!r}; repeat it once every node is upgraded",
+            )
 
 
 def _has_compared(

@@ -57,6 +57,8 @@ class Cohort(Struct, frozen=True, omit_defaults=True):
     prefetch_flags: bytes = b""
     # The result of `encode_dimensions`, in the cohort of an evaluation.
     dimensions: bytes = b""
+    # The result of `encode_fleet_groups`, in such a cohort from format 5 on.
+    underrepresented_groups: bytes = b""
     # In a secure job: `Candidate.supports_masked_exact` holds for every member.
     supports_masked_exact: bool = False
 

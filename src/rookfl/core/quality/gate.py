@@ -9,6 +9,7 @@ from rookfl.core.records.quality import (
     ALL_DEVICES,
     Estimate,
     FleetEvaluation,
+    FleetGroup,
     GroupCounts,
     GroupScores,
     MetricScores,
@@ -32,6 +33,8 @@ _FAILURE_STANDARD_DEVIATIONS = 4
 _MAX_RANDOM_FAILURE_RATE = 0.02
 # Of the overall rate. The few reports of such a group do not represent its other devices.
 _MIN_RELATIVE_COMPLETION_RATE = 0.25
+# Of the invitations that a group gets in a uniform sample of the fleet.
+_MIN_RELATIVE_INVITATION_RATE = 0.5
 
 
 def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfig) -> list[str]:
@@ -51,7 +54,12 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
     metrics = {name: reported[name] for name in names}
     invited_count = next(iter(metrics.values())).counts[ALL_DEVICES].invited_count
     min_size = _compute_min_size(gate.min_locale_share, invited_count)
-    failures = list_score_shortages(metrics.values(), min_size, config.min_metric_group_size)
+    failures = list_missing_groups(gate, evaluation)
+    for group in evaluation.underrepresented_groups or ():
+        if group.fleet_share >= gate.min_locale_share and not _is_missing(group, invited_count):
+            # A large group of the fleet is tested even if it is a small one in this cohort.
+            min_size = min(min_size, group.invited_count)
+    failures += list_score_shortages(metrics.values(), min_size, config.min_metric_group_size)
     omitted_size = max(scores.max_omitted_group_size for scores in metrics.values())
     if omitted_size >= max(config.min_metric_group_size, min_size):
         failures.append("the result has no room for a large group; raise min_locale_share")
@@ -68,6 +76,22 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
         elif any(any(_check_means(gate, scores, s, min_size, len(metrics))) for s in (1, -1)):
             failures.append(f'{name} may have changed; set metric_goals.{name} to "min" or "max"')
     return failures
+
+
+def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
+    """Describe the large groups of the fleet that have too few invitations for a test."""
+    if not (evaluation.underrepresented_groups and evaluation.metrics):
+        return []
+    invited_count = next(iter(evaluation.metrics.values())).counts[ALL_DEVICES].invited_count
+    min_size = max(1, _compute_min_size(gate.min_locale_share, invited_count))
+    return [
+        f"{group.name} has {group.fleet_share:.1%} of the fleet, but {group.invited_count} of "
+        f"{invited_count} invitations; let those devices evaluate, or raise min_locale_share"
+        for group in evaluation.underrepresented_groups
+        if group.fleet_share >= gate.min_locale_share
+        and group.invited_count < min_size
+        and _is_missing(group, invited_count)
+    ]
 
 
 def list_score_shortages(
@@ -94,6 +118,10 @@ def list_score_shortages(
                 f"{name} scored the candidate"
             )
     return shortages
+
+
+def _is_missing(group: FleetGroup, invited_count: int) -> bool:
+    return group.invited_count < _MIN_RELATIVE_INVITATION_RATE * group.fleet_share * invited_count
 
 
 def _compute_min_size(share: float, invited_count: int) -> float:

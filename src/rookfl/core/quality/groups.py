@@ -44,10 +44,23 @@ class Dimension(Struct, frozen=True, array_like=True):
 def create_dimensions(
     config: JobConfig, job_id: str, members: Sequence[Candidate]
 ) -> dict[str, Dimension]:
+    return {
+        name: _create_dimension(
+            column, _MAX_LOCALE_COUNT if name == LOCALE_DIMENSION else _MAX_VALUE_COUNT
+        )
+        for name, column in create_columns(config, job_id, members).items()
+    }
+
+
+def create_columns(
+    config: JobConfig, job_id: str, members: Sequence[Candidate]
+) -> dict[str, Sequence[str]]:
+    """Return each member's value, by dimension."""
     locales, link_classes, *attributes = zip(
         *(_split_padded(member.stratum, config) for member in members), strict=True
     )
     columns: dict[str, Sequence[str]] = {
+        LOCALE_DIMENSION: locales,
         "language": [get_language(locale) for locale in locales],
         JOB_DIMENSION: [member.routed_job_id or job_id for member in members],
         "app_version": [member.app_version or UNKNOWN_APP_VERSION for member in members],
@@ -55,9 +68,7 @@ def create_dimensions(
     }
     for name, column in zip(config.stratum_attributes, attributes, strict=True):
         columns[f"attributes.{name}"] = column
-    return {LOCALE_DIMENSION: _create_dimension(locales, _MAX_LOCALE_COUNT)} | {
-        name: _create_dimension(column, _MAX_VALUE_COUNT) for name, column in columns.items()
-    }
+    return columns
 
 
 def encode_dimensions(dimensions: dict[str, Dimension]) -> bytes:

@@ -78,6 +78,13 @@ class MetricScores(Struct, frozen=True):
         return {format_group(LOCALE_DIMENSION, key): item for key, item in locales} | self.groups
 
 
+class FleetGroup(Struct, frozen=True):
+    name: str
+    # Of the devices that had recently checked in when the cohort was selected.
+    fleet_share: float
+    invited_count: int
+
+
 class FleetEvaluation(ExtensibleRecord, frozen=True):
     evaluation_id: int
     candidate: EvaluatedModel
@@ -94,6 +101,8 @@ class FleetEvaluation(ExtensibleRecord, frozen=True):
     # Devices that are routed to a private job took part, so only trainers may read `metrics`.
     is_private: bool = False
     metrics: dict[str, MetricScores] = msgspec.field(default_factory=dict)
+    # The groups with a smaller share of the cohort than of the fleet. Unset before format 5.
+    underrepresented_groups: list[FleetGroup] | UnsetType = UNSET
 
     @property
     def models(self) -> list[EvaluatedModel]:

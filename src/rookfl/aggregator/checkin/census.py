@@ -1,0 +1,83 @@
+"""A uniform sample of the distinct devices that have recently checked in at each job."""
+
+import heapq
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from rookfl.aggregator.caches import JobCaches
+from rookfl.core.devices.selection import hash_device
+from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
+from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
+from rookfl.protocol.device import CheckIn
+from rookfl.storage.state.view import ClusterView
+
+# A device counts for one to two epochs. This exceeds the delay of one that no job can use.
+MIN_EPOCH_SECONDS = 1200.0
+_RANK_SIZE = 6
+
+
+class CensusEntry(NamedTuple):
+    """A device's last check-in, which named the job `entry_id`."""
+
+    checked_in_at: float
+    entry_id: str
+    device_id: str
+    request: CheckIn
+
+
+@dataclass
+class _Epoch:
+    """Keeps the devices with the lowest ranks, however often each checks in."""
+
+    # On the cluster clock.
+    end_time: float
+    entries: dict[int, CensusEntry] = field(default_factory=dict)
+    # A heap.
+    negated_ranks: list[int] = field(default_factory=list)
+
+    def add_entry(self, rank: int, entry: CensusEntry) -> None:
+        if rank not in self.entries:
+            if len(self.entries) < CENSUS_SAMPLE_SIZE:
+                heapq.heappush(self.negated_ranks, -rank)
+            elif rank < -self.negated_ranks[0]:
+                del self.entries[-heapq.heapreplace(self.negated_ranks, -rank)]
+            else:
+                return
+        self.entries[rank] = entry
+
+
+class FleetCensus:
+    def __init__(self, view: ClusterView, caches: JobCaches) -> None:
+        self._view = view
+        self._caches = caches
+        # By job ID: the previous epoch, if any, and the current one.
+        self._epochs: dict[str, list[_Epoch]] = {}
+        view.events.job_listeners.append(self._discard_deleted_job)
+
+    def record_check_in(self, job_id: str, entry_id: str, device_id: str, request: CheckIn) -> None:
+        if job := self._view.snapshot.jobs.get(job_id):
+            now = self._view.clock.get_time()
+            digest = hash_device(self._caches.get_job_key(job), b"census", 0, device_id)
+            entry = CensusEntry(now, entry_id, device_id, request)
+            self._rotate_epochs(job, now)[-1].add_entry(int.from_bytes(digest[:_RANK_SIZE]), entry)
+
+    def get_entries(self, job: Job) -> dict[int, CensusEntry]:
+        """Return the sampled devices by rank."""
+        epochs = self._rotate_epochs(job, self._view.clock.get_time())
+        entries = {rank: entry for epoch in epochs for rank, entry in epoch.entries.items()}
+        return {rank: entries[rank] for rank in sorted(entries)[:CENSUS_SAMPLE_SIZE]}
+
+    def _rotate_epochs(self, job: Job, now: float) -> list[_Epoch]:
+        epochs = self._epochs.get(job.job_id, [])
+        if not epochs or now >= epochs[-1].end_time:
+            routed_jobs = list_routed_jobs(self._view.snapshot.jobs.values(), job.job_id)
+            seconds = max(MIN_EPOCH_SECONDS, get_return_seconds(job, routed_jobs))
+            previous = [epoch for epoch in epochs[-1:] if now < epoch.end_time + seconds]
+            start_time = previous[0].end_time if previous else now
+            epochs = self._epochs[job.job_id] = [*previous, _Epoch(start_time + seconds)]
+        return epochs
+
+    def _discard_deleted_job(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        if job is None or (before and before.salt != job.salt):
+            self._epochs.pop(job_id, None)

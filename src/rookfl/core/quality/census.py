@@ -1,0 +1,69 @@
+"""Compares an evaluation's cohort with a sample of all devices that check in at its job.
+
+The sample does not depend on slots, routing or the selection, so it shows what any of them omits.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+from msgspec import Struct
+
+from rookfl.core.config import JobConfig
+from rookfl.core.devices.selection import Candidate
+from rookfl.core.quality.groups import create_columns
+from rookfl.core.records.evaluation import POOLED_STRATUM
+from rookfl.core.records.quality import FleetGroup, format_group
+
+# The standard error of a 5% share is then 0.7 percentage points.
+CENSUS_SAMPLE_SIZE = 1024
+# The group of the devices that no evaluation can invite. Its value lists their `omission_cause`.
+OMITTED_DIMENSION = "omitted"
+SECURE_JOB_CAUSE, TARGETING_CAUSE, OLD_APP_CAUSE = "secure_job", "not_targeted", "cannot_evaluate"
+
+# An evaluation's result is one etcd value.
+_MAX_GROUP_COUNT = 32
+
+
+class SampledDevice(Struct, frozen=True, array_like=True):
+    # On the cluster clock.
+    checked_in_at: float
+    profile: Candidate
+    omission_cause: str | None = None
+
+
+def merge_samples(samples: Iterable[Mapping[int, SampledDevice]]) -> list[SampledDevice]:
+    """Each aggregator has its lowest ranks, so the lowest ranks of all are a uniform sample."""
+    items = (item for sample in samples for item in sample.items())
+    devices = dict(sorted(items, key=lambda item: item[1].checked_in_at))
+    return [devices[rank] for rank in sorted(devices)[:CENSUS_SAMPLE_SIZE]]
+
+
+def list_underrepresented_groups(
+    config: JobConfig, job_id: str, members: Sequence[Candidate], sample: Sequence[SampledDevice]
+) -> list[FleetGroup]:
+    """Return the groups whose share of `members` is furthest below their share of `sample`."""
+    groups = []
+    if causes := [device.omission_cause for device in sample if device.omission_cause]:
+        name = format_group(OMITTED_DIMENSION, ",".join(sorted(set(causes))))
+        groups.append(FleetGroup(name, len(causes) / len(sample), 0))
+    invited_columns = create_columns(config, job_id, members)
+    profiles = [device.profile for device in sample]
+    for dimension, column in create_columns(config, job_id, profiles).items() if sample else ():
+        invited_counts = Counter(invited_columns[dimension])
+        for value, count in sorted(Counter(column).items()):
+            if invited_counts[value] * len(sample) < count * len(members):
+                # The name of a small group could identify a device.
+                is_listed = count >= config.min_metric_group_size
+                name = format_group(dimension, value if is_listed else POOLED_STRATUM)
+                groups.append(FleetGroup(name, count / len(sample), invited_counts[value]))
+    groups.sort(key=lambda group: group.invited_count / len(members) - group.fleet_share)
+    return groups[:_MAX_GROUP_COUNT]
+
+
+def encode_fleet_groups(groups: Sequence[FleetGroup]) -> bytes:
+    return msgspec.msgpack.encode(groups)
+
+
+def decode_fleet_groups(content: bytes) -> list[FleetGroup] | msgspec.UnsetType:
+    return msgspec.msgpack.decode(content, type=list[FleetGroup]) if content else msgspec.UNSET

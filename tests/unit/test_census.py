@@ -1,0 +1,86 @@
+"""The sample of a job's fleet, and its comparison with a cohort."""
+
+import random
+from types import SimpleNamespace
+
+import pytest
+from msgspec import structs
+
+from rookfl.aggregator.checkin.census import MIN_EPOCH_SECONDS, FleetCensus
+from rookfl.core.config import JobConfig
+from rookfl.core.devices.selection import Candidate
+from rookfl.core.quality.census import (
+    CENSUS_SAMPLE_SIZE,
+    SampledDevice,
+    list_underrepresented_groups,
+    merge_samples,
+)
+from rookfl.core.quality.gate import list_gate_failures
+from rookfl.core.records.quality import FleetEvaluation, FleetGroup
+from rookfl.core.records.releases import Gate
+from rookfl.protocol.device import CheckIn
+from tests.unit.test_gate import LOWER, create_group, create_scores
+
+JOB = SimpleNamespace(
+    job_id="job", targeting=None, state="running", is_finished=False, max_period_seconds=0
+)
+
+
+def create_census(get_time=lambda: 0):
+    view = SimpleNamespace(
+        events=SimpleNamespace(job_listeners=[]),
+        snapshot=SimpleNamespace(jobs={JOB.job_id: JOB}),
+        clock=SimpleNamespace(get_time=get_time),
+    )
+    return FleetCensus(view, SimpleNamespace(get_job_key=lambda job: b"key"))
+
+
+def test_device_counts_once_however_often_and_wherever_it_checks_in():
+    censuses, rng = [create_census() for _ in range(3)], random.Random(0)
+    for index in range(10_000):
+        locale, check_in_count = ("en", 1) if index % 5 else ("es", 10)
+        for census in rng.choices(censuses, k=check_in_count):
+            census.record_check_in("job", "job", str(index), CheckIn(locale))
+    sample = merge_samples(
+        {rank: SampledDevice(0, entry.request) for rank, entry in census.get_entries(JOB).items()}
+        for census in censuses
+    )
+    assert len(sample) == CENSUS_SAMPLE_SIZE
+    # The standard deviation is 0.012.
+    share = sum(device.profile.locale == "es" for device in sample) / len(sample)
+    assert share == pytest.approx(0.2, abs=0.04)
+
+
+def test_device_counts_for_one_to_two_epochs():
+    now = 0
+    census = create_census(lambda: now)
+    for epoch_count, expected_ids in [(0, "a"), (0.9, "ab"), (1.8, "abc"), (2.1, "cd"), (4.2, "e")]:
+        now = epoch_count * MIN_EPOCH_SECONDS
+        census.record_check_in("job", "job", expected_ids[-1], CheckIn())
+        assert {entry.device_id for entry in census.get_entries(JOB).values()} == set(expected_ids)
+
+
+def test_small_group_of_the_fleet_has_no_name():
+    members = [Candidate("en-US/0")] * 80
+    others = [Candidate("en-GB/0")] * 18 + [Candidate("en-NZ/0")] * 2
+    sample = [SampledDevice(0, profile) for profile in members + others]
+    config = JobConfig(min_metric_group_size=3)
+    assert list_underrepresented_groups(config, "job", members, sample) == [
+        FleetGroup("locale=en-GB", 0.18, 0),
+        FleetGroup("locale=other", 0.02, 0),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("fleet_share", "invited_count", "expected"),
+    [(0.04, 10, ""), (0.05, 24, "app=2 has 5.0% of the fleet"), (0.05, 25, "app=2 is worse")],
+)
+def test_large_group_of_the_fleet_is_tested_or_refuses(fleet_share, invited_count, expected):
+    scores = create_scores(LOWER, create_group(1, 2), (invited_count, invited_count, 0, 0))
+    evaluation = FleetEvaluation(1, None, device_count=1000, metrics={"loss": scores})
+    assert list_gate_failures(Gate(), evaluation, JobConfig()) == []
+    groups = [FleetGroup("app=2", fleet_share, invited_count)]
+    evaluation = structs.replace(evaluation, underrepresented_groups=groups)
+    failures = "; ".join(list_gate_failures(Gate(), evaluation, JobConfig()))
+    assert expected in failures
+    assert bool(failures) == bool(expected)
