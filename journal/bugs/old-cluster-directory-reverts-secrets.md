@@ -1,13 +1,18 @@
-# An old copy of the cluster directory brings back retired secrets
+# An old copy of the cluster directory brought back retired secrets
 
-Status: open
+Status: fixed
 
-An independent tester (a model) found it by reading, and the test confirms it. With `secrets/` from before a rotation, a command for another secret overwrites
-each node's current key with the retired one. Running nodes load it, and refuse tokens of the current key. The old copy of a whole directory does the same once its files are copied to the hosts.
+An independent tester (a model) found it by reading, and a test confirmed it. With `secrets/` from before a rotation, a command for another secret overwrote
+each node's current key with the retired one. Running nodes loaded it, and refused tokens of the current key. The old copy of a whole directory did the same
+once its files were copied to the hosts. A retired CA and a key holder's replaced access token came back too.
 
-`copy_secrets_to_nodes` writes every secret, and nothing records which of two values is newer. Comparing with the nodes' directories does not help: they
-differ after every interrupted command too, and agree in an old copy of the whole directory.
+**Cause.** Nothing recorded which of two values was newer.
 
-A fix exists and was not tried: a serial number per secret, with nodes that refuse a lower one. That changes the files, and the documented ways to replace a secret by hand.
+**Fix.** Each rotation records the old key's ID in `NAME.history`, which is copied with the secret. Commands refuse originals that a node's directory
+lists there. Nodes accumulate the history in memory and in their data directory. They never use a replaced key again, or accept a retired one.
+Inferring the history from the keys that a node has loaded was rejected: after a wrong file, the node would refuse the right one.
 
-Test: `tests/integration/test_old_cluster_directory.py`.
+**Cost and limits.** A node with old files does not start until it has current ones. Rotations by 0.5.0, and secrets that are replaced by hand, have no
+history. A node with an empty data directory knows only the history in its files. The certificate that a public listener serves can still be reverted.
+
+**Test.** `tests/integration/test_old_cluster_directory.py` and `tests/unit/test_key_history.py`.

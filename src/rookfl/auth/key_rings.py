@@ -3,10 +3,11 @@
 `NAME` holds the active secret. `NAME.accepted` holds a JSON array of further accepted ones.
 """
 
+import asyncio
 import hmac
 import logging
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from functools import lru_cache
 from pathlib import Path
 from typing import Annotated
@@ -14,6 +15,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
+from rookfl.auth.key_history import HistoryTracker
 from rookfl.system.serialization.config_files import MIN_SECRET_LENGTH, ConfigError, read_secret
 
 _RELOAD_SECONDS = 1.0
@@ -55,8 +57,11 @@ class KeyRing:
 class FileKeyRing(KeyRing):
     """Follows its files within a second. `default_key` is active until `path` has been read."""
 
-    def __init__(self, path: Path, default_key: str | None = None) -> None:
+    def __init__(
+        self, path: Path, default_key: str | None = None, data_directory: Path | None = None
+    ) -> None:
         self._path = path
+        self._tracker = HistoryTracker(path, data_directory)
         self._default_key = default_key
         self._error_message = ""
         self._keys = self._read_keys()
@@ -83,14 +88,29 @@ class FileKeyRing(KeyRing):
             _logger.info("loaded %s, key IDs %s", self._path.name, ", ".join(self.get_key_ids()))
 
     def _read_keys(self) -> tuple[bytes, ...]:
-        accepted_keys = read_accepted_keys(self._path)
+        # Read first, because an activation writes it last.
+        history = self._tracker.update_history()
+        accepted_keys = [
+            key
+            for key in read_accepted_keys(self._path)
+            if compute_key_id(key.encode()) not in history.retired_ids
+        ]
         if self._default_key is None or self._path.exists():
             active_key = read_secret(self._path)
             # Deleting the file must not bring back a key that a rotation has retired.
             self._default_key = None
         else:
             active_key = self._default_key
+        history.check_active_ids(self._path, compute_key_id(active_key.encode()))
         return KeyRing(active_key, accepted_keys).get_keys()
+
+
+async def poll_key_rings(key_rings: Collection[KeyRing]) -> None:
+    """Until cancelled. A ring that no request uses must still learn of each rotation."""
+    while True:
+        await asyncio.sleep(_RELOAD_SECONDS)
+        for key_ring in key_rings:
+            key_ring.get_keys()
 
 
 def get_accepted_path(path: Path) -> Path:

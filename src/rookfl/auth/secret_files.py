@@ -34,12 +34,13 @@ ROLE_SECRETS: Mapping[Role, list[Secret]] = {
 }
 
 
-def load_key_ring(secrets_directory: Path, secret: Secret) -> KeyRing:
+def load_key_ring(
+    secrets_directory: Path, secret: Secret, data_directory: Path | None = None
+) -> KeyRing:
     path = secrets_directory / secret
     has_default = not path.exists() and (secrets_directory / CLUSTER_KEY_FILE).exists()
-    return FileKeyRing(
-        path, _derive_default_key(secrets_directory, secret) if has_default else None
-    )
+    default_key = _derive_default_key(secrets_directory, secret) if has_default else None
+    return FileKeyRing(path, default_key, data_directory)
 
 
 def _derive_default_key(secrets_directory: Path, secret: Secret) -> str | None:

@@ -5,8 +5,9 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
-from rookfl.auth.certificates import CertificateAuthority
-from rookfl.auth.key_rings import get_accepted_path, read_accepted_keys
+from rookfl.auth.certificates import CertificateAuthority, read_authorities
+from rookfl.auth.key_history import KeyHistory, extend_history, read_history
+from rookfl.auth.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
 from rookfl.auth.secret_files import (
     CLUSTER_KEY_FILE,
     ROLE_SECRETS,
@@ -119,6 +120,17 @@ class ClusterDirectory:
             return self.read_holder_config(name).listener.url
         return self.read_node_config(name).listener.url
 
+    def check_secrets(self) -> None:
+        """Raise `ConfigError` if a node's directory knows of a rotation that an original lacks."""
+        for name in self.node_names:
+            target = self.directory / name / SECRETS_DIRECTORY
+            for file_name in (*Secret, *map(get_holder_token_name, self.key_holder_names)):
+                path = self.secrets_directory / file_name
+                if (history := read_history(target / file_name)) != KeyHistory() and path.exists():
+                    history.check_active_ids(path, compute_key_id(read_secret(path).encode()))
+            if self.ca_file and (history := read_history(target / CA_FILE)) != KeyHistory():
+                history.check_active_ids(self.ca_file, *read_authorities(self.ca_file))
+
     def copy_secrets_to_nodes(self) -> None:
         """Give each node's directory the current secrets of its role, and the trusted CAs."""
         for name in self.node_names:
@@ -131,17 +143,21 @@ class ClusterDirectory:
                         get_accepted_path(target / secret), json.dumps(accepted_keys)
                     )
                 write_private_file(target / secret, self.read_active_key(secret))
+                extend_history(target / secret, read_history(self.secrets_directory / secret))
             if name in self.aggregator_names:
                 cluster_key = read_secret(self.secrets_directory / CLUSTER_KEY_FILE)
                 write_private_file(target / CLUSTER_KEY_FILE, cluster_key)
             if self.ca_file:
                 write_private_file(target / CA_FILE, self.ca_file.read_text())
+                extend_history(target / CA_FILE, read_history(self.ca_file))
         for holder_name in self.key_holder_names:
             file_name = get_holder_token_name(holder_name)
             token = read_secret(self.secrets_directory / file_name)
             targets = {holder_name: ACCESS_TOKEN_FILE} | dict.fromkeys(self.node_names, file_name)
             for name, target_name in targets.items():
-                write_private_file(self.directory / name / SECRETS_DIRECTORY / target_name, token)
+                path = self.directory / name / SECRETS_DIRECTORY / target_name
+                write_private_file(path, token)
+                extend_history(path, read_history(self.secrets_directory / file_name))
 
 
 def get_holder_token_name(holder_name: str) -> str:

@@ -157,6 +157,7 @@ def update_cluster_files(
         _create_secrets(directory, use_peer_tls)
     else:
         _check_coordinators(ClusterDirectory(directory), coordinators, tables)
+        ClusterDirectory(directory).check_secrets()
 
     for node in nodes:
         node_directory = directory / node.name

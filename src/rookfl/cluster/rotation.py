@@ -8,6 +8,7 @@ import json
 import secrets
 
 from rookfl.auth.certificates import CertificateAuthority, read_authorities, read_hosts
+from rookfl.auth.key_history import KeyHistory, extend_history
 from rookfl.auth.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
 from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import (
@@ -28,6 +29,7 @@ class SecretRotation:
     """During a rotation, the accepted keys are the old one and then the new one."""
 
     def __init__(self, cluster: ClusterDirectory, secret: Secret) -> None:
+        cluster.check_secrets()
         self._cluster = cluster
         self._secret = secret
         self._path = cluster.secrets_directory / secret
@@ -52,6 +54,7 @@ class SecretRotation:
 
     def activate_key(self) -> None:
         write_private_file(self._path, self._get_new_key())
+        extend_history(self._path, KeyHistory(replaced_ids=self._get_old_key_ids()))
         self._cluster.copy_secrets_to_nodes()
 
     def check_activation(self) -> None:
@@ -63,7 +66,12 @@ class SecretRotation:
 
     def retire_key(self) -> None:
         self.check_activation()
+        extend_history(self._path, KeyHistory(retired_ids=self._get_old_key_ids()))
         self._write_accepted_keys([])
+
+    def _get_old_key_ids(self) -> frozenset[str]:
+        old_keys = set(self._accepted_keys) - {self._get_new_key()}
+        return frozenset(compute_key_id(key.encode()) for key in old_keys)
 
     def _get_new_key(self) -> str:
         return self._accepted_keys[-1] if self._accepted_keys else self._active_key
@@ -80,6 +88,7 @@ class AuthorityRotation:
     def __init__(self, cluster: ClusterDirectory) -> None:
         if cluster.ca_file is None:
             raise ClusterError(f"{cluster.directory} does not use TLS")
+        cluster.check_secrets()
         self._cluster = cluster
         self._ca_file = cluster.ca_file
 
@@ -117,9 +126,12 @@ class AuthorityRotation:
         certificates = read_authorities(self._ca_file)
         if name not in certificates:
             raise ClusterError(f"{self._ca_file} lacks the CA of {AUTHORITY_KEY_FILE} ({name})")
-        self._write_authorities([certificates[name]])
+        self._write_authorities([certificates[name]], frozenset(certificates) - {name})
 
-    def _write_authorities(self, certificates: list[str]) -> None:
+    def _write_authorities(
+        self, certificates: list[str], retired_names: frozenset[str] = frozenset()
+    ) -> None:
         temporary_path = self._ca_file.with_name(f".{self._ca_file.name}.tmp")
         replace_file(self._ca_file, "".join(certificates).encode(), temporary_path, mode=0o644)
+        extend_history(self._ca_file, KeyHistory(retired_ids=retired_names))
         self._cluster.copy_secrets_to_nodes()

@@ -97,7 +97,10 @@ async def run_key_holder(config: KeyHolderConfig) -> None:
 
 def _create_token_middleware(config: KeyHolderConfig) -> Middleware:
     names = {KEY_HOLDER_PATH: ACCESS_TOKEN_FILE, METRICS_PATH: Secret.MONITORING_TOKEN.value}
-    key_rings = {path: FileKeyRing(config.secrets_directory / name) for path, name in names.items()}
+    key_rings = {
+        path: FileKeyRing(config.secrets_directory / name, data_directory=config.data_directory)
+        for path, name in names.items()
+    }
 
     @web.middleware
     async def check_token(request: web.Request, handler: Handler) -> web.StreamResponse:

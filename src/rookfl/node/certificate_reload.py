@@ -1,16 +1,21 @@
 """Loading of renewed certificates while a node runs (journal/host-limits.md)."""
 
 import asyncio
+import contextlib
 import logging
 import ssl
 import weakref
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import astuple, replace
 
-from rookfl.auth.certificates import read_certificate_status
+from rookfl.auth.certificates import read_authorities, read_certificate_status
+from rookfl.auth.key_history import HistoryTracker
 from rookfl.node.config import PeerTlsConfig, TlsConfig
+from rookfl.system.errors import ClusterError
+from rookfl.system.serialization.config_files import ConfigError
 
 Owner = TypeVar("Owner")
 
@@ -25,6 +30,7 @@ def watch_tls_files(tls: TlsConfig, owner: Owner, load_files: Callable[[Owner], 
     `load_files` must hold no reference to `owner`.
     """
     loop, reference = asyncio.get_running_loop(), weakref.ref(owner)
+    check_authorities = _create_authority_check(tls)
 
     def check_files(previous_versions: object) -> None:
         if (current_owner := reference()) is None:
@@ -35,11 +41,29 @@ def watch_tls_files(tls: TlsConfig, owner: Owner, load_files: Callable[[Owner], 
             try:
                 # A key and its certificate are replaced one after the other.
                 tls.create_server_context()
+                check_authorities()
                 load_files(current_owner)
-            except OSError as error:
+            except (ClusterError, ConfigError, OSError) as error:
                 _logger.warning("keeping the loaded %s: %s", tls.certificate_file, error)
 
     loop.call_later(_POLL_SECONDS, check_files, _read_file_versions(tls))
+
+
+def _create_authority_check(
+    tls: TlsConfig, data_directory: Path | None = None
+) -> Callable[[], None]:
+    """Return a function that raises `ConfigError` if `ca_file` trusts a retired CA."""
+    if not isinstance(tls, PeerTlsConfig):
+        return lambda: None
+    path, tracker = tls.ca_file, HistoryTracker(tls.ca_file, data_directory)
+    with contextlib.suppress(ConfigError, OSError):
+        tracker.update_history()
+
+    def check_authorities() -> None:
+        if (history := tracker.update_history()).retired_ids:
+            history.check_active_ids(path, *read_authorities(path))
+
+    return check_authorities
 
 
 def watch_server_context(tls: TlsConfig, context: ssl.SSLContext) -> None:
@@ -62,12 +86,15 @@ def watch_client_context(tls: PeerTlsConfig, context: ssl.SSLContext) -> None:
 class PeerCertificate:
     """etcd reads its CAs only at its start, so the issuers in `status` change only by a restart."""
 
-    def __init__(self, tls: PeerTlsConfig) -> None:
+    def __init__(self, tls: PeerTlsConfig, data_directory: Path | None = None) -> None:
+        self._check_authorities = _create_authority_check(tls, data_directory)
+        self._check_authorities()
         self.status = read_certificate_status(tls.certificate_file, tls.ca_file)
         self._tls = tls
         watch_tls_files(tls, self, PeerCertificate._read_expiry)
 
     def _read_expiry(self) -> None:
+        self._check_authorities()
         renewed = read_certificate_status(self._tls.certificate_file, self._tls.ca_file)
         self.status = replace(self.status, expires_at=renewed.expires_at)
 

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from aiohttp import web
 
-from rookfl.auth.key_rings import KeyRing
+from rookfl.auth.key_rings import KeyRing, poll_key_rings
 from rookfl.auth.secret_files import CLUSTER_KEY_FILE, ROLE_SECRETS, Secret, load_key_ring
 from rookfl.core.records.identifiers import Role
 from rookfl.core.rounds.nodes import Node, create_instance
@@ -186,13 +186,14 @@ class NodeRuntime:
 async def create_runtime(
     config: NodeConfig, role: Role, failure_domain: str
 ) -> AsyncIterator[NodeRuntime]:
+    create_data_directory(config.data_directory)
     key_rings = {
-        secret: load_key_ring(config.secrets_directory, secret) for secret in ROLE_SECRETS[role]
+        secret: load_key_ring(config.secrets_directory, secret, config.data_directory)
+        for secret in ROLE_SECRETS[role]
     }
     peer_token = key_rings[Secret.PEER_TOKEN]
-    create_data_directory(config.data_directory)
     tls = config.peer_tls
-    certificate = PeerCertificate(tls) if tls else None
+    certificate = PeerCertificate(tls, config.data_directory) if tls else None
     instance = create_instance(config.name, secrets.token_hex(8))
     node = Node(
         config.name, instance, role, failure_domain, config.listener.url, config.peer_listener.url
@@ -206,6 +207,7 @@ async def create_runtime(
     ):
         store = EtcdStore(etcd_session, config.etcd_endpoints, config.etcd_prefix, timeout_seconds)
         cleanup.callback(asyncio.create_task(store.choose_endpoints()).cancel)
+        cleanup.callback(asyncio.create_task(poll_key_rings(key_rings.values())).cancel)
         yield NodeRuntime(
             config,
             key_rings,

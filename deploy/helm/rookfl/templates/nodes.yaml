@@ -121,7 +121,9 @@ spec:
                   items:
                     {{- range get $keyRings $role }}
                     - {key: {{ . }}.accepted, path: {{ $pod }}/secrets/{{ . }}.accepted}
+                    - {key: {{ . }}.history, path: {{ $pod }}/secrets/{{ . }}.history}
                     {{- end }}
+                    - {key: ca.pem.history, path: {{ $pod }}/secrets/ca.pem.history}
               {{- end }}
               {{- with $values.tlsSecretName }}
               - secret:
