@@ -1,9 +1,12 @@
 """Small jobs with secure aggregation, whose versions are compared with the plain weighted mean."""
 
 import asyncio
+from unittest.mock import patch
 
 import numpy as np
+import pytest
 
+from rookfl.client import RefusalError
 from rookfl.core.config import SecureAggregationConfig
 from testkit.jobs import create_config, decode_values, list_update_ids
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -52,6 +55,31 @@ async def publish_round(job, version, update_count=None, is_open=False, size=SIZ
     receipts = await job.report_updates(*updates)
     await check_version(job, version, updates, receipts)
     return receipts
+
+
+async def lose_sum(job):
+    """Run a round whose released sum has one device's garbage. Return the job's status."""
+
+    def draw_words(parameters, values, generator):
+        return generator.integers(2**parameters.bit_count, size=values.size)
+
+    first, *others = await job.open_round()
+    with patch("rookfl.core.secure.encoding._round_values", draw_words):
+        await first.upload_values({"w": [1] * SIZE})
+    for device, update in zip(others, create_updates(len(others)), strict=True):
+        await device.upload_values(*update)
+    status, ended = await job.wait_for_round_end()
+    assert ended.abandon_reason.startswith("the unmasked sum is not usable")
+    return status
+
+
+async def decline_round(job):
+    """Return the job's status and the ended round."""
+    for device in await job.open_round():
+        with pytest.raises(RefusalError, match="may be in a released sum"):
+            await device.upload_values({"w": [1] * SIZE})
+    await job.report_updates()
+    return await job.wait_for_round_end()
 
 
 async def wait_for_blocked_reason(job, text):

@@ -1,13 +1,15 @@
-# A secure job's first round is abandoned if its updates are far below `clip_norm`
+# A secure job published nothing if its first updates were far below `clip_norm`
 
-Status: open
+Status: fixed
 
 An independent tester (a model) predicted it from the code. With `reject_outliers = false`, `max_example_count = 1000` and the
-default `clip_norm`, 24 devices with 10 examples need norms above 0.034. Otherwise the round is abandoned for its rounding error, and
-the job publishes nothing until the operator lowers either setting and rolls back.
+default `clip_norm`, 24 devices with 10 examples needed norms above 0.034. Otherwise the round was abandoned for its rounding error, and
+the job published nothing until the operator lowered either setting and rolled back.
 
 The first round has no previous sum, so its scale must fit `clip_norm` times `max_example_count`. Normalizing it, as 0.5.0 did, would
-publish a step that is not the mean. A fix could pass the abandoned round's norms to the next plan, and also needs
-[secure-job-needs-rollback](secure-job-needs-rollback.md) fixed. None was tried.
+publish a step that is not the mean. That round is still abandoned, but the leader now [repeats its base](secure-job-needs-rollback.md) at once,
+with a learning state that holds the largest norm of the round's histogram. The next plan resolves such updates and clips none of them.
 
-The test is `test_first_secure_round_publishes_updates_far_below_the_clip_norm`.
+It costs one attempt and one version number, and has the conditions of every repeat.
+
+The tests are `test_repeated_base_resolves_updates_far_below_the_clip_norm` and `test_job_lowers_a_clip_norm_that_is_far_above_its_first_updates`.

@@ -17,6 +17,8 @@ from testkit.secure_jobs import (
     check_version,
     create_secure_config,
     create_updates,
+    decline_round,
+    lose_sum,
     publish_round,
     wait_for_blocked_reason,
 )
@@ -147,27 +149,14 @@ async def test_job_names_the_rollback_after_two_holders_have_lost_their_disks(jo
     await wait_for_blocked_reason(job, "`rookfl job rollback --to 0`")
 
 
-async def test_masked_garbage_costs_an_attempt_and_its_devices_need_a_new_base(job, monkeypatch):
-    devices = await job.open_round()
-    await upload_updates(devices[1:], create_updates(3))
-    with monkeypatch.context() as patch:
-        patch.setattr("rookfl.core.secure.encoding._round_values", draw_words)
-        await devices[0].upload_values({"w": [1] * SIZE})
-    status, ended = await job.wait_for_round_end()
-    assert ended.abandon_reason.startswith("the unmasked sum is not usable")
-    assert status.latest.version == 0
-
-    await job.open_round()
-    with pytest.raises(RefusalError, match="may be in a released sum"):
-        await devices[1].upload_values({"w": [1] * SIZE})
-    await job.report_updates()
-    await wait_for_blocked_reason(job, "`rookfl job rollback --to 0`")
-    await job.operator.roll_back_job(job.job_id, 0)
-    await publish_round(job, 2)
-
-
-def draw_words(parameters, values, generator):
-    return generator.integers(2**parameters.bit_count, size=values.size)
+async def test_masked_garbage_needs_an_operator_only_after_two_sums_of_a_model(job):
+    for version in (0, 1):
+        status = await lose_sum(job)
+        assert status.latest.version == version
+        await decline_round(job)
+    await wait_for_blocked_reason(job, "`rookfl job rollback --to 1`")
+    await job.operator.roll_back_job(job.job_id, 1)
+    await publish_round(job, 3)
 
 
 SMALL_MODEL_POINTS = [

@@ -20,12 +20,13 @@ from rookfl.node.key_holders.client import open_key_holder_client
 from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, Assignment, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.secure_jobs import (
     MODEL,
     SIZE,
     create_secure_config,
     create_updates,
+    decline_round,
+    lose_sum,
     publish_round,
     wait_for_blocked_reason,
 )
@@ -359,18 +360,12 @@ async def test_restored_job_names_the_rollback_if_devices_decline_its_base(creat
     job = await create_job(3, 3, reject_outliers=False)
     await publish_round(job, 1)
     await back_up_job(job.operator, job.job_id, tmp_path)
-    await job.open_round()
-    # This sum is released, but is too small for the clip norm.
-    await job.report_updates(*[({"w": [1e-9] * SIZE}, 1)] * 3)
-    assert "rounding error" in (await job.wait_for_round_end())[1].abandon_reason
+    await lose_sum(job)
     await delete_job(job)
     await restore_job(job.operator, job.job_id, tmp_path, 1, 99)
     await job.operator.resume_job(job.job_id)
 
-    for device in await job.open_round():
-        with pytest.raises(RefusalError, match="may be in a released sum"):
-            await device.upload_values({"w": [1] * SIZE})
-    await job.report_updates()
+    await decline_round(job)
     await wait_for_blocked_reason(job, "`rookfl job rollback --to 1`")
     await job.operator.roll_back_job(job.job_id, 1)
     await publish_round(job, 3)
@@ -387,16 +382,46 @@ async def test_only_an_administrator_reads_a_sum(create_job):
     assert await job.operator.get_blob(job.job_id, 1, digest)
 
 
-@mark_known_bug("secure-job-needs-rollback")
-async def test_job_continues_after_a_released_sum_was_unusable(create_job):
-    job = await create_job(3, 3)
+@pytest.mark.parametrize("is_private", [False, True])
+async def test_job_continues_after_a_released_sum_was_unusable(create_job, is_private):
+    privacy = PrivacyConfig(5, 1e-8, round_count=3, min_separation=1)
+    settings = {"privacy": privacy} if is_private else {"adaptive_clipping": True}
+    job = await create_job(3, 3, reject_outliers=False, **settings)
+
+    async def publish_version(version):
+        await job.open_round()
+        receipts = await job.report_updates(*create_updates(3))
+        await job.wait_for_values(version)
+        assert await job.get_update_ids(version) == list_update_ids(receipts)
+
+    await publish_version(1)
+    await lose_sum(job)
+    status, ended = await decline_round(job)
+    assert (status.state, status.latest.version) == ("running", 2)
+    assert "version 2 repeats the model" in ended.abandon_reason
+    assert (await job.operator.verify_version(job.job_id, 2)).rollback_version == 1
+    base, repeat = [await job.operator.get_manifest(job.job_id, version) for version in (1, 2)]
+    assert repeat.learning_state == base.learning_state
+    await publish_version(3)
+
+
+async def test_repeated_base_never_finishes_a_job(create_job):
+    job = await create_job(3, 3, max_version=1)
+    await lose_sum(job)
+    status, _ = await decline_round(job)
+    assert (status.state, status.latest.version) == ("blocked", 0)
+    assert "raise max_version" in status.blocked_reason
+
+
+async def test_job_lowers_a_clip_norm_that_is_far_above_its_first_updates(create_job):
+    job = await create_job(3, 3, reject_outliers=False, max_example_count=1000)
+    updates = [({"w": [1e-5] * SIZE}, 10)] * 3
     await job.open_round()
-    await job.report_updates(*[({"w": [1e-9] * SIZE}, 1)] * 3)
+    await job.report_updates(*updates)
     assert "rounding error" in (await job.wait_for_round_end())[1].abandon_reason
-    uploads = (device.upload_values({"w": [1] * SIZE}) for device in await job.open_round())
-    results = await asyncio.gather(*uploads, return_exceptions=True)
-    with expect_bug():
-        assert not any(isinstance(result, RefusalError) for result in results)
+    await job.open_round()
+    await job.report_updates(*updates)
+    assert (await job.wait_for_values(2))["w"] == pytest.approx([1e-5] * SIZE, rel=0.01)
 
 
 async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job):

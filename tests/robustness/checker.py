@@ -41,6 +41,7 @@ _SECURE_CHECKS = [
     secure_checks.check_sums,
     secure_checks.check_released_sums,
     secure_checks.check_declines,
+    secure_checks.check_lost_sums,
     secure_checks.check_disclosure,
     secure_checks.check_metrics,
 ]

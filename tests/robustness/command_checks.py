@@ -12,6 +12,7 @@ from rookfl.protocol.operator import IDEMPOTENCY_KEY_HEADER
 from testkit.reference.metric_weights import compute_metric_factors
 from tests.robustness.history import AuditLog
 from tests.robustness.index import HistoryIndex
+from tests.robustness.secure_checks import find_base_repeats
 from tests.robustness.update_checks import Violations
 
 # Each value is rounded to at least 20 bits of its range.
@@ -46,7 +47,9 @@ def check_configs(index: HistoryIndex) -> Violations:
 def check_rollbacks(index: HistoryIndex) -> Violations:
     """C3: each acknowledged rollback publishes the requested model exactly once."""
     commands = [command for command in index.commands if command.name == "rollback"]
+    repeats = find_base_repeats(index) if index.run.config.secure_aggregation else {}
     manifests = [item for item in index.manifests if item.rollback_version is not None]
+    manifests = [item for item in manifests if item.version not in repeats]
     expected, actual = [c.version for c in commands], [m.rollback_version for m in manifests]
     if actual != expected:
         yield "C3", f"the manifests restore the versions {actual}; expected {expected}"

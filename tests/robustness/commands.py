@@ -36,6 +36,23 @@ class CommandSender:
         self._writer = writer
         self._archive = archive
         self._generator = random.Random(f"commands/{run.seed}")
+        # The checks assume that commands do not overlap.
+        self._lock = asyncio.Lock()
+
+    async def send_advised_rollbacks(self) -> None:
+        """Roll a blocked secure job back if its status says so. S5 checks that it had to."""
+        while True:
+            await asyncio.sleep(1)
+            if await self._read_advised_version() is not None:
+                async with self._lock:
+                    if (version := await self._read_advised_version()) is not None:
+                        request = self._operator.roll_back_job(self._job_id, version)
+                        await self._record_command("rollback", request, version=version)
+
+    async def _read_advised_version(self) -> int | None:
+        status = await self._operator.get_job(self._job_id)
+        is_advised = status.state == "blocked" and "`rookfl job rollback" in status.blocked_reason
+        return status.latest.version if is_advised else None
 
     async def send_random_commands(self, stop_event: asyncio.Event) -> None:
         """Send commands until `stop_event` is set, and then each kind that was not drawn."""
@@ -47,13 +64,16 @@ class CommandSender:
                 await asyncio.wait_for(stop_event.wait(), generator.uniform(*_INTERVAL_RANGE))
                 break
             [name] = generator.choices(list(_COMMAND_WEIGHTS), list(_COMMAND_WEIGHTS.values()))
-            await self._send_command(name)
+            async with self._lock:
+                await self._send_command(name)
             unsent_names.discard(name)
         for name in sorted(unsent_names, reverse=True):
-            await self._send_command(name)
+            async with self._lock:
+                await self._send_command(name)
 
     async def stop_job(self) -> None:
-        await self._record_command("stop", self._operator.stop_job(self._job_id))
+        async with self._lock:
+            await self._record_command("stop", self._operator.stop_job(self._job_id))
 
     async def _send_command(self, name: str) -> None:
         operator, job_id, generator = self._operator, self._job_id, self._generator

@@ -171,6 +171,8 @@ async def _run_operator(
                 group.create_task(run_ineligible_phone(run, settings.target, recorder)),
                 group.create_task(_watch_job(operator, run, end_event)),
             ]
+            if run.config.secure_aggregation:
+                tasks.append(group.create_task(sender.send_advised_rollbacks()))
             if sends_commands:
                 await asyncio.gather(
                     sender.send_random_commands(end_event),

@@ -153,7 +153,6 @@ class Phone:
         self._fleet = fleet = fleets[0]
         self._fleets = {item.run.job_id: item for item in fleets}
         self._device_id = device_id
-        self._device_key = device_key
         self._generator = generator = random.Random(f"{fleet.run.seed}/{device_id}")
         self._reporter = None
         if fleet.run.config.secure_aggregation:
@@ -196,18 +195,12 @@ class Phone:
                 await asyncio.sleep(1)
                 continue
             if self._reporter and not self._reporter.record_attempt(assignment):
-                await self._replace_phone(assignment)
-                return
-            await self._complete_assignment(assignment)
+                self._fleet.recorder.writer.write_event(Decline(round_id=assignment.round_id))
+                await _ignore_errors(self._client.abort_update(assignment))
+            else:
+                await self._complete_assignment(assignment)
+                self._previous_assignment = assignment
             self._client._record_completion(assignment)
-            self._previous_assignment = assignment
-
-    async def _replace_phone(self, assignment: Assignment) -> None:
-        """A phone declines a base after an endorsement. A real fleet has many others to invite."""
-        self._fleet.recorder.writer.write_event(Decline(round_id=assignment.round_id))
-        await _ignore_errors(self._client.abort_update(assignment))
-        phone = Phone([self._fleet], self._device_id + "+", self._device_key)
-        self._fleet.group.create_task(phone.run_rounds())
 
     async def _complete_assignment(self, assignment: Assignment) -> None:
         fleet, generator = self._fleets[assignment.job_id], self._generator

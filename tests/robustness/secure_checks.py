@@ -4,6 +4,7 @@ These replace `check_models` and `check_evaluations`. The step from the unmasked
 checked by `rookfl verify`, which the load runs on every version.
 """
 
+import re
 from collections import Counter
 
 import msgspec
@@ -15,7 +16,7 @@ from rookfl.core.records.manifest import Manifest
 from rookfl.protocol import device as wire
 from tests.robustness.deltas import create_metrics
 from tests.robustness.history import Decline, Endorsement, MaskedReport, UnmaskedSum
-from tests.robustness.index import HistoryIndex
+from tests.robustness.index import Attempt, HistoryIndex
 from tests.robustness.secure_reports import compute_fingerprint
 from tests.robustness.update_checks import Violations
 
@@ -110,6 +111,49 @@ def check_declines(index: HistoryIndex) -> Violations:
             or any(index.get_publication_time(version) - 1 < t < attempt.start for t in wipes)
         ):
             yield "S4", f"phones declined round {round_id}; no list of its base was endorsed"
+
+
+def find_base_repeats(index: HistoryIndex) -> dict[int, Attempt]:
+    """Return the attempts whose end published their base again, by the new version."""
+    return {
+        int(match[1]): attempt
+        for attempt in index.attempts.values()
+        if (match := re.search(r"version (\d+) repeats the model", _get_reason(attempt)))
+    }
+
+
+def check_lost_sums(index: HistoryIndex) -> Violations:
+    """S5: the leader repeats a base after one lost sum. Only other cases wait for an operator."""
+    endorsed = [e for e in index.history.select_events(Endorsement) if e.job_id == index.run.job_id]
+
+    def count_lists(base_version: int) -> Counter[int]:
+        """Return the number of endorsing key holders, by round ID."""
+        pairs = {(e.round_id, e.holder_name) for e in endorsed if e.base_version == base_version}
+        return Counter(round_id for round_id, _ in pairs)
+
+    for version in find_base_repeats(index):
+        base, manifest = index.manifests[version - 1 : version + 1]
+        if (manifest.rollback_version, manifest.model_digest) != (version - 1, base.model_digest):
+            yield "S5", f"version {version} is not the model of its parent"
+        counts = count_lists(version - 1).values()
+        if base.rollback_version is not None or not counts or sum(n >= 3 for n in counts) > 1:
+            yield "S5", f"version {version} repeats a model that has not had exactly one sum"
+    wipes = [fault for fault in index.faults if "wipe_disk key-holder" in fault.description]
+    for attempt in index.attempts.values():
+        if match := re.search(r"rookfl job rollback --to (\d+)", _get_reason(attempt)):
+            version = int(match[1])
+            start = index.get_publication_time(version) - 1
+            if not (
+                index.manifests[version].rollback_version is not None
+                or len(count_lists(version)) > 1
+                or version + 1 == index.run.config.max_version
+                or any(start < fault.end and fault.start < attempt.start for fault in wipes)
+            ):
+                yield "S5", f"round {attempt.round_id} waits for an operator after one lost sum"
+
+
+def _get_reason(attempt: Attempt) -> str:
+    return (attempt.report and attempt.report.abandon_reason) or ""
 
 
 def check_disclosure(index: HistoryIndex) -> Violations:

@@ -1,6 +1,6 @@
 """Published steps against a float64 weighted mean, in plain and secure rounds."""
 
-from contextlib import suppress
+import pickle
 
 import numpy as np
 import pytest
@@ -241,13 +241,22 @@ def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
     assert check_mean_step(job, np.array([0.02] * 23 + [99]), 500).clip_norm == 100
 
 
-@mark_known_bug("secure-average-first-round")
-def test_first_secure_round_publishes_updates_far_below_the_clip_norm():
-    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
-    with suppress(publication.InvalidRoundError):
-        check_mean_step(job, np.full(24, 0.02), 10)
-    with expect_bug():
-        assert job.latest.record.version == 1
+@pytest.mark.parametrize("adaptive_clipping", [False, True])
+@pytest.mark.parametrize(("norm", "example_count"), [(0.01, 10), (1e-9, 10), (0.02, 1)])
+def test_repeated_base_resolves_updates_far_below_the_clip_norm(
+    adaptive_clipping, norm, example_count
+):
+    settings = SECURE_AVERAGE | {"adaptive_clipping": adaptive_clipping}
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **settings)
+    norms = np.array([norm] * 23 + [5 * norm])
+    with pytest.raises(publication.InvalidRoundError, match="rounding error") as caught:
+        check_mean_step(job, norms, example_count)
+    # The process of an optimizer plugin pickles the error.
+    max_norm, base = pickle.loads(pickle.dumps(caught.value)).max_norm, job.latest
+    job.set_latest(publication.derive_base_repeat(base.record, base.blobs, job.config, max_norm))
+    plan = check_mean_step(job, norms, example_count)
+    assert plan.clip_norm > norms.max(), "the two sums would differ in the one clipped update"
+    check_mean_step(job, np.full(24, norm / 2), example_count)
 
 
 @pytest.mark.parametrize("settings", [{}, {"adaptive_clipping": False}, SECURE], ids=str)

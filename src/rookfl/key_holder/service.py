@@ -104,7 +104,7 @@ class KeyHolder:
             unused = [k for k in self._unused_keys.values() if k.attempt.job_id == attempt.job_id]
             for item in unused:
                 if (item.attempt, item.key.endorsement_count) == (attempt, count):
-                    return messages.CreatedKey(item.key, policy)
+                    return messages.CreatedKey(item.key, policy, compares_lists=True)
             if len(unused) >= _MAX_UNUSED_KEYS_PER_JOB:
                 del self._unused_keys[unused[0].key.encryption_key]
             elif len(self._unused_keys) >= _MAX_ATTEMPT_COUNT:
@@ -114,7 +114,7 @@ class KeyHolder:
             index = self.config.holder_index
             key = sign_attempt_key(self._signing_key, attempt, index, public_key, count)
             self._unused_keys[public_key] = UnusedKey(attempt, key, private_key, time.monotonic())
-        return messages.CreatedKey(key, policy)
+        return messages.CreatedKey(key, policy, compares_lists=True)
 
     def _register_report(
         self, state: AttemptState, report: messages.SealedReport

@@ -200,8 +200,9 @@ class RoundOpener:
         plan, device_classes, budget = early_plan or await self._plan_round(
             job, cohort, is_evaluation
         )
-        keys, holder_policy = await self._attempts.take_keys(job) or ((), None)
-        attempt_keys, base_counts = select_attempt_keys(job, keys)
+        created = await self._attempts.take_keys(job)
+        keys, holder_policy, compares_lists = created or ((), None, False)
+        attempt_keys, base_counts = select_attempt_keys(job, keys, compares_lists)
         timer.end_step("plan")
         if self._find_domain_shortage(job):
             return

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from rookfl.core.aggregation.secure_scales import (
     MIN_SPAN,
     WORST_CASE_SPAN,
+    compute_retry_clip_norm,
     estimate_rounding_error,
     is_clip_norm_typical,
 )
@@ -30,6 +31,7 @@ from rookfl.core.secure.rotation import unrotate_words
 from rookfl.core.secure.slices import get_slice_index, iterate_spans
 from rookfl.core.secure.sums import MaskSums, get_sum_length, remove_masks
 from rookfl.core.secure.tail import (
+    NORM_BINS,
     NORM_UNIT,
     TAIL_UNIT,
     TailTotals,
@@ -46,6 +48,14 @@ _MAX_ERROR_FRACTION = 0.01
 _NORM_TOLERANCE = 1.001
 # With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
 _MIN_NORM_WORD = 8
+
+
+class ImpreciseSumError(MaskingError):
+    """A plan for norms of at most `max_norm` would resolve the sum."""
+
+    def __init__(self, message: str, max_norm: float) -> None:
+        super().__init__(message)
+        self.max_norm = max_norm
 
 
 class Unmasking(NamedTuple):
@@ -186,11 +196,28 @@ def _check_bounds(
         weight_ratio = parameters.max_weight / sum(entry.weight for entry in entries)
         norm *= totals.clipped_norm_total / TAIL_UNIT * weight_ratio
     if error > _MAX_ERROR_FRACTION * norm:
-        raise MaskingError(
+        message = (
             f"the sum's rounding error of {error:.2g} exceeds {_MAX_ERROR_FRACTION:.0%} of the "
             f"updates' norm of {norm:.2g}; lower clip_norm ({config.clip_norm:g}) or "
             f"max_example_count ({config.max_example_count})"
         )
+        if max_norm := _find_resolving_norm(config, plan, totals, error):
+            raise ImpreciseSumError(message, max_norm)
+        raise MaskingError(message)
+
+
+def _find_resolving_norm(
+    config: JobConfig, plan: RoundPlan, totals: TailTotals, error: float
+) -> float | None:
+    """Return `ImpreciseSumError.max_norm`, or None if no lower clip norm shrinks `error` enough."""
+    if is_clip_norm_typical(config, plan):
+        return None
+    # `clipped_norm_total` rounds norms far below the clip norm to 0, and the histogram does not.
+    indices = np.repeat(np.arange(NORM_BINS.bin_count), totals.norm_counts).tolist()
+    mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, indices)) / len(indices)
+    max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
+    retry_error = error * compute_retry_clip_norm(config, max_norm) / plan.clip_norm
+    return max_norm if retry_error <= _MAX_ERROR_FRACTION * mean_norm else None
 
 
 def _compute_deviation(words: IntVector) -> float:

@@ -5,9 +5,10 @@ follows from the largest possible sum. Format 4 predicts the sum from the previo
 """
 
 import math
+import sys
 from collections.abc import Collection
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, UnsetType, structs
 
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.outliers import digest_training
@@ -110,6 +111,22 @@ def limit_fixed_clip_norm(config: JobConfig, state: LearningState, plan: RoundPl
     # The error is proportional to the clip norm.
     max_clip_norm = plan.clip_norm * _MAX_PREDICTED_ERROR_FRACTION * sum_norm / error
     return min(plan.clip_norm, max(max_clip_norm, _MIN_CLIP_NORM_RATIO * state.clip_norm))
+
+
+def compute_retry_clip_norm(config: JobConfig, max_norm: float) -> float:
+    """Return the clip norm that follows `limit_expected_norms`. It clips none of those updates."""
+    return min(
+        config.clip_norm, max_norm * (1 if config.adaptive_clipping else _MIN_CLIP_NORM_RATIO)
+    )
+
+
+def limit_expected_norms(config: JobConfig, state: LearningState, max_norm: float) -> LearningState:
+    """Return `state` after an attempt whose scale could not resolve norms of at most `max_norm`."""
+    secure = state.secure
+    if can_limit_fixed_clip_norm(config):
+        # The sum's norm is unknown, so the plan must resolve the smallest one that it can.
+        secure = structs.replace(secure or SecureState(), sum_norm=sys.float_info.min)
+    return structs.replace(state, clip_norm=max_norm, secure=secure)
 
 
 def is_clip_norm_typical(config: JobConfig, plan: RoundPlan) -> bool:

@@ -49,6 +49,9 @@ class BaseCounts(Struct, frozen=True):
     # The job was restored or created again, and no round has published since. Devices may then have
     # reports that it has no record of.
     is_inherited: bool = False
+    # Before each attempt, a quorum of the holders had kept their disks and endorsed at most one
+    # list for this base. One of them would therefore compare another sum of the model with it.
+    has_single_list: bool | UnsetType = UNSET
 
 
 class SecureRecord(Struct, frozen=True):

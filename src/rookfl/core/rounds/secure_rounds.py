@@ -25,7 +25,7 @@ def derive_descriptor(
 
 
 def select_attempt_keys(
-    job: Job, keys: Sequence[AttemptKey]
+    job: Job, keys: Sequence[AttemptKey], compares_lists: bool
 ) -> tuple[tuple[AttemptKey, ...], BaseCounts | UnsetType]:
     """Return the keys of the next attempt, and `Job.base_counts` once it is open.
 
@@ -36,14 +36,23 @@ def select_attempt_keys(
         return (), UNSET
     version, stored = job.latest.version, job.base_counts
     counts: list[int | None] = [None] * HOLDER_COUNT
+    has_single_list = job.config.rules.bounds_secure_sums
     if stored and stored.base_version == version:
-        counts = list(stored.counts)
+        counts, has_single_list = list(stored.counts), bool(stored.has_single_list)
     for key in keys:
         if counts[key.holder_index] is None:
             counts[key.holder_index] = key.endorsement_count
     unchanged = [key for key in keys if key.endorsement_count == counts[key.holder_index]]
     has_changed = len(unchanged) < HOLDER_QUORUM
-    base_counts = BaseCounts(version, tuple(counts), has_changed, _is_base_inherited(job))
+    # A holder with a new disk starts its counts at the time in milliseconds.
+    single_count = sum(
+        counts[key.holder_index] in (key.endorsement_count, key.endorsement_count - 1)
+        for key in keys
+    )
+    has_single_list &= compares_lists and single_count >= HOLDER_QUORUM
+    base_counts = BaseCounts(
+        version, tuple(counts), has_changed, _is_base_inherited(job), has_single_list or UNSET
+    )
     return tuple(keys if has_changed else unchanged), base_counts
 
 
@@ -67,18 +76,39 @@ def find_slice_shortage(planned: PlannedRound, heads: Sequence[ShardHead]) -> st
 
 
 def find_exhausted_base(job: Job, progress: Progress) -> str | None:
-    """Return the remedy if a secure round lacks its quorum because its devices declined the base.
-
-    The leader does not apply it, because two sums of one model can reveal a device in only one.
-    """
-    version = job.latest.version
-    reason = (
-        f"too many devices decline version {version}, because the key holders may have released "
-        f"a sum with their updates; `rookfl job rollback --to {version}` lets them train it again"
-    )
+    """Return the cause if a secure round lacks its quorum because its devices declined the base."""
     counts = job.base_counts
-    if not counts or progress.update_count + progress.abort_count < job.config.quorum:
+    if not (counts and (counts.has_changed or counts.is_inherited)):
         return None
-    if counts.is_inherited and job.generation:
-        return f"{reason}, unless they trained a later version of a deleted job with this ID"
-    return reason if counts.has_changed or counts.is_inherited else None
+    if progress.update_count + progress.abort_count < job.config.quorum:
+        return None
+    return (
+        f"too many devices decline version {job.latest.version}, because the key holders may have "
+        "released a sum with their updates"
+    )
+
+
+def format_rollback_advice(job: Job) -> str:
+    advice = f"`rookfl job rollback --to {job.latest.version}` lets them train it again"
+    if job.base_counts and job.base_counts.is_inherited and job.generation:
+        advice += ", unless they trained a later version of a deleted job with this ID"
+    return advice if _has_spare_version(job) else f"{advice}; raise max_version first"
+
+
+def can_repeat_base(job: Job, *, is_sum_released: bool) -> bool:
+    """Return whether the leader may end the active round by publishing its base again.
+
+    Key holders compare only pairs of sums, so the model must have had at most one. That includes
+    the active round's if `is_sum_released`.
+    """
+    counts, latest = job.base_counts, job.latest
+    if not (counts and counts.has_single_list) or counts.is_inherited:
+        return False
+    is_rollback = latest.version > 0 and latest.sum_digest is None
+    return _has_spare_version(job) and not (is_rollback or (is_sum_released and counts.has_changed))
+
+
+def _has_spare_version(job: Job) -> bool:
+    """Return False if a rollback would finish the job."""
+    max_version = (job.next_config or job.config).max_version
+    return max_version is None or job.latest.version + 1 < max_version

@@ -19,8 +19,13 @@ from rookfl.core.aggregation.delta_parts import (
 from rookfl.core.aggregation.exact_sums import has_unchecked_outlier, split_exact_sum
 from rookfl.core.aggregation.outliers import advance_model_age, restore_model_age
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
-from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements, decode_sum
-from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm
+from rookfl.core.aggregation.secure_rounds import (
+    ImpreciseSumError,
+    Unmasking,
+    check_endorsements,
+    decode_sum,
+)
+from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm, limit_expected_norms
 from rookfl.core.aggregation.secure_statistics import (
     compute_norm_correction,
     get_metric_sums,
@@ -78,6 +83,11 @@ MASK_TENSOR_NAMES = "mask_words", "mask_tails"
 
 class InvalidRoundError(ValueError):
     """The round's sum and entries must not be published."""
+
+    def __init__(self, message: str, max_norm: float = 0.0) -> None:
+        super().__init__(message)
+        # Unless it is 0, a secure round whose plan expected no larger norm would have published.
+        self.max_norm = max_norm
 
 
 @dataclass(frozen=True)
@@ -206,6 +216,8 @@ def derive_version(
             values, norm_total, update_fraction, secure, exact_total, mean_norm = decode_sum(
                 config, plan, tensors.get_schema(model), total, updates, unmasking
             )
+        except ImpreciseSumError as error:
+            raise InvalidRoundError(str(error), error.max_norm) from error
         except MaskingError as error:
             raise InvalidRoundError(str(error)) from error
         sum_tensors |= zip(MASK_TENSOR_NAMES, unmasking.mask_sums, strict=True)
@@ -317,6 +329,7 @@ def derive_rollback(
     restored_model: bytes,
     is_lost: bool = False,
     privacy_state: bytes = b"",
+    learning_state: LearningState | None = None,
 ) -> Publication:
     """Repeat an earlier version's model. The optimizer and an adaptive clip norm start afresh.
 
@@ -331,6 +344,7 @@ def derive_rollback(
     state = parent_manifest.learning_state
     if not can_limit_fixed_clip_norm(config):
         state = structs.replace(state, clip_norm=config.clip_norm, secure=UNSET)
+    state = structs.replace(state, control_clip_norm=UNSET, outlier_limits=None)
     manifest = structs.replace(
         parent_manifest,
         version=parent.version + 1,
@@ -340,7 +354,7 @@ def derive_rollback(
         optimizer_digest=None,
         config=config,
         plan=None,
-        learning_state=structs.replace(state, control_clip_norm=UNSET, outlier_limits=None),
+        learning_state=learning_state or state,
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, restored_version),
         rollback_version=restored_version,
@@ -354,6 +368,27 @@ def derive_rollback(
         outliers=[],
     )
     return _create_publication(manifest, blobs)
+
+
+def derive_base_repeat(
+    base: VersionRecord, blobs: Mapping[str, bytes], config: JobConfig, max_norm: float
+) -> Publication:
+    """Return a rollback to `base`. `InvalidRoundError` describes `max_norm`.
+
+    It keeps the learning state. With a new clip norm, two sums of the model could differ in a
+    single clipped update.
+    """
+    manifest = decode_manifest(blobs[base.manifest_digest])
+    state = manifest.learning_state
+    return derive_rollback(
+        base,
+        manifest,
+        config,
+        base.version,
+        blobs[base.model_digest],
+        privacy_state=blobs[base.privacy_digest] if base.privacy_digest else b"",
+        learning_state=limit_expected_norms(config, state, max_norm) if max_norm else state,
+    )
 
 
 def _load_optimizer_state(

@@ -72,6 +72,8 @@ class AttemptKeys(NamedTuple):
     keys: tuple[AttemptKey, ...]
     # A list that meets it meets the policy of each of these holders.
     policy: HolderPolicy
+    # `CreatedKey.compares_lists` holds for each of them.
+    compares_lists: bool
 
 
 class AttemptLostError(UnavailableError):
@@ -110,7 +112,8 @@ class KeyHolderClient:
         for index, connection in enumerate(self.connections):
             connection.is_responsive = index in replies
         keys = tuple(reply.key for reply in replies.values())
-        return AttemptKeys(keys, combine_policies(reply.policy for reply in replies.values()))
+        policy = combine_policies(reply.policy for reply in replies.values())
+        return AttemptKeys(keys, policy, all(reply.compares_lists for reply in replies.values()))
 
     async def register_report(
         self,

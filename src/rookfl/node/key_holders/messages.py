@@ -30,6 +30,8 @@ class CreateAttemptKey(Struct, frozen=True, tag=True):
 class CreatedKey(Struct, frozen=True):
     key: AttemptKey
     policy: HolderPolicy
+    # Unlike a holder of release 0.5.0, it compares a list with the earlier ones of the same model.
+    compares_lists: bool = False
 
 
 class RegisterReports(Struct, frozen=True, tag=True):
