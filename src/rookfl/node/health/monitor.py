@@ -121,8 +121,7 @@ class HealthMonitor:
 
     def _report_impairment(self) -> None:
         health = self._get_health()
-        is_flapping = impairment.is_flapping(health, self._list_peer_healths())
-        finding = FLAPPING if is_flapping else self._link.impairment
+        finding = FLAPPING if self._is_flapping(health) else self._link.impairment
         if finding == health.impairment:
             return
         if finding:
@@ -131,6 +130,22 @@ class HealthMonitor:
             logger.info("this node is no longer %s", health.impairment)
         self._view.status.health = structs.replace(health, impairment=finding)
         self._view.request_read()
+
+    def _is_flapping(self, health: NodeHealth) -> bool:
+        """Every live node shares etcd's outages, also one that is impaired or not ready yet.
+
+        The few nodes of one role may have been down during those, so all roles are compared too.
+        """
+        snapshot, own = self._view.snapshot, self._view.node
+        peers = [
+            (node.role, other)
+            for node in snapshot.live_nodes.values()
+            if node.host != own.host and (other := snapshot.heartbeats[node.name].health)
+        ]
+        if not peers:
+            return health.impairment == FLAPPING and impairment.is_flapping(health, [])
+        groups = [item for _, item in peers], [item for role, item in peers if role == own.role]
+        return all(impairment.is_flapping(health, group) for group in groups)
 
     async def _adjust_weight(self) -> None:
         while True:
