@@ -47,8 +47,9 @@ async def open_round(environment, **changes):
                     return index, reply
 
     changes = {"quorum": CONFIG.cohort_size, "deadline_seconds": 200} | changes
-    await create_job(environment, JOB_ID, structs.replace(CONFIG, **changes))
-    return await asyncio.gather(*map(wait_for_assignment, range(CONFIG.cohort_size)))
+    config = structs.replace(CONFIG, **changes)
+    await create_job(environment, JOB_ID, config)
+    return await asyncio.gather(*map(wait_for_assignment, range(config.cohort_size)))
 
 
 async def upload_updates(environment, devices, unreachable_name=None):

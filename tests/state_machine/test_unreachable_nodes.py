@@ -7,7 +7,7 @@ import pytest
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
 from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import get_leader, open_round, upload_updates
+from tests.state_machine.test_round_survival import JOB_ID, get_leader, open_round, upload_updates
 
 
 async def try_uploads(*arguments):
@@ -25,6 +25,30 @@ def test_shard_leaves_an_aggregator_that_devices_cannot_reach():
         assert view.snapshot.get_impairment(node) == "unreachable"
         await asyncio.sleep(70)
         assert view.snapshot.get_impairment(node) is None
+
+    run_scenario(check_cluster)
+
+
+def test_one_device_that_reaches_an_aggregator_does_not_hide_the_others():
+    async def poll_status(host, index, assignment):
+        while True:
+            await host.service.updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
+            await asyncio.sleep(2)
+
+    async def check_cluster(environment):
+        host = environment.hosts["aggregator-2"]
+        devices = await open_round(environment, cohort_size=24, quorum=24)
+        first, *others = [item for item in devices if item[1].update_url.startswith(host.name)]
+        task = asyncio.create_task(poll_status(host, *first))
+        assert await try_uploads(environment, others, host.name)
+        await asyncio.sleep(30)
+        assert host.view.snapshot.get_impairment(host.view.node) == "unreachable"
+        assert not task.done()
+
+        for index, assignment in others:
+            await host.service.updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
+        await asyncio.sleep(NODE_TIMEOUT_SECONDS)
+        assert host.view.snapshot.get_impairment(host.view.node) is None
 
     run_scenario(check_cluster)
 

@@ -1,11 +1,12 @@
 """Detects that devices cannot reach this aggregator, although its heartbeats continue.
 
 Such devices fall back to another aggregator, which redirects them to their shard's owner. The owner
-reads these redirects in the heartbeats, and knows whether any device has followed one.
+reads these redirects in the heartbeats, and knows how many devices have arrived.
 """
 
 import logging
 import math
+from collections import OrderedDict
 
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -13,12 +14,19 @@ from rookfl.storage.state.view import ClusterView
 logger = logging.getLogger(__name__)
 
 _REPORTED_REDIRECT_SECONDS = 5.0
+# Covers the redirects in a heartbeat, and the time for which that heartbeat counts.
+_REQUEST_WINDOW_SECONDS = 4 * _REPORTED_REDIRECT_SECONDS
+# With fewer arriving devices per redirected one, a request does not show a recovery.
+_MIN_ARRIVAL_FRACTION = 0.5
 # Every node reads every heartbeat.
 _MAX_REPORTED_OWNER_COUNT = 8
 # Redirects must span this time, which exceeds a device's longest backoff.
 _EVIDENCE_SECONDS = 5.0
 # Only a new shard shows a recovery. The time without one doubles while the fault lasts.
 _MIN_HOLD_SECONDS, _MAX_HOLD_SECONDS = 60.0, 600.0
+
+# By pseudonym: the time of the last event, oldest first.
+_DeviceTimes = OrderedDict[str, float]
 
 
 class DeviceReachability:
@@ -29,26 +37,51 @@ class DeviceReachability:
         self._first_redirect_time = math.inf
         self._hold_end_time = -math.inf
         self._hold_seconds = _MIN_HOLD_SECONDS
+        self._requests = _DeviceTimes()
+        # By owner.
+        self._redirects: dict[str, _DeviceTimes] = {}
+        # The most devices that one peer has redirected here. It does not fall during a hold.
+        self._redirected_count = 0
         view.events.listeners.append(self._update_status)
 
-    def record_request(self) -> None:
+    def record_request(self, pseudonym: str) -> None:
         """Call for each request with a valid ticket."""
+        self._record_time(self._requests, pseudonym)
+        if len(self._requests) < _MIN_ARRIVAL_FRACTION * self._redirected_count:
+            return
         self._request_time, self._first_redirect_time = self._view.clock.get_time(), math.inf
         self._hold_end_time, self._hold_seconds = -math.inf, _MIN_HOLD_SECONDS
 
-    def record_redirect(self, owner: str) -> None:
-        times = self._view.status.redirect_times
-        if owner in times or len(times) < _MAX_REPORTED_OWNER_COUNT:
-            times[owner] = self._view.clock.get_time()
+    def record_redirect(self, owner: str, pseudonym: str) -> None:
+        if owner in self._redirects or len(self._redirects) < _MAX_REPORTED_OWNER_COUNT:
+            self._record_time(self._redirects.setdefault(owner, _DeviceTimes()), pseudonym)
+            self._report_redirects()
+
+    def _record_time(self, times: _DeviceTimes, pseudonym: str) -> None:
+        times[pseudonym] = self._view.clock.get_time()
+        times.move_to_end(pseudonym)
+
+    def _report_redirects(self) -> None:
+        status, now = self._view.status, self._view.clock.get_time()
+        for times in self._redirects.values():
+            _remove_old_times(times, now - _REPORTED_REDIRECT_SECONDS)
+        self._redirects = {owner: times for owner, times in self._redirects.items() if times}
+        items = self._redirects.items()
+        status.redirect_times = {owner: next(reversed(times.values())) for owner, times in items}
+        status.redirect_counts = {owner: len(times) for owner, times in items}
 
     def _update_status(self, snapshot: Snapshot) -> None:
         status, now = self._view.status, self._view.clock.get_time()
-        status.redirect_times = {
-            owner: time
-            for owner, time in status.redirect_times.items()
-            if now < time + _REPORTED_REDIRECT_SECONDS
-        }
+        self._report_redirects()
+        _remove_old_times(self._requests, now - _REQUEST_WINDOW_SECONDS)
         instance = self._view.node.instance
+        counts = [
+            item.redirect_counts.get(instance, 0)
+            for item in snapshot.heartbeats.values()
+            if now < item.redirect_times.get(instance, -math.inf) + 2 * _REPORTED_REDIRECT_SECONDS
+        ]
+        held_count = self._redirected_count if now < self._hold_end_time else 0
+        self._redirected_count = max([held_count, *counts])
         times = (item.redirect_times.get(instance) for item in snapshot.heartbeats.values())
         last_time = max(filter(None, times), default=-math.inf)
         if last_time > max(self._request_time, self._hold_end_time):
@@ -58,3 +91,8 @@ class DeviceReachability:
                 self._hold_end_time, self._first_redirect_time = now + self._hold_seconds, math.inf
                 self._hold_seconds = min(2 * self._hold_seconds, _MAX_HOLD_SECONDS)
         status.is_unreachable = now < self._hold_end_time
+
+
+def _remove_old_times(times: _DeviceTimes, min_time: float) -> None:
+    while times and next(iter(times.values())) <= min_time:
+        times.popitem(last=False)

@@ -106,7 +106,7 @@ class UpdateService:
         pseudonym = job.compute_pseudonym(job_key, ticket.round_id, device_id)
         if ticket.pseudonym != pseudonym.hex():
             raise RefusalError(ErrorCode.INVALID_TICKET, "the ticket belongs to another device")
-        self._reachability.record_request()
+        self._reachability.record_request(ticket.pseudonym)
         return ticket
 
     async def find_retired_receipt(
@@ -129,7 +129,7 @@ class UpdateService:
         has_shard = (round_id, ticket.shard_index) in ((h.round_id, h.index) for h in heads)
         if not (has_shard or job.has_round_ended(round_id)):
             return None
-        self._reachability.record_request()
+        self._reachability.record_request(ticket.pseudonym)
         try:
             outcome = await self._resolve_ticket(ticket)
         except RefusalError:
@@ -254,7 +254,7 @@ class UpdateService:
         if owner in snapshot.live_nodes and is_accepting_updates(
             round_, self._view.clock.get_time()
         ):
-            self._reachability.record_redirect(owner)
+            self._reachability.record_redirect(owner, ticket.pseudonym)
             url = format_update_url(snapshot, ticket)
             raise RetryableError(ErrorCode.WRONG_NODE, "another aggregator owns the shard", url)
 

@@ -66,6 +66,8 @@ class Heartbeat(Struct, frozen=True):
     isolation: str | None = None
     # By the instance of a shard's owner: when this aggregator last redirected a device to it.
     redirect_times: dict[str, float] = {}
+    # With the same keys: how many devices it has redirected in the last seconds.
+    redirect_counts: dict[str, int] = {}
     # The whole `[coordinators]` table, if the cluster has an external etcd.
     coordinator_urls: dict[str, str] | None = None
 

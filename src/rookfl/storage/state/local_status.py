@@ -35,6 +35,7 @@ class LocalStatus:
     lacks_key_holders: bool = False
     is_unreachable: bool = False
     redirect_times: dict[str, float] = field(default_factory=dict)
+    redirect_counts: dict[str, int] = field(default_factory=dict)
     upload_url: str | None = None
     cluster_key_id: str | None = None
     # The node updates these collections in place.
@@ -65,6 +66,7 @@ class LocalStatus:
             reaches_key_holders=self.reaches_key_holders,
             isolation=UNREACHABLE if self.is_unreachable else isolation,
             redirect_times=dict(self.redirect_times),
+            redirect_counts=dict(self.redirect_counts),
             cluster_key_id=self.cluster_key_id,
             coordinator_names=sorted(self.coordinator_names) or None,
             coordinator_urls=dict(self.coordinator_urls) or None,
