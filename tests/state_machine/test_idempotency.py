@@ -137,6 +137,27 @@ def test_only_the_oldest_keys_expire_and_are_then_refused(monkeypatch):
     run_scenario(check_cluster)
 
 
+def test_keys_of_jobs_that_are_deleted_after_few_commands_expire(monkeypatch):
+    monkeypatch.setattr(maintenance, "_COMMAND_KEY_COUNT", 5)
+
+    async def check_cluster(environment):
+        for index in range(10):
+            if index:
+                await run_command(environment, "commands", "create_job", JOB_ID, CONFIG, MODEL)
+            await send_command(environment, ("commands", "set_state", "stopped"), f"stop {index}")
+            await asyncio.sleep(1)
+            await run_command(environment, "retention", "delete_job", JOB_ID, f"delete {index}")
+        await asyncio.sleep(10)
+        prefix = records.format_command_prefix(JOB_ID)
+        assert sum(key.startswith(prefix) for key in environment.values) == 5
+
+        await run_command(environment, "commands", "create_job", JOB_ID, CONFIG, MODEL)
+        with pytest.raises(RefusalError, match="has already taken effect"):
+            await send_command(environment, ("commands", "set_state", "stopped"), "stop 0")
+
+    run_scenario(check_cluster)
+
+
 def test_webhook_events_keep_their_sequence_after_a_coordinator_drops_the_count():
     async def check_cluster(environment):
         job_key, view = records.JOB_PREFIX + JOB_ID, environment.get_hosts("coordinator")[0].view

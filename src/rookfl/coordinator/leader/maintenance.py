@@ -46,7 +46,8 @@ class JobMaintenance:
     def _observe_job(self, job_id: str, before: Job | None, after: Job | None) -> None:
         self._job_ids.setdefault(job_id)
         if after is None:
-            del self._command_counts[job_id]
+            # The keys outlive the job, and add up over all jobs with its ID.
+            self._command_counts[job_id] = _COMMANDS_PER_EXPIRY
         elif before:
             self._command_counts[job_id] += len(
                 {*after.idempotency_keys} - {*before.idempotency_keys}
@@ -64,33 +65,34 @@ class JobMaintenance:
                 continue
             for job_id in list(self._job_ids):
                 job = view.snapshot.jobs.get(job_id)
-                if job and (_may_need_work(job) or self._has_new_commands(job)):
+                if (job and _may_need_work(job)) or self._has_new_commands(job_id):
                     with isolate_errors(f"maintenance of job {job_id}"), suppress(ProtocolError):
-                        await self._erase_private_sums(job)
-                        await self._page_versions(job)
-                        await self._expire_candidates(job_id)
-                        await self._remove_unused_pins(job_id)
-                        await self._expire_command_keys(job)
+                        if job:
+                            await self._erase_private_sums(job)
+                            await self._page_versions(job)
+                            await self._expire_candidates(job_id)
+                            await self._remove_unused_pins(job_id)
+                        await self._expire_command_keys(job_id)
                 else:
                     del self._job_ids[job_id]
 
-    def _has_new_commands(self, job: Job) -> bool:
-        return self._command_counts[job.job_id] >= _COMMANDS_PER_EXPIRY
+    def _has_new_commands(self, job_id: str) -> bool:
+        return self._command_counts[job_id] >= _COMMANDS_PER_EXPIRY
 
-    async def _expire_command_keys(self, job: Job) -> None:
-        if not self._has_new_commands(job):
+    async def _expire_command_keys(self, job_id: str) -> None:
+        if not self._has_new_commands(job_id):
             return
         expected = self._view.snapshot.get_expected(records.LEADER_KEY)
-        prefix = records.format_command_prefix(job.job_id)
+        prefix = records.format_command_prefix(job_id)
         key_range = KeyRange(prefix, get_prefix_end(prefix), max_value_size=0)
         reply = await self._view.store.run_transaction(Transaction([key_range]))
         entries = sorted(reply.entries, key=lambda entry: entry.revision)
         keys = [entry.key for entry in entries[:-_COMMAND_KEY_COUNT]]
         for start in range(0, len(keys), _KEYS_PER_TRANSACTION):
             batch = keys[start : start + _KEYS_PER_TRANSACTION]
-            compared, buckets = await prepare_key_expiry(self._view.store, job.job_id, batch)
+            compared, buckets = await prepare_key_expiry(self._view.store, job_id, batch)
             await self._view.commit(expected | compared, buckets, (), batch)
-        del self._command_counts[job.job_id]
+        del self._command_counts[job_id]
 
     async def _erase_private_sums(self, job: Job) -> None:
         if erase_private_sums(job, self._view.clock.get_time()) != job:
