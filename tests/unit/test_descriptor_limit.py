@@ -1,18 +1,19 @@
 """A node at its descriptor limit."""
 
 import asyncio
+import contextlib
 import errno
 import socket
 from unittest import mock
 
 import psutil
+import pytest
 
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.http_server.acceptor import Acceptor
 from rookfl.node.health.monitor import HealthMonitor
 from testkit.http_server import start_server
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import wait_until
 from tests.unit import test_admission
 from tests.unit.test_admission import send_request
@@ -74,7 +75,6 @@ async def test_full_connection_table_admits_a_burst_and_cuts_only_old_check_ins(
         assert len(server.table.request_counts) == 32
 
 
-@mark_known_bug("reconnecting-devices-displace-uploads")
 async def test_reconnecting_devices_do_not_evict_the_new_connection_of_an_upload(monkeypatch):
     monkeypatch.setattr("resource.getrlimit", lambda _: (50, 50))
     async with start_server(handle_request) as server:
@@ -86,9 +86,37 @@ async def test_reconnecting_devices_do_not_evict_the_new_connection_of_an_upload
         connections = [await server.connect() for _ in range(8)]
         assert (await send_request(connections[-1], "/?waiting"))[0] == 200
         assert server.table.evictable
-        with expect_bug():
-            assert upload in server.table.connections
+        assert upload in server.table.connections
         assert (await send_request(upload_connection, "/?invited"))[0] == 200
+
+
+@pytest.mark.parametrize("use_tls", [False, True])
+async def test_no_upload_is_cut_while_evicted_devices_keep_reconnecting(monkeypatch, use_tls):
+    monkeypatch.setattr("resource.getrlimit", lambda _: (50, 50))
+    evicted_indices = []
+
+    async def check_in_repeatedly(index):
+        while True:
+            with contextlib.suppress(OSError):
+                reader, writer = await server.connect()
+                with contextlib.closing(writer):
+                    await asyncio.sleep(0.02)
+                    writer.write(f"GET /check-in?{index} HTTP/1.1\r\n\r\n".encode())
+                    await reader.read()
+            evicted_indices.append(index)
+
+    async def send_delayed_request(index):
+        connection = await server.connect()
+        # The delay of a slow link.
+        await asyncio.sleep(0.2)
+        return (await send_request(connection, f"/?invited{index}"))[0]
+
+    async with start_server(handle_request, use_tls) as server, asyncio.TaskGroup() as group:
+        tasks = [group.create_task(check_in_repeatedly(index)) for index in range(120)]
+        await wait_until(lambda: len(evicted_indices) > 120)
+        assert await asyncio.gather(*map(send_delayed_request, range(5))) == [200] * 5
+        for task in tasks:
+            task.cancel()
 
 
 async def test_acceptor_pauses_without_descriptors_and_then_resumes():

@@ -10,8 +10,8 @@ import time
 from collections import deque
 from collections.abc import Callable
 
+from rookfl.http_server.connections import ConnectionTable
 from rookfl.http_server.handshakes import HandshakeQueue
-from rookfl.http_server.priorities import PriorityAddresses
 from rookfl.http_server.scheduler import Scheduler
 from rookfl.http_server.stream import Stream
 from rookfl.http_server.tls import TlsStream, create_tls_context
@@ -41,7 +41,7 @@ class Acceptor:
         tls: TlsConfig | None,
         scheduler: Scheduler,
         add_stream: Callable[[Stream], None],
-        priority_addresses: PriorityAddresses,
+        table: ConnectionTable,
     ) -> None:
         listener, policy = open_listener(address, tls)
         self._listener = listener
@@ -51,7 +51,8 @@ class Acceptor:
         self._scheduler = scheduler
         self._add_stream = add_stream
         self._handshakes = HandshakeQueue()
-        self._priority_addresses = priority_addresses
+        self._table = table
+        self._priority_addresses = table.priority_addresses
         # Accepted and never served, each with the time at which it is closed.
         self._shed_connections: deque[tuple[float, socket.socket]] = deque()
         descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
@@ -101,6 +102,10 @@ class Acceptor:
         # The event loop's own server accepts one connection per iteration, too few under load.
         try:
             for _ in range(_TLS_BACKLOG if is_full else _ACCEPTS_PER_TURN):
+                if self._table.must_defer_stream():
+                    # The connection waits in the kernel's queue, where it needs no descriptor.
+                    self._pause_accepting()
+                    return
                 connection, (address, *_) = self._listener.accept()
                 has_priority = address in self._priority_addresses
                 if is_full and not has_priority:

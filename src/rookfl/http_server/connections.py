@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections import OrderedDict
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -18,6 +19,10 @@ MAX_IDLE_COUNT = 4096
 # A connection is anonymous until its first request is read. In a full table, this share is left to
 # such connections, or each new one would replace the previous one.
 _ANONYMOUS_SHARE = 0.1
+# If it is more, they get this share of the connections that are anonymous or hold a check-in.
+_REPLACEABLE_SHARE = 0.25
+# A new connection has this long for its handshake and first request before it can be replaced.
+_GRACE_SECONDS = 2.0
 
 
 class Connection:
@@ -25,6 +30,7 @@ class Connection:
 
     def __init__(self, table: "ConnectionTable", stream: Stream) -> None:
         self.stream = stream
+        self.accepted_at = time.monotonic()
         self._table = table
         self._device_id = ""
         # The counts that include this connection.
@@ -115,13 +121,25 @@ class ConnectionTable:
         stream.task = asyncio.create_task(serve(connection))
         stream.task.add_done_callback(close_connection)
 
-    def _evict_connection(self) -> bool:
-        """Neither clients without a token nor waiting devices may lock out those that have work."""
-        has_room = len(self.anonymous) < _ANONYMOUS_SHARE * self._max_count
-        candidates = self.evictable if self.evictable and has_room else self.anonymous
-        if not candidates:
+    def must_defer_stream(self) -> bool:
+        """Return whether `add_stream` would replace a connection that is in its grace period."""
+        if len(self.connections) < self._max_count or not (connection := self._select_victim()):
             return False
-        connection = next(iter(candidates))
+        is_new = time.monotonic() < connection.accepted_at + _GRACE_SECONDS
+        return is_new and connection in self.anonymous
+
+    def _select_victim(self) -> Connection | None:
+        """Neither clients without a token nor waiting devices may lock out those that have work."""
+        count = len(self.anonymous)
+        max_count = max(
+            _ANONYMOUS_SHARE * self._max_count, _REPLACEABLE_SHARE * (count + len(self.evictable))
+        )
+        candidates = self.evictable if self.evictable and count < max_count else self.anonymous
+        return next(iter(candidates), None)
+
+    def _evict_connection(self) -> bool:
+        if (connection := self._select_victim()) is None:
+            return False
         self.anonymous.pop(connection, None)
         self.evictable.pop(connection, None)
         connection.stream.task.cancel()

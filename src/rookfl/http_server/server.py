@@ -67,9 +67,7 @@ async def serve_requests(
         for listener, handler in handlers.items():
             serve = functools.partial(_serve_connection, handler=handler)
             add_stream = functools.partial(table.add_stream, serve=serve)
-            acceptors.append(
-                Acceptor(listener, tls, scheduler, add_stream, table.priority_addresses)
-            )
+            acceptors.append(Acceptor(listener, tls, scheduler, add_stream, table))
             stack.callback(acceptors[-1].close)
         stack.callback(asyncio.create_task(check_connections()).cancel)
         yield table
