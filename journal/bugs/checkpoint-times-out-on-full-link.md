@@ -1,14 +1,17 @@
-# A checkpoint times out on a full link, although it keeps moving
+# A checkpoint timed out on a full link, although it kept moving
 
-Status: open
+Status: fixed
 
-In [a benchmark](../link-pings.md) with saturated links, healthy aggregators gave up shards 6 or 7 times in 170 s.
+A developer (a model) found it in [a benchmark](../link-pings.md) with saturated links: healthy aggregators gave up shards 6 or 7 times in 170 s.
 
-**Cause.** The read timeout started once the kernel had the body, and was three node timeouts at any size. The whole request has one more second per MiB.
+**Cause.** The read timeout started once the kernel had the body, and was three node timeouts at any size. The whole request had one more second per MiB.
+A first fix gave the read timeout that allowance too, which left transfers below 1 MiB/s.
 
-**Fixed in part.** The read timeout now has that allowance too. A hedge and the failure detector still replace a dead replica, but an owner that
-reaches no live one keeps its shard longer. The benchmark was not repeated.
+**Fix.** The timeout of a checkpoint or blob restarts whenever the peer's kernel acknowledges more of it. On a link of 2 Mbit/s with TLS,
+4 MiB timed out after 10 s in two of two calls, and now arrive after 17.8 s. The benchmark was not repeated.
 
-**Open.** A transfer below 1 MiB/s can still time out. A timeout on the acknowledged bytes was not tried: it would also keep a shard on a slow link.
+**Cost and limits.** An owner keeps its shard on a slow link until it is set aside. So that every wait ends, a transfer below 64 KiB/s still times out.
+Only Linux reports acknowledged bytes.
 
-**Tests.** `test_read_timeout_of_a_checkpoint_grows_with_its_size` and `test_checkpoint_that_keeps_moving_does_not_time_out` in `tests/unit/test_peer_requests.py`.
+**Tests.** `test_checkpoint_that_keeps_moving_does_not_time_out` and `test_checkpoint_that_stops_moving_times_out` in `tests/unit/test_peer_requests.py`.
+The first one's receiver had acknowledged the whole body within 0.25 s, unlike a slow link. It now has small buffers, and still fails without the fix.

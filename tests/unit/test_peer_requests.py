@@ -1,4 +1,5 @@
 import asyncio
+import socket
 
 import aiohttp
 import msgspec
@@ -11,7 +12,6 @@ from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 
 @given(st.binary(max_size=300), st.integers(0, 2**40))
@@ -52,21 +52,45 @@ async def test_read_timeout_of_a_checkpoint_grows_with_its_size():
     assert await call_peer(request, delay_seconds=0.5, timeout_seconds=0.1) == b"stored"
 
 
-@mark_known_bug("checkpoint-times-out-on-full-link")
 async def test_checkpoint_that_keeps_moving_does_not_time_out():
     async def read_slowly(http_request):
         while await http_request.content.read(2**14):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
         return web.Response(body=b"stored")
 
-    application = web.Application()
+    def create_listener(host, port, family):
+        listener = socket.create_server((host, port), family=family)
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**14)
+        return listener
+
+    # With small buffers, the bytes are acknowledged at the reader's rate, as on a slow link.
+    application = web.Application(handler_args={"read_bufsize": 2**14})
     application.router.add_post(peers.PEER_PATH, read_slowly)
-    async with test_utils.TestServer(application) as server, aiohttp.ClientSession() as session:
+    server = test_utils.TestServer(application, socket_factory=create_listener)
+    async with server, aiohttp.ClientSession() as session:
         transport = peers.HttpPeerTransport(session, KeyRing("token"), 0.5)
         call = transport.call(str(server.make_url("")), create_checkpoint(2**20))
         outcomes = await asyncio.gather(call, return_exceptions=True)
-    with expect_bug():
-        assert outcomes == [b"stored"]
+    assert outcomes == [b"stored"]
+
+
+@pytest.mark.parametrize("read_size", [0, 2**20, 8 * 2**20])
+async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
+    monkeypatch.setattr(peers, "_MIN_BYTES_PER_SECOND", 2**30)
+    writers = []
+
+    async def read_part(reader, writer):
+        writers.append(writer)
+        await reader.readexactly(read_size)
+
+    server = await asyncio.start_server(read_part, "127.0.0.1")
+    async with server, aiohttp.ClientSession() as session, asyncio.timeout(30):
+        transport = peers.HttpPeerTransport(session, KeyRing("token"), 0.3)
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        with pytest.raises(UnavailableError, match="Timeout"):
+            await transport.call(url, create_checkpoint(8 * 2**20))
+        for writer in writers:
+            writer.close()
 
 
 async def test_small_request_times_out():

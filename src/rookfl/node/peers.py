@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Protocol
 
 import aiohttp
@@ -15,6 +16,7 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.pipeline import SelectionPurpose
+from rookfl.node.send_progress import MonitoredBody
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.system.serialization.messagepack import encode_parts
@@ -246,17 +248,16 @@ class HttpPeerTransport:
         parts = _encode_request(request)
         size = sum(map(len, parts))
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
-        # `sock_read` also limits the wait for the reply. It starts once the kernel has the body,
-        # which may leave slowly, and a blob also needs an fsync.
+        # `sock_read` starts once the kernel has the body, which may leave slowly.
         has_content = isinstance(request, PutBlob | PutCheckpoint)
-        read_seconds = timeout_seconds if has_content else self._timeout_seconds
         return await send_peer_request(
             self._session,
             self._peer_token,
             peer_url + PEER_PATH,
             parts,
-            aiohttp.ClientTimeout(sock_read=read_seconds),
-            head_timeout_seconds=timeout_seconds,
+            aiohttp.ClientTimeout(sock_read=None if has_content else self._timeout_seconds),
+            head_timeout_seconds=None if has_content else timeout_seconds,
+            stall_timeout_seconds=timeout_seconds if has_content else None,
         )
 
 
@@ -267,28 +268,36 @@ async def send_peer_request(
     body_parts: Sequence[memoryview],
     client_timeout: aiohttp.ClientTimeout,
     head_timeout_seconds: float | None = None,
+    stall_timeout_seconds: float | None = None,
 ) -> bytes:
     """POST `body_parts`, or GET if there are none. Raise `UnavailableError` without a 200 reply.
 
     `head_timeout_seconds` limits the time until the head of the reply has arrived.
+    `stall_timeout_seconds` limits the time from the body's last progress until the reply's end.
     """
     headers = {"Authorization": f"Bearer {peer_token.get_active_key()}"}
-    method, body = "GET", None
+    method = "GET"
+    body: AsyncIterator[memoryview] | MonitoredBody | None = None
+    stall_limit: AbstractAsyncContextManager[None] = nullcontext()
     if body_parts:
         method, body = "POST", _iterate_blocks(body_parts)
         headers["Content-Length"] = str(sum(map(len, body_parts)))
+        if stall_timeout_seconds is not None:
+            body = MonitoredBody(body)  # type: ignore[arg-type]
+            stall_limit = body.limit_stall(stall_timeout_seconds)
     try:
-        async with asyncio.timeout(head_timeout_seconds):
-            response = await session.request(
-                method,
-                url,
-                data=body,
-                headers=headers,
-                read_bufsize=BUFFER_SIZE,
-                timeout=client_timeout,
-            )
-        async with response:
-            content = await response.read()
+        async with stall_limit:
+            async with asyncio.timeout(head_timeout_seconds):
+                response = await session.request(
+                    method,
+                    url,
+                    data=body,
+                    headers=headers,
+                    read_bufsize=BUFFER_SIZE,
+                    timeout=client_timeout,
+                )
+            async with response:
+                content = await response.read()
     except (aiohttp.ClientError, OSError) as error:
         raise UnavailableError(f"{url}: {type(error).__name__} {error}") from error
     if response.status != 200:

@@ -1,0 +1,57 @@
+"""A timeout for a request's reply that restarts while the peer keeps receiving the body."""
+
+import asyncio
+import contextlib
+import socket
+from collections.abc import AsyncIterator
+
+from aiohttp import AsyncIterablePayload
+from aiohttp.abc import AbstractStreamWriter
+from aiohttp.http import StreamWriter
+
+from rookfl.system.tcp_info import read_acknowledged_size
+
+# A slower transfer times out, so that its work can move to a node with a usable link.
+_MIN_BYTES_PER_SECOND = 64 * 1024
+_POLL_SECONDS = 0.25
+
+
+class MonitoredBody(AsyncIterablePayload):
+    _connection: socket.socket | None = None
+    _initial_size = 0
+
+    async def write_with_length(
+        self, writer: AbstractStreamWriter, content_length: int | None
+    ) -> None:
+        if isinstance(writer, StreamWriter) and writer.transport:
+            self._connection, self._initial_size = writer.transport.get_extra_info("socket"), 0
+            self._initial_size = self._measure_sent_size()
+        await super().write_with_length(writer, content_length)
+
+    @contextlib.asynccontextmanager
+    async def limit_stall(self, timeout_seconds: float) -> AsyncIterator[None]:
+        """Raise `TimeoutError` once the peer has acknowledged no byte for `timeout_seconds`."""
+        loop = asyncio.get_running_loop()
+        started_at = loop.time()
+        timer: asyncio.TimerHandle
+
+        def check_progress(previous_size: int) -> None:
+            nonlocal timer
+            if (size := self._measure_sent_size()) > previous_size and not timeout.expired():
+                progress_time = min(loop.time(), started_at + size / _MIN_BYTES_PER_SECOND)
+                timeout.reschedule(progress_time + timeout_seconds)
+            timer = loop.call_later(_POLL_SECONDS, check_progress, size)
+
+        async with asyncio.timeout(timeout_seconds) as timeout:
+            timer = loop.call_later(_POLL_SECONDS, check_progress, 0)
+            try:
+                yield
+            finally:
+                timer.cancel()
+
+    def _measure_sent_size(self) -> int:
+        """Return 0 without an open connection. A reused one has counted earlier requests."""
+        with contextlib.suppress(OSError, ValueError):
+            if self._connection is not None:
+                return read_acknowledged_size(self._connection) - self._initial_size
+        return 0
