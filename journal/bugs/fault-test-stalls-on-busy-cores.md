@@ -22,8 +22,8 @@ Two other seeds exceeded the limit of 35 s on shared cores, at the default durat
 | 9301 | 39.9 | After a kill of all nodes: 11 s until a leader, 8 s until an invitation, 3 s until the opening, and 17 s for a round that ran to its deadline |
 | 9303 | 47.2 | A secure job after a resumption: 21 s of selection, 10 s for an attempt that a rollback cancelled (mostly excused), and 16 s for the next |
 
-In that selection, `privacy.min_separation` excluded 20 of the first 39 candidates, and the leader failed. By reading, a new leader also restarts
-`selection_timeout_seconds`, which did not decide this run.
+In that selection, `privacy.min_separation` excluded 20 of the first 39 candidates, and the leader failed. A new leader also
+[restarted `selection_timeout_seconds`](new-leader-restarts-selection-timeout.md), which did not decide this run.
 
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.

@@ -88,11 +88,14 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     reports_absences: bool
     # A shard's head has `refusal_buckets`.
     commits_refusals: bool
+    # A selecting round has `quorum_wait_seconds`.
+    stores_quorum_wait: bool
 
 
 _FORMAT_2_RULES = FormatRules(
     reports_absences=False,
     commits_refusals=False,
+    stores_quorum_wait=False,
     default_training={"proximal_mu": 0.1, "max_step_count": 4},
     decays_vectors=True,
     scales_by_row_count=False,
@@ -165,6 +168,7 @@ _FORMAT_5_RULES = structs.replace(
     _FORMAT_4_RULES,
     reports_absences=True,
     commits_refusals=True,
+    stores_quorum_wait=True,
     bounds_adaptive_steps=True,
     fits_completion_interactions=True,
     max_direction_ratio=4,

@@ -20,6 +20,7 @@ from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.quorum_timer import QuorumTimer
 from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS, are_devices_pending
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
@@ -29,6 +30,8 @@ from rookfl.storage.state.view import ClusterView
 _MIN_ELIGIBLE_FRACTION = 0.1
 # From the end of a retry window until the device is a candidate.
 _ARRIVAL_SECONDS = 2.0
+# In multiples of node_timeout_seconds. After a failover, candidates need this long to return.
+_RETURN_TIMEOUT_FACTOR = 5
 
 
 class CohortSelector:
@@ -52,11 +55,11 @@ class CohortSelector:
         # The round for which candidates were last gathered, and their slots.
         self._offered_slots: tuple[int, list[int]] = 0, []
         self._wait_reported_at = 0.0
-        self._quorum_reached_at: float | None = None
+        self._quorum_timer: QuorumTimer | None = None
 
     def reset_timeout(self) -> None:
         """Call when the selection has ended or was cancelled."""
-        self._quorum_reached_at = None
+        self._quorum_timer = None
 
     async def select_cohort(self, snapshot: Snapshot, job: Job, selecting: Round) -> Cohort | None:
         """For a job without live rounds. After a timeout, a quorum is enough."""
@@ -70,9 +73,17 @@ class CohortSelector:
         ):
             return None
         count, now = len(candidates), self._loop.time()
-        reached_at = opening.update_quorum_time(config, count, self._quorum_reached_at, now)
-        self._quorum_reached_at = reached_at
+        stored_seconds = selecting.quorum_wait_seconds or 0.0
+        if self._quorum_timer is None:
+            return_seconds = _RETURN_TIMEOUT_FACTOR * self._view.timeout_seconds
+            self._quorum_timer = QuorumTimer(stored_seconds, return_seconds, now)
+        wait_seconds = self._quorum_timer.observe_candidates(config, count, now)
+        reached_at = self._quorum_timer.reached_at
         reason = opening.find_candidate_shortage(config, job.cohort_size, count, reached_at, now)
+        if reason and wait_seconds != stored_seconds and config.rules.stores_quorum_wait:
+            selecting = structs.replace(selecting, quorum_wait_seconds=wait_seconds)
+            await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
+            return None
         if reason:
             await self.report_wait(snapshot, job, selecting, reason)
             return None

@@ -3,7 +3,7 @@
 import enum
 import math
 
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, UnsetType, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.records.budgets import RoundBudget
@@ -85,6 +85,8 @@ class Round(ExtensibleRecord, frozen=True):
     update_count: int = 0
     abandon_reason: str | None = None
     outlier_counts: tuple[OutlierCount, ...] = ()
+    # In a selection: a lower bound of the time for which the candidates have filled a quorum.
+    quorum_wait_seconds: float | UnsetType = UNSET
 
     @property
     def product(self) -> str:

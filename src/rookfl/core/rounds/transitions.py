@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.slots import Pacing
@@ -266,6 +266,7 @@ def _end_selection(
         phase,
         now,
         wait_reason=None,
+        quorum_wait_seconds=UNSET,
         invited_count=invited_count,
         evaluation_id=pipeline.get_next_evaluation_id(job),
         selection_seconds=0.0 if job.live_rounds else _get_idle_seconds(job, selecting, now),
