@@ -18,7 +18,6 @@ class RefusedUpdates:
 
     def __init__(self, inherited_buckets: bytes) -> None:
         self.buckets = self._inherited_buckets = inherited_buckets
-        self._initial_nonce = _create_nonce()
         # Both by pseudonym.
         self._nonces: dict[str, str] = {}
         self._update_ids: dict[str, set[str]] = {}
@@ -40,7 +39,7 @@ class RefusedUpdates:
             or len(update_ids) == _MAX_UPDATE_ID_COUNT
             or _compute_bucket(pseudonym, update_id) in self._inherited_buckets
         )
-        return self._nonces.get(pseudonym, self._initial_nonce) if may_be_refused else None
+        return self._nonces.setdefault(pseudonym, _create_nonce()) if may_be_refused else None
 
 
 def _compute_bucket(pseudonym: str, update_id: str) -> int:
