@@ -12,6 +12,6 @@ Key holders see only the updates' weights, so a device protects itself in two wa
 it at random by up to a fifth, because two sums of one model could otherwise differ in the metric weight of one device alone. That noise is 6% of the
 mean's standard error, so the cluster test's tolerance is 0.03 for 100 devices, and the seeded test's 0.01 for 1,000.
 
-A job's first round still corrects no dropout. Devices must weight before it is known, and a sum per stratum could hold a single device.
+A job's first round [still corrects no dropout](secure-sums-have-no-subgroups.md).
 
 The tests are in `tests/unit/test_secure_metrics.py`, and `test_mean_does_not_favor_a_small_locale` in `tests/integration/test_secure_rounds.py`.

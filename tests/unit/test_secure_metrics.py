@@ -10,6 +10,7 @@ from rookfl.core.secure.encoding import encode_vector
 from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
 from tests.unit.test_sum_precision import SECURE, InProcessJob
@@ -49,6 +50,14 @@ def test_mean_corrects_the_dropout_of_earlier_rounds():
     groups = [("de/0", 200, 160, 4), ("en/0", 400, 360, 1), ("en/3", 400, 120, 3)]
     publish_losses(job, groups)
     assert publish_losses(job, groups) == pytest.approx(0.2 * 4 + 0.4 * 1 + 0.4 * 3, abs=0.02)
+
+
+@mark_known_bug("secure-sums-have-no-subgroups")
+def test_first_mean_corrects_its_dropout():
+    job = InProcessJob({"w": VALUES}, 1000, **SECURE)
+    mean = publish_losses(job, [("en/0", 500, 480, 1), ("en/3", 500, 120, 3)])
+    with expect_bug():
+        assert mean == pytest.approx(2, abs=0.02)
 
 
 def sum_losses(losses, generator, metric_factor=4096):

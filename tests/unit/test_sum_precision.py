@@ -305,6 +305,13 @@ def test_heavy_faulty_device_does_not_set_a_normalized_secure_step(faulty_norm):
     assert ratio == pytest.approx(1, abs=0.02)
 
 
+@mark_known_bug("secure-sums-have-no-subgroups")
+def test_normalized_secure_round_with_a_faulty_device_restores_the_step_length():
+    ratio = compare_normalized_steps([1] * 23 + [1e6], [4] * 24)
+    with expect_bug():
+        assert ratio == pytest.approx(1, abs=0.01)
+
+
 @mark_known_bug("installed-apps-limit-secure-statistics")
 def test_normalized_secure_round_with_an_installed_app_restores_the_step_length():
     job = InProcessJob({"w": np.zeros(1, np.float32)}, 24, **SECURE)
