@@ -4,9 +4,10 @@ import asyncio
 import re
 import shutil
 import struct
-from base64 import b64decode, b64encode
+from base64 import b64decode
 from pathlib import Path
 
+import aiohttp
 import pytest
 from msgspec import structs
 
@@ -15,6 +16,9 @@ from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import KeyRange, Transaction
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration import test_etcd_membership
 from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, MemberGroup, wait_until
@@ -350,17 +354,46 @@ async def test_old_disk_of_release_0_5_waits_for_its_only_witness(create_group, 
         assert not group.members[1].is_voting
 
 
-@mark_known_bug("damaged-member-skips-writes", is_deterministic=False)
-async def test_member_with_a_changed_value_skips_no_write(create_group):
-    group = await create_group()
-    value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
-    await write_filler(group, 0, 1, len(value))
-    await wait_until(lambda: value in database.read_bytes())
-    await group.write_key(0)
-    change_stored_value(group, 0, value)
+def create_store(group, index):
+    """The store prefers the member at `index`."""
+    urls = [config.etcd_member.client_listener.url for config in group.configs]
+    return EtcdStore(group.store_session, urls[index:] + urls[:index], "test/", 30)
 
-    comparison = {"key": "AQ==", "target": "VALUE", "value": b64encode(value).decode()}
-    request = {"compare": [comparison], "success": [{"request_put": {"key": "Ag=="}}]}
-    assert (await group.call_gateway(1, "kv/txn", request))["succeeded"]
-    with expect_bug():
-        assert "kvs" in await group.call_gateway(0, "kv/range", {"key": "Ag=="})
+
+@pytest.fixture
+async def stored_value(group):
+    """The value of the key `original`, once it is in the database file of member 0."""
+    value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
+    async with aiohttp.ClientSession() as group.store_session:
+        # etcd reads from its write buffer until the next commit begins.
+        for key in ("original", "sentinel"):
+            await create_store(group, 0).transact(Transaction(key, puts={key: value}))
+            await wait_until(lambda key=key: key.encode() in database.read_bytes())
+        yield value
+
+
+async def test_write_that_a_damaged_member_skips_is_read_from_another(group, stored_value):
+    reader, member_id = create_store(group, 0), await group.get_member_id(0)
+    revision = (await reader.run_transaction(Transaction("new"))).revision
+    change_stored_value(group, 0, stored_value)
+    write = Transaction("new", {"original": stored_value}, {"new": b"1"})
+    assert (await create_store(group, 1).run_transaction(write)).is_applied
+
+    # As a node follows the state.
+    changes = KeyRange("new", "nex", 1024, min_revision=revision + 1)
+    assert await reader.transact(Transaction([changes])) == {"new": b"1"}
+    await group.wait_for_new_member_id(0, member_id)
+
+
+@pytest.mark.parametrize("is_key_damaged", [False, True])
+async def test_damaged_record_is_read_from_another_member(
+    group, stored_value, is_key_damaged, monkeypatch
+):
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", TIMEOUT_SECONDS)
+    change_stored_value(group, 0, b"original" if is_key_damaged else stored_value)
+    assert await create_store(group, 0).read_value("original") == stored_value
+
+    await group.kill_members(2)
+    with pytest.raises(UnavailableError, match="members have different data"):
+        await create_store(group, 0).read_value("original")
+    assert await create_store(group, 0).read_value("other") is None

@@ -38,6 +38,7 @@ class KeyValue(Struct, frozen=True):
     key: bytes = b""
     value: bytes = b""
     mod_revision: int = 0
+    version: int = 0
 
 
 class KeyPage(Struct, frozen=True):

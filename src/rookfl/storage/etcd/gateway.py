@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import logging
 import math
 from base64 import b64encode
 from collections.abc import Collection, Sequence
+from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -12,6 +14,7 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.etcd.confirmation import FutureRevisionError, ReplyConfirmer
 from rookfl.storage.etcd.transactions import (
     Entry,
     KeyRange,
@@ -20,7 +23,7 @@ from rookfl.storage.etcd.transactions import (
     Transaction,
     get_prefix_end,
 )
-from rookfl.storage.hedging import call_hedged
+from rookfl.storage.hedging import call_all, call_hedged
 from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
 from rookfl.system.notifications import wait_for_event
 
@@ -29,16 +32,23 @@ _PROBE_COUNT = 3
 _MIN_GAIN_SECONDS = 0.02
 _MAX_PROBE_INTERVAL_SECONDS = 60.0
 _ABSENT_KEY = "absent"
+# Its version counts the failed comparisons. Each member evaluates them on its own copy of the data,
+# so one that has skipped a write has a higher count than the others.
+_FAILURE_COUNT_KEY = "failed-comparisons"
+_FAILURE_COUNT_RANGE = KeyRange(_FAILURE_COUNT_KEY, _FAILURE_COUNT_KEY + "\0", 0)
 # The gateway of etcd 3.4.16 refuses a reply above 4 MiB.
 _MAX_REPLY_SIZE = 4 * 2**20 - 4096
 # The size of a key without `etcd_prefix`, with its revisions and framing.
 _MAX_KEY_SIZE = 320
 
+_logger = logging.getLogger(__name__)
+
 
 class _KeyValue(Struct):
-    key: bytes
-    mod_revision: str
+    key: bytes = b""
+    mod_revision: str = "0"
     value: bytes = b""
+    version: str = "0"
 
 
 class _RangeResponse(Struct):
@@ -83,8 +93,42 @@ class EtcdStore(MetadataStore):
         self._choice_requested = asyncio.Event()
         # A node of format 2 may have stored values that exceed `KeyRange.max_value_size`.
         self._has_oversized_values = False
+        self._confirmer = ReplyConfirmer(timeout_seconds)
+        # The origin of the last accepted reply, and its entry of `_FAILURE_COUNT_KEY`.
+        self._last_failure_count: tuple[str, list[_KeyValue]] = "", []
 
     async def run_transaction(self, transaction: Transaction) -> Reply:
+        ranges = [*transaction.read_ranges, _FAILURE_COUNT_RANGE]
+        for _ in range(len(self._endpoints)):
+            index, response = await self._send_transaction(transaction)
+            header, results = response.header, []
+            for key_range, first in zip(ranges, response.responses[-len(ranges) :], strict=True):
+                items = await self._read_range(index, key_range, header, first.response_range)
+                results.append((key_range, items))
+            origin = f"{header.cluster_id}/{header.member_id}"
+            failure_count = origin, results[-1][1]
+            unconfirmed = [result for result in results[:-1] if _may_be_damaged(*result, header)]
+            if failure_count != self._last_failure_count:
+                unconfirmed.append(results[-1])
+            others = [other for other in range(len(self._endpoints)) if other != index]
+            compare_reply = partial(self._compare_ranges, unconfirmed, header)
+            if unconfirmed and await self._confirmer.is_contradicted(compare_reply, others):
+                _logger.warning("etcd member %s has other data than the rest", header.member_id)
+                self._preferred_index = (index + 1) % len(self._endpoints)
+                continue
+            self._last_failure_count, self._has_oversized_values = failure_count, False
+            entries = [
+                Entry(self._decode_key(item.key), item.value, int(item.mod_revision))
+                for _, items in results[:-1]
+                for item in items
+            ]
+            return Reply(entries, int(header.revision), response.succeeded, origin)
+        raise UnavailableError(
+            "etcd's members have different data, and no two agree; start every coordinator"
+        )
+
+    async def _send_transaction(self, transaction: Transaction) -> tuple[int, _TransactionResponse]:
+        """Return the index of the member that answered, and its response."""
         body = self._encode_transaction(transaction)
         attempt_count = max(_ATTEMPT_COUNT, len(self._endpoints))
         indices = [(self._preferred_index + i) % len(self._endpoints) for i in range(attempt_count)]
@@ -102,19 +146,28 @@ class EtcdStore(MetadataStore):
             self.is_out_of_space = False
         if index != indices[0]:
             self._preferred_index = index
-        response = msgspec.json.decode(content, type=_TransactionResponse)
-        header, ranges, items = response.header, transaction.read_ranges, []
-        for key_range, first in zip(ranges, response.responses[-len(ranges) :], strict=True):
-            page = first.response_range
+        return index, msgspec.json.decode(content, type=_TransactionResponse)
+
+    async def _read_range(
+        self, index: int, key_range: KeyRange, header: _Header, page: _RangeResponse | None = None
+    ) -> list[_KeyValue]:
+        """Return the whole range at the revision of `header`. `page` is its first page."""
+        page = page or await self._read_page(index, key_range, header.revision)
+        items = list(page.kvs)
+        while page.more:
+            remainder = key_range._replace(start=self._decode_key(page.kvs[-1].key) + "\0")
+            page = await self._read_page(index, remainder, header.revision)
             items += page.kvs
-            while page.more:
-                remainder = key_range._replace(start=self._decode_key(page.kvs[-1].key) + "\0")
-                page = await self._read_page(index, remainder, header.revision)
-                items += page.kvs
-        self._has_oversized_values = False
-        entries = [Entry(self._decode_key(i.key), i.value, int(i.mod_revision)) for i in items]
-        origin = f"{header.cluster_id}/{header.member_id}"
-        return Reply(entries, int(header.revision), response.succeeded, origin)
+        return items
+
+    async def _compare_ranges(
+        self, results: Sequence[tuple[KeyRange, list[_KeyValue]]], header: _Header, index: int
+    ) -> bool:
+        async def compare_range(result: tuple[KeyRange, list[_KeyValue]]) -> bool:
+            key_range, items = result
+            return await self._read_range(index, key_range, header) == items
+
+        return all(await call_all(compare_range, results))
 
     def request_choice(self, avoided_hosts: Collection[str]) -> None:
         """Choose the endpoint again, because etcd's leader is moving or a host is impaired."""
@@ -175,7 +228,8 @@ class EtcdStore(MetadataStore):
         if response.status != 200:
             self.is_out_of_space |= b"database space exceeded" in content
             self._has_oversized_values |= b"received message larger than max" in content
-            raise UnavailableError(f"etcd at {endpoint}: {content[:200]!r}")
+            error_type = FutureRevisionError if b"future revision" in content else UnavailableError
+            raise error_type(f"etcd at {endpoint}: {content[:200]!r}")
         return index, content
 
     def _encode_transaction(self, transaction: Transaction) -> bytes:
@@ -193,13 +247,18 @@ class EtcdStore(MetadataStore):
         ]
         # The delete sends even a pure read through the Raft log. etcd's ReadIndex path returns
         # stale values after a pause or a leader change in releases before 3.4.42, 3.5.28 and 3.6.9.
-        ranges = transaction.read_ranges
-        read = [
-            {"request_delete_range": {"key": self._encode_key(_ABSENT_KEY)}},
-            *({"request_range": self._encode_read(item, len(ranges))} for item in ranges),
+        writes = [*deletes, *puts] or [
+            {"request_delete_range": {"key": self._encode_key(_ABSENT_KEY)}}
         ]
+        ranges, count_key = transaction.read_ranges, {"key": self._encode_key(_FAILURE_COUNT_KEY)}
+        read = [
+            *({"request_range": self._encode_read(item, len(ranges))} for item in ranges),
+            {"request_range": count_key},
+        ]
+        # Under its NOSPACE alarm, etcd refuses every transaction with a put.
+        failure = [{"request_put": count_key}, *read] if puts else read
         return msgspec.json.encode(
-            {"compare": comparisons, "success": [*deletes, *puts, *read], "failure": read}
+            {"compare": comparisons, "success": [*writes, *read], "failure": failure}
         )
 
     def _encode_comparison(self, transaction: Transaction, key: str) -> dict[str, object]:
@@ -230,3 +289,10 @@ class EtcdStore(MetadataStore):
             "min_mod_revision": key_range.min_revision,
             "keys_only": not value_size,
         }
+
+
+def _may_be_damaged(key_range: KeyRange, items: list[_KeyValue], header: _Header) -> bool:
+    """A range with a `min_revision` has only what the member has just written."""
+    return not key_range.min_revision or any(
+        int(item.mod_revision) > int(header.revision) for item in items
+    )
