@@ -1,12 +1,21 @@
-# An etcd member with a flipped bit can serve old state until it is outvoted
+# An etcd member with a flipped bit served old state until it was outvoted
 
-Status: open
+Status: fixed
 
-The fault test found it (flipped-bit-deletes-model.md). Each member evaluates a transaction's comparisons on its own copy. One
-whose copy is damaged skips the write, and its readers see old state until the comparison of members reaches a differing key. That
-took 7 s in a small cluster.
+The fault test found it (flipped-bit-deletes-model.md). Readers of that member saw old state for 7 s in a small cluster. They also got
+damaged records that have no checksum, and missed those with a damaged key.
 
-Job, node and leader records are now compared by revision, so the bit must be in a key, a revision, or another compared value,
-such as a shard head or the audit log's head. A full fix must confirm every reply with a second member, which was not tried.
+**Cause.** Each member evaluates a transaction's comparisons on its own copy, so one whose copy is damaged skips the write. Nodes trusted one member's reply.
 
-**Test.** `test_member_with_a_changed_value_skips_no_write` in `tests/integration/test_etcd_disk_faults.py`.
+**Fix.** A write whose comparison fails now increments a counter in etcd, which every transaction reads. Before `EtcdStore` returns a reply, it reads from a
+second member, at the same revision, that counter if it has changed, and each range that is not limited to new revisions. If some member differs and none
+agrees, it repeats the transaction on the next member. So heartbeats and shard commits, which read only new revisions, usually need no second request.
+
+**Cost.** One more round trip for each scan of the state, each read of a record outside it, and on each node after a failed comparison. While one member is damaged and
+another is down, the affected reads fail, and all do once it has skipped a write.
+
+**Limits.** A node that gets no answer from a second member accepts the reply, because it must survive a partition. After a silence of a quarter of the node timeout,
+it asks nobody for one node timeout. Damage can then still be read, as can that of a cluster with one member. Writes by nodes of 0.5.0 are not counted.
+
+**Test.** `test_write_that_a_damaged_member_skips_is_read_from_another` and `test_damaged_record_is_read_from_another_member` in
+`tests/integration/test_etcd_disk_faults.py`, with etcd 3.4 and 3.5. They replace a test that called etcd directly, whose behavior no fix could change.

@@ -11,7 +11,7 @@ job's `generation` or `first_model_version` would have deleted more.
 **Fix.** Three parts. From format 5 on, job and version records end with a CRC, and a damaged one is refused. A file that a record
 does not name is deleted only once all retained blobs that it names are present, and a generation only if the tombstone agrees,
 which also protects earlier records. Each member compares its keys with the others', one page at a time, and rejoins if a majority
-outvotes it twice. Other records have no CRC, so damage to them can be read until that page's turn. etcd's own check was rejected,
+outvotes it twice. Other records have no CRC, and are [confirmed by a second member](damaged-member-skips-writes.md). etcd's own check was rejected,
 because its alarm stops the whole cluster. The first attempt called `/v3/maintenance/hash`, on the wrong assumption that it takes
 a revision. Its result changes with each write, and in one test it stopped two healthy members.
 
@@ -26,7 +26,7 @@ edited by hand must lose its `checksum` field.
 member's value comparison failed, so it skipped the next writes, and served old versions for the 7 s until it was outvoted.
 Transactions now compare the revisions of job, node and leader records
 (`test_write_compares_the_revision_of_a_record_that_the_node_has_read`). A bit of a key, a revision or a round's short-lived
-records can still do that.
+records could [still do that](damaged-member-skips-writes.md).
 
 A second tester (a model) found that the refusal of a damaged record ended `backup salvage` for all jobs
 (`test_salvage_saves_the_other_jobs_beside_a_damaged_record`).

@@ -18,4 +18,4 @@ for good, its replacement must start, with an empty disk. The log says so.
 
 **Failed attempts.** A second tester (a model) found two. The marker never changed, so `rsync -a` left it alone; two markers are
 now touched in turn, so that a crash leaves one valid. And a disk of 0.5.0 counted as a copy, so an upgrade with one dead
-coordinator stopped the cluster. Such a disk now starts by the rule of 0.5.0, and has that rule's gap.
+coordinator stopped the cluster. Such a disk is now [judged by the times of its log](old-disk-of-release-0-5-is-trusted.md).

@@ -4,10 +4,12 @@ import asyncio
 import re
 import shutil
 import struct
+import time
 from base64 import b64decode
 from pathlib import Path
 
 import aiohttp
+import psutil
 import pytest
 from msgspec import structs
 
@@ -333,8 +335,7 @@ async def test_member_with_a_changed_value_rejoins(group):
     assert [await group.get_member_id(index) for index in (1, 2)] == member_ids[1:]
 
 
-@mark_known_bug("old-disk-of-release-0-5-is-trusted")
-async def test_old_disk_of_release_0_5_waits_for_its_only_witness(create_group, caplog):
+async def is_old_disk_of_release_0_5_trusted(create_group, caplog, change_disk):
     caplog.set_level("INFO")
     group = await create_group(should_start=False)
     await start_as_upgraded_cluster(group)
@@ -346,12 +347,39 @@ async def test_old_disk_of_release_0_5_waits_for_its_only_witness(create_group, 
     await group.kill_members(0, 1)
     counter = group.get_directory(2).read_state().witnessed.get(group.configs[1].name, 0)
     group.restore_disk(1)
+    change_disk(group.get_directory(1))
     assert group.get_directory(1).read_state().counter >= counter
 
     group.spawn_members(1, 2)
     await wait_until(lambda: group.members[1].is_voting or "can show that" in caplog.text)
+    return group.members[1].is_voting
+
+
+def touch_log_files(directory):
+    """The times then show no copy, as after a reversal below the file system."""
+    for path in directory.log_directory.glob("*.wal"):
+        path.touch()
+
+
+async def test_copied_disk_of_release_0_5_waits_for_its_only_witness(create_group, caplog):
+    assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, lambda _: None)
+
+
+async def test_disk_of_release_0_5_waits_for_its_only_witness_after_a_reboot(
+    create_group, caplog, monkeypatch
+):
+    def simulate_reboot(directory):
+        touch_log_files(directory)
+        monkeypatch.setattr(psutil, "boot_time", time.time)
+
+    assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, simulate_reboot)
+
+
+@mark_known_bug("old-disk-of-release-0-5-is-trusted")
+async def test_old_disk_without_a_sign_of_copying_waits_for_its_only_witness(create_group, caplog):
+    is_trusted = await is_old_disk_of_release_0_5_trusted(create_group, caplog, touch_log_files)
     with expect_bug():
-        assert not group.members[1].is_voting
+        assert not is_trusted
 
 
 def create_store(group, index):

@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.node.config import CoordinatorConfig
-from rookfl.system.disk_identity import read_disk_identity
+from rookfl.system.disk_identity import is_written_since_boot, read_disk_identity
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
 
@@ -44,6 +44,11 @@ class MemberDirectory:
     def has_etcd_data(self) -> bool:
         # etcd makes the same test to decide between a restart and a first start.
         return any(self.log_directory.glob("*.wal"))
+
+    def is_log_original(self) -> bool:
+        """Weaker evidence than a disk identity, for a disk that has none."""
+        path = max(self.log_directory.glob("*.wal"), default=None)
+        return path is not None and is_written_since_boot(path)
 
     def read_disk_identities(self) -> list[str]:
         self._create_directory()

@@ -123,9 +123,11 @@ class Witness:
 
     async def is_disk_unchanged(self) -> bool:
         """Return whether etcd last ran on these very files, since the host's last boot."""
+        # A disk of release 0.5.0 has no identity, and its upgrade must not need every coordinator.
+        if self._stored.disk_identity is None:
+            return await self._run_blocking(self._directory.is_log_original)
         identities = await self._run_blocking(self._directory.read_disk_identities)
-        # A disk of release 0.5.0 has none, and its upgrade must not need every coordinator.
-        return self._stored.disk_identity in (None, *identities)
+        return self._stored.disk_identity in identities
 
     async def record_disk_identity(self) -> None:
         """Renew both markers, so that no copy from before this start has a current one."""

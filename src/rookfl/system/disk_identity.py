@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import psutil
+
 _BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -12,3 +14,9 @@ def read_disk_identity(path: Path) -> str:
     status = path.stat()
     boot_id = _BOOT_ID_FILE.read_text().strip() if _BOOT_ID_FILE.exists() else ""
     return f"{boot_id}:{status.st_dev}:{status.st_ino}:{status.st_ctime_ns}"
+
+
+def is_written_since_boot(path: Path) -> bool:
+    """Return False after a reboot, and for a copy that has kept the modification time."""
+    status = path.stat()
+    return status.st_mtime_ns == status.st_ctime_ns and status.st_mtime > psutil.boot_time()
