@@ -1,15 +1,16 @@
-# With an external etcd, an old host that starts while all coordinators are down excludes them
+# With an external etcd, an old host that started while all coordinators were down excluded them
 
-Status: open
+Status: fixed
 
-Found by reading, during the fix of [a refused old host's takeover](refused-old-host-excludes-majority.md). It was not run on real processes.
-It needs several coordinators to have moved, so that the old host's table lists the others at their old addresses too.
+Found by reading, during the fix of [a refused old host's takeover](refused-old-host-excludes-majority.md), and then shown on real processes.
+It needed several coordinators to have moved, so that the old host's table listed the others at their old addresses too.
 
-**Cause.** With no live coordinator, `AddressGuard` admits any host, so that all coordinators can move at once. A returning coordinator is
-then outvoted by that one table, and writes no heartbeat with which a second one could outvote it. Stopping the old host and restarting
-a refused coordinator ends this.
+**Cause.** With no live coordinator, `AddressGuard` admitted any host, so that all coordinators could move at once. A returning coordinator was
+then outvoted by that one table, and wrote no heartbeat with which a second one could outvote it.
 
-**No fix was tried.** The stored heartbeats cannot distinguish this host from the first new host of a move. That needs a record of
-retired addresses in etcd, or a direct exchange of tables as in `Witness`.
+**Fix.** With no live coordinator, a host whose table contradicts a registered address waits until a majority of that table's hosts answers it.
+A record of retired addresses was rejected, because coordinators could then not all move back.
 
-**Test.** `test_old_host_that_starts_during_an_outage_does_not_exclude_the_majority` in `tests/unit/test_address_guard.py`.
+**Cost and limits.** The first new host of a move waits for the second. A majority of old hosts that starts during an outage is the same as a move back, and is admitted.
+
+**Test.** `test_old_host_that_starts_during_an_outage_excludes_nobody` in `tests/integration/test_coordinator_changes.py`, and `tests/unit/test_address_guard.py`.

@@ -8,7 +8,7 @@ and two returning coordinators were refused.
 **Cause.** `AddressGuard` counted only live coordinators, so their failure admitted the old host. Its table then decided alone.
 
 **Fix.** A process that has not registered keeps the last live coordinators' tables until another one is live.
-An old host that starts during the outage is [still admitted](old-host-starts-during-outage.md).
+An old host that starts during the outage has [its own rule](old-host-starts-during-outage.md).
 
 **Cost.** If all new hosts were started and refused while the old ones ran, one of them needs a restart after the old ones stop.
 

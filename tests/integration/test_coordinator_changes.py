@@ -174,6 +174,41 @@ async def etcd_settings(request, tmp_path):
     await asyncio.wait([etcd])
 
 
+async def wait_for_refusal(transport, readiness_url, message):
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while True:
+            with contextlib.suppress(UnavailableError, OSError):
+                reply = await send_request(transport, "GET", readiness_url, None, is_retried=False)
+                assert reply.json.get("status") != "ready"
+                if message in reply.json.get("message", ""):
+                    return
+            await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("etcd_settings", ["external etcd"], indirect=True)
+async def test_old_host_that_starts_during_an_outage_excludes_nobody(tmp_path, etcd_settings):
+    async with Deployment(tmp_path, 3, 2, etcd_settings) as deployment:
+        job, hosts, names = await deployment.create_job(), deployment.hosts, ["c0", "c1", "c2"]
+        old_url = deployment.files.operator_urls[0] + "/health/ready"
+        for name in names:
+            await kill_node(deployment, name)
+        for name in names:
+            await set_coordinator_host(deployment, name, choose_loopback_address(), names[1:])
+
+        async def start_new_hosts():
+            for name in names[1:]:
+                hosts.start_node(name)
+            await asyncio.to_thread(hosts.wait_until_ready, names[1:])
+
+        await start_new_hosts()
+        for name in names[1:]:
+            await kill_node(deployment, name)
+        hosts.start_node("c0")
+        await wait_for_refusal(job.transport, old_url, "is registered at")
+        await start_new_hosts()
+        await wait_for_refusal(job.transport, old_url, "c0 is at")
+
+
 async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path, etcd_settings):
     async with Deployment(tmp_path, 3, 2, etcd_settings) as deployment:
         job, hosts = await deployment.create_job(), deployment.hosts
@@ -183,15 +218,7 @@ async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path, etcd_
         new_url = deployment.files.read_node_config("c0").coordinators["c2"]
 
         hosts.start_node("c2")
-        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            while True:
-                with contextlib.suppress(UnavailableError, OSError):
-                    reply = await send_request(
-                        job.transport, "GET", old_url, None, is_retried=False
-                    )
-                    if f"c2 is at {new_url}" in reply.json.get("message", ""):
-                        break
-                await asyncio.sleep(0.1)
+        await wait_for_refusal(job.transport, old_url, f"c2 is at {new_url}")
         async with Training(job) as training:
             await training.wait_for_rounds(2)
         assert not (tmp_path / "data/c2/blobs" / job.job_id / "1").exists()

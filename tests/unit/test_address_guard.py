@@ -1,12 +1,12 @@
 """Which host of a moved coordinator a cluster with an external etcd admits."""
 
+import asyncio
 from types import SimpleNamespace
 
 from rookfl.coordinator.address_guard import AddressGuard
 from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.storage.state.local_status import LocalStatus
 from rookfl.storage.state.snapshot import Snapshot
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 NAMES = ["c0", "c1", "c2"]
 
@@ -31,14 +31,18 @@ def create_snapshot(sites, live_names):
     return Snapshot(nodes=nodes, heartbeats=heartbeats, live_nodes=live_nodes)
 
 
-def start_guard(name, site):
+def start_guard(name, site, running_names=()):
     """Return a function that gives the node's exclusion under a snapshot."""
     node = create_node(name, site)
     view = SimpleNamespace(node=node, status=LocalStatus(), has_classified_nodes=True)
     guard = AddressGuard(view, create_urls(site))
 
+    async def probe_node(node):
+        return node.peer_url in map(create_urls(site).get, running_names) or None
+
     def find_exclusion(sites, live_names):
         view.snapshot = create_snapshot(sites, live_names)
+        asyncio.run(guard.probe_hosts(probe_node))
         return guard.find_exclusion()
 
     return find_exclusion
@@ -52,7 +56,7 @@ def test_refused_old_host_stays_excluded_until_a_live_coordinator_lists_it():
 
 
 def test_all_coordinators_can_move_at_once():
-    assert start_guard("c0", "new")(3 * ["old"], []) is None
+    assert start_guard("c0", "new", running_names=["c1"])(3 * ["old"], []) is None
     assert start_guard("c1", "new")(["new", "old", "old"], ["c0"]) is None
 
 
@@ -62,12 +66,6 @@ def test_registered_coordinator_is_not_excluded_by_failed_ones():
     assert find_exclusion(["new", "old", "old"], []) is None
 
 
-@mark_known_bug("old-host-starts-during-outage")
 def test_old_host_that_starts_during_an_outage_does_not_exclude_the_majority():
-    is_old_host_refused = start_guard("c0", "old")(3 * ["new"], []) is not None
-    sites, live_names = (
-        (3 * ["new"], []) if is_old_host_refused else (["old", "new", "new"], ["c0"])
-    )
-    exclusions = [start_guard(name, "new")(sites, live_names) for name in ("c1", "c2")]
-    with expect_bug():
-        assert exclusions == [None, None]
+    assert "c0 is registered at http://c0.new" in start_guard("c0", "old")(3 * ["new"], [])
+    assert [start_guard(name, "new")(3 * ["new"], []) for name in ("c1", "c2")] == [None, None]

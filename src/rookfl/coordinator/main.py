@@ -131,6 +131,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         ):
             if member:
                 task_group.create_task(member.run())
+            if isinstance(guard, AddressGuard):
+                task_group.create_task(guard.run(runtime.fetch_credentials))
             if webhook:
                 task_group.create_task(webhook.run())
             task_group.create_task(watchdog.run())
