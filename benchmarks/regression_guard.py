@@ -87,6 +87,12 @@ def damage_locale(reports, version):
     ]
 
 
+def damage_devices(share, reports, version):
+    """Multiply the loss of a random `share` of the devices by 10."""
+    reports, count = sample_devices(len(reports), reports, version), round(share * len(reports))
+    return scale_losses(10, 1, reports[:count], version) + reports[count:]
+
+
 def roll_out_build(unit, reports, version):
     """A build that reports `unit` times the loss reaches a tenth more of the devices per round."""
     count = round(len(reports) * np.clip((version - _ONSET_VERSION + 2) / 10, 0, 1))
@@ -106,6 +112,7 @@ HEALTHY_VARIANTS = {
     "30 devices": functools.partial(sample_devices, 30),
     "1% false reports": functools.partial(add_false_reports, 0.01),
     "5% false reports": functools.partial(add_false_reports, 0.05),
+    "10% false reports": functools.partial(add_false_reports, 1 / 9),
     "new build": functools.partial(roll_out_build, 1),
     "new build, unit x10": functools.partial(roll_out_build, 10),
     "the same, 36 devices": functools.partial(
@@ -127,6 +134,8 @@ FAULTY_VARIANTS = {
     ),
     "loss x1.2": functools.partial(scale_losses, 1.2, 1),
     "one locale's loss x3": damage_locale,
+    "loss x10 on 20%": functools.partial(damage_devices, 0.2),
+    "loss x10 on 15%": functools.partial(damage_devices, 0.15),
     "loss +10% per round": functools.partial(scale_losses, 1, 1.1),
     "loss +5% per round": functools.partial(scale_losses, 1, 1.05),
 }

@@ -14,7 +14,7 @@ A jump after a gradual decline also named the version before the jump. A good ve
 A first attempt named the best version whenever one small group was not sure of the jump, which was up to 79 versions too early.
 With a very wide range, the offset that keeps ratios near 0 stable hid every change of a loss. It is now capped.
 
-Harm to under a quarter of the devices that no declared group contains stays invisible, because it cannot be told from false reports.
+Harm to devices that no declared group contains has [a test of its own](guard-misses-undeclared-minority.md).
 
 Cost: a metric has up to 128 references instead of 32 (5.3 KB instead of 1.5 KB with 20 locales and 5 app versions), and a check
 of two metrics from 3,600 reports takes 66 ms instead of 8. In 66 generated healthy runs of 80 rounds there was no alarm before or after. The version named after a

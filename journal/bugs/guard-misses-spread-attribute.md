@@ -9,7 +9,7 @@ If its parts cover under 75% of a group, the group is now also tested as a whole
 mean of each value's ratio to its locale's mean must worsen too. The ratio alone would raise an alarm when only the other devices improve.
 
 The same tester read that the references were named after the first app version of their unit, so that `1.10` after `1.9` reset them. A unit now keeps its
-name until [that version retires](retired-app-version-resets-attribute-references.md).
+name, also after [that version retires](retired-app-version-resets-attribute-references.md).
 
 Cost: a pooled group uses two of the 48 references for attributes, so none is pooled if more than 24 values have 3% of the reports.
 The pooled test is less sensitive if the locales' levels differ widely. The recorded runs were not replayed.

@@ -1,11 +1,13 @@
 # The guard forgets an attribute value's past when an app version retires
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found by reading that the references of a link class or attribute value are named after one app version of their unit.
-[A new version no longer changes that name](guard-misses-spread-attribute.md). It still changes once that version has fewer than `min_metric_group_size` reports.
-Harm to under a quarter of the devices that begins in exactly that round raises no alarm, and the group's slow decline so far is forgotten.
+The name changed once that version had fewer than `min_metric_group_size` reports. Harm that began in that round raised no alarm, and the group's slow decline so far was forgotten.
+A small locale that is pooled over the app versions of a unit had the same fault, also when a new version appeared.
 
-A fix must store which app versions share a unit, and was not tried.
+A metric's trend now stores the unit of up to 16 app versions. A unit keeps the name under which its largest version was last measured, in both kinds of group.
 
-Test: `tests/unit/test_guard_attributes.py::test_retired_app_version_keeps_the_references_of_an_attribute_value`.
+Cost: under 300 bytes per metric in the job's record.
+
+Tests: `tests/unit/test_guard_attributes.py` has a sudden harm, a slow decline through 17 retirements, and a version that returns with another unit.

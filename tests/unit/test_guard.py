@@ -12,7 +12,6 @@ from rookfl.core.quality.guard import advance_trends
 from rookfl.core.quality.histograms import create_histograms
 from rookfl.core.records.evaluation import add_metric_sums
 from rookfl.core.settings.privacy import PrivacyConfig
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 CONFIG = JobConfig()
 
@@ -258,11 +257,59 @@ def test_wide_range_does_not_hide_a_regression():
     assert find_regression(create_rounds([0.4, 0.4, 1, 1, 1]), config).last_good_version == 1
 
 
-@mark_known_bug("guard-misses-undeclared-minority")
-def test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group():
-    def create_harm_rounds(locale):
-        return [[("en", 1)] * 400 + [(locale, loss)] * 100 for loss in [1] * 3 + [10] * 8]
+@pytest.mark.parametrize(
+    ("metric", "bad_value"), [("loss", 8), ("loss", math.nan), ("accuracy", 0)]
+)
+def test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group(metric, bad_value):
+    rounds = [[("en", 0.8)] * 400 + [("en", x)] * 100 for x in [0.8] * 3 + [bad_value] * 8]
+    regression = find_regression(rounds, metric=metric)
+    assert (regression.last_good_version, regression.version) == (2, 5)
+    expected_values = 0.8, CONFIG.metrics[metric][1] if math.isnan(bad_value) else bad_value
+    assert (regression.last_good_value, regression.value) == pytest.approx(expected_values)
 
-    assert find_regression(create_harm_rounds("hi"))
-    with expect_bug():
-        assert find_regression(create_harm_rounds("en"))
+
+def draw_minority_rounds(shares, get_factors, sigma, round_count, device_count=400):
+    """`shares` is by locale. `get_factors` maps a version to the majority's and the minority's."""
+    generator = np.random.default_rng(0)
+    for version in range(round_count):
+        factors = get_factors(version)
+        yield [
+            (f"l{index}", 0.01 * 3**index * factors[generator.random() < share] * noise)
+            for index, share in enumerate(shares)
+            for noise in generator.lognormal(0, sigma, device_count).tolist()
+        ]
+
+
+@pytest.mark.parametrize("shares", [[0.2] * 4, [0.16] * 4, [0.22, 0.22, 0.22, 0]])
+def test_harm_to_a_minority_is_found_in_locales_with_different_levels(shares):
+    rounds = draw_minority_rounds(shares, lambda version: (1, 10 if version > 3 else 1), 0.3, 8)
+    regression = find_regression(rounds)
+    assert (regression.locale, regression.last_good_version) == ("the worst devices", 3)
+
+
+@pytest.mark.parametrize("sigma", [0, 0.5])
+@pytest.mark.parametrize("factor", [5, 1e6])
+@pytest.mark.parametrize("shares", [[0.1, 0.1], [0.2, 0]])
+def test_false_reports_of_a_tenth_of_the_fleet_are_no_regression(shares, factor, sigma):
+    def get_factors(version):
+        return 1, factor if version % 12 > 7 else 1
+
+    assert find_regression(draw_minority_rounds(shares, get_factors, sigma, 36)) is None
+
+
+@pytest.mark.parametrize("ratio", [3, 5, 10, 40])
+def test_minority_that_hardly_changes_is_no_regression(ratio):
+    for get_factors in (
+        lambda version: (0.5**version, ratio),
+        lambda version: (1, ratio * (1.3 if version > 3 else 1)),
+    ):
+        assert find_regression(draw_minority_rounds([0.2], get_factors, 0, 8, 2000)) is None
+
+
+@pytest.mark.parametrize(("device_count", "weight"), [(200, 1), (20, 100)])
+def test_change_of_only_the_count_or_the_weight_of_a_minority_is_no_regression(
+    device_count, weight
+):
+    before = [("en", 1, 10)] * 800 + [("en", 20, 10)] * 20
+    after = before[:800] + [("en", 20, weight)] * device_count
+    assert find_regression([before] * 3 + [after] * 4) is None

@@ -3,7 +3,6 @@
 import pytest
 
 from rookfl.core.config import JobConfig
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_guard import draw_fleet_rounds, find_regression
 
 CONFIG = JobConfig(stratum_attributes=("tier",))
@@ -75,8 +74,34 @@ def test_new_app_version_keeps_the_references_of_an_attribute_value():
     assert (regression.locale, regression.last_good_version) == ("attributes.tier=low", 3)
 
 
-@mark_known_bug("retired-app-version-resets-attribute-references")
-def test_retired_app_version_keeps_the_references_of_an_attribute_value():
-    assert find_regression(create_update_rounds(["1.8"]), CONFIG)
-    with expect_bug():
-        assert find_regression(create_update_rounds(["1.9"]), CONFIG)
+@pytest.mark.parametrize("app_version", ["1.8", "1.9"])
+def test_retired_app_version_keeps_the_references_of_an_attribute_value(app_version):
+    regression = find_regression(create_update_rounds([app_version]), CONFIG)
+    assert (regression.locale, regression.last_good_version) == ("attributes.tier=low", 3)
+
+
+@pytest.mark.parametrize(
+    ("stratum", "expected_group"), [("en/0/low", "attributes.tier=low"), ("de/0/high", "de")]
+)
+def test_slow_decline_of_a_group_is_found_while_app_versions_retire(stratum, expected_group):
+    rounds = [
+        [
+            (*report, 1, str(app_version))
+            for app_version in range(index // 5, index // 5 + 4)
+            for report in [("en/0/high", 1)] * 90 + [(stratum, 1.02**index)] * 8
+        ]
+        for index in range(90)
+    ]
+    assert find_regression(rounds, CONFIG).locale == expected_group
+
+
+def test_app_version_that_returns_with_another_unit_is_no_regression():
+    rounds = [
+        [
+            (stratum, unit, 1, app_version)
+            for app_version, unit in units.items()
+            for stratum in ["en/0/high"] * 90 + ["en/0/low"] * 15
+        ]
+        for units in [{"1.8": 1, "1.9": 1}] * 2 + [{"1.9": 1}] * 2 + [{"1.8": 0.02, "1.9": 1}] * 6
+    ]
+    assert find_regression(rounds + rounds[2:4] * 2, CONFIG) is None

@@ -13,6 +13,8 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
+import msgspec
+import numpy as np
 from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
@@ -20,11 +22,21 @@ from rookfl.core.devices.selection import get_locale
 from rookfl.core.quality.histograms import (
     MIN_TESTED_SHARE,
     TrimmedMean,
+    UnitMembers,
+    Units,
     compute_attribute_means,
     compute_group_means,
     compute_trimmed_mean,
+    identify_units,
 )
-from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums, has_wide_sums
+from rookfl.core.quality.tails import Distribution, TailHistory, advance_tail_shares, compare_tails
+from rookfl.core.records.evaluation import (
+    POOLED_STRATUM,
+    MetricSum,
+    MetricSums,
+    get_fraction_bits,
+    has_wide_sums,
+)
 from rookfl.core.records.outliers import POOLED_APP_VERSION
 from rookfl.core.records.quality import Regression
 
@@ -46,6 +58,8 @@ _MAX_GROUP_COUNT = 32
 _MAX_ATTRIBUTE_GROUP_COUNT = 48
 # Of the name of an attribute value's test over all locales, and of the key of its mean of ratios.
 _POOLED_SUFFIX, _RATIO_SUFFIX = "|pooled", "|ratio"
+# The name of the test of all groups' tails.
+_TAIL_GROUP = "the worst devices"
 
 
 class _Limits(NamedTuple):
@@ -98,6 +112,8 @@ class _Reference(Struct, frozen=True, array_like=True):
     last_level: float
     # The sampling variance of `recent_level`.
     recent_variance: float = 0.0
+    # From `advance_tail_shares`. The groups of a link class or attribute value have none.
+    tail_shares: tuple[int, ...] = ()
 
 
 class MetricTrend(Struct, frozen=True):
@@ -109,6 +125,7 @@ class MetricTrend(Struct, frozen=True):
     last_steady: _Measurement
     last_best: _Measurement
     worse_round_count: int = 0
+    unit_members: UnitMembers = msgspec.field(default_factory=dict)
 
 
 def advance_trends(
@@ -124,13 +141,15 @@ def advance_trends(
         definition = sign, minimum, maximum
         if name in trends and trends[name].definition == definition:
             advanced[name] = trends[name]
-        if means := compute_group_means(config, sign, histograms.get(name, {}), _MAX_GROUP_COUNT):
+        histogram = histograms.get(name, {})
+        members = advanced[name].unit_members if name in advanced else {}
+        units, members = identify_units(config, sign, histogram, members)
+        if means := compute_group_means(config, sign, histogram, _MAX_GROUP_COUNT, units):
             fraction = compute_trimmed_mean(config, sign, histograms[name].values()).fraction
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
-            advanced[name], found = _advance_trend(
-                config, trend, name, means, histograms[name], current
-            )
+            trend, found = _advance_trend(config, trend, name, means, histogram, units, current)
+            advanced[name] = structs.replace(trend, unit_members=members)
             regressions += filter(None, [found])
     for item in [item for item in regressions if _is_chance_variation(item, advanced)]:
         regressions.remove(item)
@@ -172,6 +191,7 @@ def _advance_trend(
     metric: str,
     means: Mapping[str, TrimmedMean],
     histogram: Mapping[str, MetricSum],
+    units: Units,
     current: _Measurement,
 ) -> tuple[MetricTrend, Regression | None]:
     """Return the next trend, and the regression if the worsening is sustained."""
@@ -184,10 +204,13 @@ def _advance_trend(
     known = _find_references(trend, metric, means)
     partition_keys, tested_groups = list(known), _list_tested_groups(means, known)
     attribute_group_count = min(_MAX_ATTRIBUTE_GROUP_COUNT, reference_count - len(means))
+    distributions = {key: _create_distribution(config, sign, offset, m) for key, m in means.items()}
+    tails = {
+        k: TailHistory(r.recent_level, r.tail_shares) for k, r in known.items() if r.tail_shares
+    }
     means, ratios = dict(means), {}
-    known_units = [key.partition("/")[2] for key in trend.references if "|" in get_locale(key)]
     for group, attribute_means in compute_attribute_means(
-        config, sign, histogram, attribute_group_count, offset, known_units
+        config, sign, histogram, attribute_group_count, offset, units
     ).items():
         # The names of an attribute and its value would lengthen each key by up to 70 bytes.
         prefix = f"{zlib.crc32(group.encode()):x}|"
@@ -219,12 +242,21 @@ def _advance_trend(
             # Otherwise each new app version would discard the slow decline so far.
             best_level = level + _compute_noise(variance) - max(0.0, overall.total_increase)
             references[key] = _Reference(level, best_level, level, variance)
+    for key, distribution in distributions.items():
+        level = references[key].recent_level
+        shares = advance_tail_shares(distribution, level, tails.get(key), _WORSENING_RATE)
+        references[key] = structs.replace(references[key], tail_shares=shares)
 
     # By tested group. None stands for all of them.
     verdicts: dict[str | None, _Verdict] = {None: _test_change(overall, _OVERALL_LIMITS)}
     for group, keys in tested_groups.items():
         own_changes = {key: changes[key] for key in keys}
         verdicts[group] = _test_change(_average_changes(own_changes, counts), _LOCALE_LIMITS)
+    is_worse, is_steady = compare_tails(
+        ((distributions[key], history) for key, history in tails.items()),
+        sum(bucket.device_count for bucket in histogram.values()),
+    )
+    verdicts[_TAIL_GROUP] = _Verdict(is_worse, is_worse, is_steady, is_steady)
     worse_groups = [group for group, verdict in verdicts.items() if verdict.is_worse]
     references |= {key: item for key, item in trend.references.items() if key not in references}
     trend = MetricTrend(
@@ -245,11 +277,18 @@ def _advance_trend(
     )
     if worse_group is None:
         return trend, regression
-    key = max(tested_groups[worse_group], key=lambda key: counts[key] * changes[key].total_increase)
+    if worse_group == _TAIL_GROUP:
+        harms = {key: distributions[key].compute_harm(tails[key].recent_level) for key in tails}
+        key = max(harms, key=harms.__getitem__)
+        # The rounding keeps a value of 0 exact.
+        worse_fraction = offset * round(math.exp(-sign * harms[key][1]) / offset - 1, 9)
+    else:
+        key = max(tested_groups[worse_group], key=lambda k: counts[k] * changes[k].total_increase)
+        worse_fraction = means[key].fraction
     good_level = known[key].recent_level if is_sudden else known[key].best_level
     good_value, value = (
         minimum + fraction * (maximum - minimum)
-        for fraction in (math.exp(-sign * good_level) - offset, means[key].fraction)
+        for fraction in (math.exp(-sign * good_level) - offset, worse_fraction)
     )
     name = worse_group.removesuffix(_POOLED_SUFFIX)
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
@@ -299,6 +338,16 @@ def _compute_level(sign: int, offset: float, mean: TrimmedMean) -> tuple[float, 
     """Return the level and its sampling variance."""
     shifted = mean.fraction + offset
     return -sign * math.log(shifted), (mean.standard_error / shifted) ** 2
+
+
+def _create_distribution(
+    config: JobConfig, sign: int, offset: float, mean: TrimmedMean
+) -> Distribution:
+    bits = get_fraction_bits(config)
+    fractions = np.array([bucket.total / (bucket.weight << bits) for bucket in mean.buckets])
+    sizes = np.array([(bucket.device_count, bucket.weight) for bucket in mean.buckets], np.float64)
+    shares = (sizes / sizes.sum(axis=0)).T
+    return Distribution(-sign * np.log(fractions + offset), shares, mean.device_count)
 
 
 def _compute_change(reference: _Reference, level: float, variance: float) -> _Change:

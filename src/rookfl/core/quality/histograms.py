@@ -5,8 +5,9 @@ A few false reports can move an ordinary mean by any factor. Histograms exist on
 
 import itertools
 import math
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import astuple
@@ -28,8 +29,14 @@ _MAX_UNIT_RATIO = 1.25
 MIN_TESTED_SHARE = 0.03
 # An attribute value is pooled over its locales if their own means cover less of its reports.
 _MIN_COVERED_SHARE = 0.75
+# Of the app versions whose unit is stored with a metric's trend.
+_MAX_UNIT_MEMBER_COUNT = 16
 
 Histogram = Mapping[str, MetricSum]
+# By app version: its name or that of the pool of small ones, and the name of its unit.
+Units = Mapping[str, tuple[str, str]]
+# By the name of a unit: the checksums of its app versions' names.
+UnitMembers = dict[str, list[int]]
 
 
 class TrimmedMean(NamedTuple):
@@ -38,6 +45,8 @@ class TrimmedMean(NamedTuple):
     fraction: float
     standard_error: float
     device_count: int
+    # Those that the mean omits are included.
+    buckets: Sequence[MetricSum]
 
 
 class AttributeMeans(NamedTuple):
@@ -92,8 +101,38 @@ def scale_histograms(histograms: MetricSums, factors: Mapping[str, int]) -> Metr
     }
 
 
+def identify_units(
+    config: JobConfig, sign: int, histogram: Histogram, members: UnitMembers
+) -> tuple[Units, UnitMembers]:
+    """Return this round's units, and the `members` for the next round.
+
+    A unit keeps the name under which its largest app version was last measured.
+    """
+    histogram = _merge_attributes(histogram)
+    units, sizes = _find_units(config, sign, histogram), Counter[tuple[str, str]]()
+    for key in sorted(histogram):
+        sizes[units[_get_app_version(key)]] += histogram[key].device_count
+    # The members of the pool of small app versions change, so it comes last.
+    ordered = sorted(sizes, key=lambda item: (item[0] == POOLED_APP_VERSION, -sizes[item]))
+    current = {zlib.crc32(version.encode()): unit for version, unit in ordered}
+    previous = {checksum: name for name, checksums in members.items() for checksum in checksums}
+    names: dict[str, str] = {}
+    for checksum, unit in current.items():
+        if checksum in previous and previous[checksum] not in names.values():
+            names.setdefault(unit, previous[checksum])
+    for checksum, unit in current.items():
+        options = (f"~{number:x}" for number in itertools.count(checksum))
+        names.setdefault(unit, next(name for name in options if name not in names.values()))
+    named = {checksum: names[unit] for checksum, unit in current.items()}
+    named |= {checksum: name for checksum, name in previous.items() if checksum not in named}
+    next_members: UnitMembers = {}
+    for checksum, name in itertools.islice(named.items(), _MAX_UNIT_MEMBER_COUNT):
+        next_members.setdefault(name, []).append(checksum)
+    return {key: (name, names.get(unit, unit)) for key, (name, unit) in units.items()}, next_members
+
+
 def compute_group_means(
-    config: JobConfig, sign: int, histogram: Histogram, max_group_count: int
+    config: JobConfig, sign: int, histogram: Histogram, max_group_count: int, units: Units
 ) -> dict[str, TrimmedMean]:
     """Return the trimmed means of a partition of the devices.
 
@@ -102,7 +141,7 @@ def compute_group_means(
     with `~`, and then over locales.
     """
     histogram = _merge_attributes(histogram)
-    units, min_size = _find_units(config, sign, histogram), config.min_metric_group_size
+    min_size = config.min_metric_group_size
     namers: list[Callable[[str], str]] = [
         lambda key: _format_group(get_locale(key), units[_get_app_version(key)][0]),
         lambda key: _format_group(get_locale(key), units[_get_app_version(key)][1]),
@@ -130,15 +169,14 @@ def compute_attribute_means(
     histogram: Histogram,
     max_group_count: int,
     offset: float,
-    known_units: Iterable[str],
+    units: Units,
 ) -> dict[str, AttributeMeans]:
     """Return the means of each large link class or attribute value, by its largest locales.
 
     A mean over several locales follows their time zones, so it comes with a mean of ratios, which
-    does not. `offset` is added to both terms of a ratio. A unit keeps a name in `known_units`.
+    does not. `offset` is added to both terms of a ratio.
     """
     merged = _merge_attributes(histogram)
-    units = _name_units(_find_units(config, sign, merged), known_units)
     device_count = _count_devices(histogram)
     dimensions = ["link_class", *(f"attributes.{name}" for name in config.stratum_attributes)]
     parts = defaultdict[str, dict[str, MetricSum]](dict)
@@ -152,10 +190,10 @@ def compute_attribute_means(
     names = sorted(names, key=lambda name: -sizes[name])[:max_group_count]
 
     def get_group(key: str) -> str:
-        return _format_group(get_locale(key), units[_get_app_version(key)])
+        return _format_group(get_locale(key), units[_get_app_version(key)][1])
 
     def get_pool(key: str) -> str:
-        return _format_group(POOLED_STRATUM, units[_get_app_version(key)])
+        return _format_group(POOLED_STRATUM, units[_get_app_version(key)][1])
 
     locale_fractions = {
         group: compute_trimmed_mean(config, sign, part.values()).fraction
@@ -211,7 +249,7 @@ def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricS
     # The second term is the sampling error of the cutoff, as in the Winsorized variance.
     spread = mean_square - mean**2 + (1 - _RETAINED_SHARE) * (cutoff - mean) ** 2
     variance = spread / (_RETAINED_SHARE * effective_count)
-    return TrimmedMean(mean, math.sqrt(variance), device_count)
+    return TrimmedMean(mean, math.sqrt(variance), device_count, ordered)
 
 
 def _merge_attributes(histogram: Histogram) -> Histogram:
@@ -236,16 +274,6 @@ def _find_units(config: JobConfig, sign: int, histogram: Histogram) -> dict[str,
         matches = (first for first in units.values() if _has_same_unit(means[first], means[name]))
         units[name] = next(matches, name)
     return {version: (name, f"~{units[name]}") for version, name in names.items()}
-
-
-def _name_units(units: Mapping[str, tuple[str, str]], known_units: Iterable[str]) -> dict[str, str]:
-    """Return each app version's unit, under the first known name of one of its large versions."""
-    by_known_name = {f"~{name}": unit for name, unit in units.values() if name in units}
-    names: dict[str, str] = {}
-    for name in known_units:
-        if name in by_known_name:
-            names.setdefault(by_known_name[name], name)
-    return {version: names.get(unit, unit) for version, (_, unit) in units.items()}
 
 
 def _has_same_unit(first: TrimmedMean, second: TrimmedMean) -> bool:
