@@ -100,6 +100,10 @@ class ClusterDirectory:
     def read_active_key(self, secret: Secret) -> str:
         return load_key_ring(self.secrets_directory, secret).get_active_key()
 
+    def read_ca_text(self) -> str:
+        """Return "" without TLS. An editor may have added a byte order mark, which is not PEM."""
+        return self.ca_file.read_text(encoding="utf-8-sig") if self.ca_file else ""
+
     def get_role(self, name: str) -> Role | Literal["key-holder"]:
         if name in self.key_holder_names:
             return "key-holder"
@@ -148,7 +152,7 @@ class ClusterDirectory:
                 cluster_key = read_secret(self.secrets_directory / CLUSTER_KEY_FILE)
                 write_private_file(target / CLUSTER_KEY_FILE, cluster_key)
             if self.ca_file:
-                write_private_file(target / CA_FILE, self.ca_file.read_text())
+                write_private_file(target / CA_FILE, self.read_ca_text())
                 extend_history(target / CA_FILE, read_history(self.ca_file))
         for holder_name in self.key_holder_names:
             file_name = get_holder_token_name(holder_name)

@@ -161,7 +161,7 @@ class LocalCluster(ClusterDirectory):
             http.client.HTTPSConnection(
                 authority,
                 timeout=_HEALTH_TIMEOUT_SECONDS,
-                context=_create_client_context(self.ca_file.read_text() if self.ca_file else None),
+                context=_create_client_context(self.read_ca_text()),
             )
             if scheme == "https"
             else http.client.HTTPConnection(authority, timeout=_HEALTH_TIMEOUT_SECONDS)
