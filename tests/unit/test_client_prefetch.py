@@ -355,3 +355,16 @@ def test_rounded_count_is_close_and_has_three_significant_bits(count):
 def test_invalid_profile_is_refused(values):
     with pytest.raises(ValueError, match=f"{next(iter(values))} is"):
         TrainingProfile(**values)
+
+
+@pytest.mark.parametrize("is_assigned", [False, True])
+async def test_failed_second_prefetch_keeps_the_verified_file(server, is_assigned):
+    client = AsyncDeviceClient(["http://a"], "job", "token", server)
+    for round_id in (7, 7, 8):
+        server.replies, server.has_models = [replace(INVITATION, round_id=round_id)], round_id == 7
+        await client.prepare_round(await client.check_in(can_prefetch=True))
+    if is_assigned:
+        _, calls = await server.run_round(replace(ASSIGNMENT, round_id=8), client=client)
+        assert calls == [(1, TRAINING)]
+    else:
+        assert compute_digest(await client.download_model(OLD_MODEL)) == OLD_MODEL.digest

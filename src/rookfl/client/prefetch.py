@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import secrets
+from dataclasses import replace
 
 import msgspec
 
@@ -71,6 +72,7 @@ class Prefetcher:
         self._client = client
         # Of a file or of a difference, whole or in part.
         self._download: Download | None = None
+        # Always complete and verified, so never the same object as `_download`.
         self._file: Download | None = None
         # Two requests must not append to `_download` at once.
         self._lock = asyncio.Lock()
@@ -130,7 +132,7 @@ class Prefetcher:
         async with self._lock:
             file = await self._fetch_file(model, files, _RETRY_TIMEOUT_SECONDS, state)
         if file is not None:
-            self._file, state.digest = file, model.digest
+            self._file, state.digest = replace(file, chunks=file.chunks.copy()), model.digest
             speed = self._get_measured_speed()
             state.download_bytes_per_second = speed or state.download_bytes_per_second
         return file
