@@ -5,9 +5,12 @@ import json
 import time
 from pathlib import Path
 
+import pytest
+
 from testkit.conformance import check_values
 from testkit.device_process import read_events
 from testkit.fault_proxy import FaultProxy
+from testkit.waiting import wait_until
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_conformance import read_output_lines
 from tests.integration.test_kotlin import (  # noqa: F401
@@ -128,3 +131,37 @@ async def test_interruption_does_not_count_against_a_model(create_job, run_devic
     async with FaultProxy(job.cluster) as proxy:
         events = await run_device(job, proxy, trainer="interrupt", max_rounds=1)
     assert (list_names(events), proxy.list_exchanges("upload")) == (["training", "exception"], [])
+
+
+@pytest.mark.parametrize(
+    ("fault", "change", "outcome"),
+    [
+        ("stall", "body", "not_counted"),
+        ("stall", "deletion", "not_counted"),
+        ("stall", "example_count", "not_counted"),
+        ("stall_reply", "deletion", "accepted"),
+        ("stall", "format_0_5_0", "accepted"),
+    ],
+)
+async def test_stored_update_is_verified(
+    create_job, start_device, run_device, tmp_path, fault, change, outcome
+):
+    job = await create_job(1, 1)
+    path = tmp_path / "0" / job.job_id / "update.safetensors"
+    async with FaultProxy(job.cluster, [("upload", fault)]) as proxy:
+        async with start_device(job, proxy):
+            await wait_until(proxy.stalled.is_set)
+        content, state_path = path.read_bytes(), path.with_name("state.json")
+        state = json.loads(state_path.read_text())
+        if change == "body":
+            path.write_bytes(content[:-1] + bytes([content[-1] ^ 0x80]))
+        elif change == "deletion":
+            path.unlink()
+        elif change == "example_count":
+            state["update_headers"]["Rookfl-Example-Count"] = "11"
+        else:
+            state.pop("update_digests", None)
+        state_path.write_text(json.dumps(state))
+        events = await run_device(job, proxy, max_rounds=1)
+    assert list_names(events) == [outcome, "limit_reached"]
+    assert len(proxy.list_exchanges("upload")) == 1 + (change == "format_0_5_0")

@@ -11,6 +11,7 @@ import time
 from dataclasses import replace
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from rookfl.client import (
@@ -317,3 +318,40 @@ async def test_stored_plain_update_is_withdrawn_once_keys_are_pinned(
         secure = open_secure_device(tmp_path, holder_keys=[f"{n:064x}" for n in range(4)])
         result = await create_device(job, proxy.urls, secure=secure).run_round(fail_training)
     assert (result.round_result.outcome, len(proxy.list_exchanges("upload"))) == (outcome, 1)
+
+
+@pytest.mark.parametrize(
+    ("fault", "change", "outcome"),
+    [
+        ("stall", "body", "refused"),
+        ("stall", "deletion", "refused"),
+        ("stall", "example_count", "refused"),
+        ("stall_reply", "deletion", "accepted"),
+        ("stall", "format_0_5_0", "accepted"),
+    ],
+)
+async def test_stored_update_is_verified(
+    create_job, create_device, tmp_path, fault, change, outcome
+):
+    job = await create_job(1, 1)
+    path = tmp_path / job.job_id / "update.body"
+    async with FaultProxy(job.cluster, [("upload", fault)]) as proxy:
+        device = create_device(job, proxy.urls)
+        task = asyncio.create_task(device.run_round(train_model))
+        await wait_until(proxy.stalled.is_set)
+        task.cancel()
+        await asyncio.wait([task])
+        content, state_path = path.read_bytes(), path.with_name("state.msgpack")
+        state = msgspec.msgpack.decode(state_path.read_bytes())
+        if change == "body":
+            path.write_bytes(content[:-1] + bytes([content[-1] ^ 0x80]))
+        elif change == "deletion":
+            path.unlink()
+        elif change == "example_count":
+            state["update"]["example_count"] += 1
+        else:
+            state["update"].pop("digest", None)
+        state_path.write_bytes(msgspec.msgpack.encode(state))
+        assert (await device.run_round(fail_training)).round_result.outcome == outcome
+        assert len(proxy.list_exchanges("upload")) == 1 + (change == "format_0_5_0")
+        assert (await device.run_round(train_model)).round_result.outcome == "accepted"

@@ -200,9 +200,9 @@ class _Session(AsyncDeviceClient):
         if record := self._state.update:
             try:
                 self._check_stored_update(assignment)
+                update = self._read_stored_update(record)
             except DeviceRefusalError as refusal:
                 return await self._withdraw_update(assignment, record.update_id, refusal)
-            update = Update(self._update_file.read_bytes(), record.example_count, record.metrics)
             return await self._send_update(assignment, update, record.update_id, is_repeat=True)
         # The round may have ended meanwhile, and training for it would waste the battery.
         try:
@@ -220,6 +220,17 @@ class _Session(AsyncDeviceClient):
             raise DeviceRefusalError(ErrorCode.UPDATE_ABORTED, message)
         if self._secure and not assignment.secure:
             self._secure.check_plain_upload(assignment)
+
+    def _read_stored_update(self, record: StoredUpdate) -> Update:
+        try:
+            body = self._update_file.read_bytes()
+        except OSError as error:
+            message = f"cannot read the stored update: {error}"
+            raise DeviceRefusalError(ErrorCode.UPDATE_ABORTED, message) from error
+        if record.digest is not None and record.digest != record.add_digest(body).digest:
+            message = f"the stored update {self._update_file} does not have digest {record.digest}"
+            raise DeviceRefusalError(ErrorCode.UPDATE_ABORTED, message)
+        return Update(body, record.example_count, record.metrics)
 
     async def _withdraw_update(
         self, assignment: Assignment, update_id: str, refusal: RefusalError
@@ -247,7 +258,9 @@ class _Session(AsyncDeviceClient):
         replace_file(self._update_file, content, self._update_file.with_suffix(".tmp"))
         update_id = select_update_id(assignment, content, None)
         metrics = select_metrics(update.metrics, assignment)
-        self._state.update = StoredUpdate(update_id, update.example_count, metrics)
+        self._state.update = StoredUpdate(update_id, update.example_count, metrics).add_digest(
+            content
+        )
         self._state.round_size = assignment.download.size + len(content)
         self._save_state()
         return await self._send_update(assignment, replace(update, content=content), update_id)

@@ -14,6 +14,7 @@ from rookfl.client.prefetch import PrefetchState
 from rookfl.client.training_profile import TrainingProfile
 from rookfl.protocol.device import Assignment
 from rookfl.system.durable_files import replace_file
+from rookfl.tensors import compute_digest
 
 DAY_SECONDS = 86_400
 
@@ -28,6 +29,12 @@ class StoredUpdate(msgspec.Struct, frozen=True):
     update_id: str
     example_count: int
     metrics: dict[str, float]
+    # Of the fields above and the body. Release 0.5.0 stored none.
+    digest: str | None = None
+
+    def add_digest(self, body: bytes) -> "StoredUpdate":
+        fields = self.update_id, self.example_count, self.metrics, compute_digest(body)
+        return msgspec.structs.replace(self, digest=compute_digest(msgspec.msgpack.encode(fields)))
 
 
 class StoredState(msgspec.Struct):

@@ -4,6 +4,7 @@ import java.io.File
 import java.io.FileOutputStream
 import java.io.IOException
 import java.io.OutputStream
+import java.security.MessageDigest
 import java.util.concurrent.CopyOnWriteArraySet
 import kotlin.reflect.KProperty
 import org.json.JSONException
@@ -11,6 +12,7 @@ import org.json.JSONObject
 
 internal const val DAY_MILLIS = 86_400_000L
 internal const val DAILY_LIMIT = "daily_limit"
+private const val UPDATE_ABORTED = "update_aborted"
 // A killed process loses the count of at most this many transferred bytes.
 private const val MAX_UNSAVED_BYTE_COUNT = 262_144
 private const val LOCK_POLL_MILLIS = 50L
@@ -64,6 +66,8 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     /** The headers of the upload. They are set only while [updateFile] is complete. */
     var updateHeaders by ObjectField("update_headers")
     val updateFile = File(directory, "update.safetensors")
+    /** Of [updateHeaders] and [updateFile]. Release 0.5.0 stored none. */
+    private var updateDigests by ObjectField("update_digests")
 
     init {
         val now = readTime()
@@ -112,6 +116,37 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
         if (entryIds.size > 2 * options.otherJobIds.size) entryIds = entryIds.filterValues(::isNamed)
         routedRoundIds = JSONObject(entryIds.mapValues { roundIds.get(it.key) }).put(routedJobId, roundId)
         entryJobIds = JSONObject(entryIds).put(routedJobId, entryJobId)
+    }
+
+    /** Call it once [updateFile] is complete. */
+    fun recordUpdate(headers: JSONObject) {
+        updateDigests = computeUpdateDigests(headers)
+        updateHeaders = headers
+    }
+
+    fun clearUpdate() {
+        updateDigests = null
+        updateHeaders = null
+    }
+
+    /** Throws if the storage has lost or changed the update since [recordUpdate]. */
+    fun verifyUpdate() {
+        val actual = computeUpdateDigests(checkNotNull(updateHeaders))
+        val expected = updateDigests ?: return
+        if (actual.listKeys().all { actual.get(it) == expected.opt(it) }) return
+        val message = "the stored update $updateFile has digests $actual; expected $expected"
+        throw RookflException(UPDATE_ABORTED, message, isRetryable = false)
+    }
+
+    private fun computeUpdateDigests(headers: JSONObject): JSONObject {
+        val text = headers.listKeys().sorted().joinToString("\n") { "$it: ${headers.get(it)}" }
+        val headerDigest = formatHex(MessageDigest.getInstance("SHA-256").digest(text.toByteArray()))
+        try {
+            return JSONObject().put("headers", headerDigest).put("body", computeDigest(updateFile))
+        } catch (error: IOException) {
+            val message = "cannot read the stored update: $error"
+            throw RookflException(UPDATE_ABORTED, message, isRetryable = false, cause = error)
+        }
     }
 
     fun hasBytesFor(size: Long) = size <= options.maxBytesPerDay - byteCount

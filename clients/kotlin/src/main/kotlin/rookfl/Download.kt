@@ -170,7 +170,7 @@ private fun getDigest(message: JSONObject, key: String): String =
         require(Regex("[0-9a-f]{64}").matches(it)) { "$key \"$it\" is not SHA-256" }
     }
 
-private fun computeDigest(file: File): String {
+internal fun computeDigest(file: File): String {
     val digest = MessageDigest.getInstance("SHA-256")
     readChunks(file.inputStream()) { chunk, size -> digest.update(chunk, 0, size) }
     return formatHex(digest.digest())

@@ -93,7 +93,7 @@ internal class Round(
                 descriptor != null -> writeMaskedDelta(trainer, descriptor)
                 else -> writeDelta(trainer)
             }
-        state.updateHeaders = headers ?: return abortAssignment()
+        state.recordUpdate(headers ?: return abortAssignment())
         state.saveFields()
         return uploadUpdate(mayBeSent = false)
     }
@@ -251,6 +251,7 @@ internal class Round(
                 if (status.opt("update_id") == updateId) offset = status.getLong("received_size")
             }
             needsStatus = true
+            state.verifyUpdate()
             for (name in headers.listKeys()) request.header(name, headers.getString(name))
             checkStatus(session.uploadFile(request, state.updateFile, offset), setOf("accepted"))
         }
@@ -291,7 +292,7 @@ internal class Round(
         else state.recordRoutedRound(jobId, roundId, namedJobId)
         state.assignment = null
         state.invitation = null
-        state.updateHeaders = null
+        state.clearUpdate()
         state.saveFields()
         state.updateFile.delete()
         return result
