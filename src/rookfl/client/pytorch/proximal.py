@@ -10,20 +10,25 @@ import functools
 import math
 from collections.abc import Iterator
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
+from torch.utils.hooks import unserializable_hook
 from torch.utils.weak import WeakTensorKeyDictionary
 
 
 class _Addition(NamedTuple):
+    # The sum of the terms in `gradient`.
     term: torch.Tensor
+    last_term: torch.Tensor
     gradient: torch.Tensor
     # The largest magnitude in `gradient` after the addition.
     magnitude: torch.Tensor
-    # The additions to `gradient` so far. Gradient accumulation makes one for each batch.
+    # The calls for `gradient` so far. Gradient accumulation makes one for each batch.
     term_count: int
+    # The count of in-place changes of `gradient` after the addition.
+    gradient_version: int
 
 
 # By parameter, since the last step of its optimizer.
@@ -37,12 +42,32 @@ _original_update = torch.amp.GradScaler.update
 
 
 def add_gradient_term(parameter: torch.Tensor, term: torch.Tensor) -> None:
+    """Add `term`, unless the accumulated gradient contains it from the previous call."""
+    if parameter not in _parameters:
+        _parameters[parameter] = None
+        hook = functools.partial(_discard_cleared_addition, ref(parameter))
+        parameter.register_hook(unserializable_hook(hook))  # type: ignore[no-untyped-call]
+    _discard_cleared_addition(ref(parameter))
     previous = _additions.get(parameter)  # type: ignore[no-untyped-call]
-    count = previous.term_count if previous and previous.gradient is parameter.grad else 0
-    parameter.grad = gradient = term + (0 if parameter.grad is None else parameter.grad)
-    _parameters[parameter] = None
+    is_repeat = previous is not None and torch.equal(term, previous.last_term)
+    increment = torch.zeros_like(term) if is_repeat else term
+    total, count = (previous.term + increment, previous.term_count) if previous else (term, 0)
+    parameter.grad = gradient = increment + (0 if parameter.grad is None else parameter.grad)
     if gradient.numel():
-        _additions[parameter] = _Addition(term, gradient, gradient.abs().max(), count + 1)
+        magnitude, version = gradient.abs().max(), gradient._version
+        _additions[parameter] = _Addition(total, term, gradient, magnitude, count + 1, version)
+
+
+def _discard_cleared_addition(reference: ref[torch.Tensor], *_: object) -> None:
+    """Detect a `zero_grad` without a step. As a hook, it runs before `backward` accumulates."""
+    if (parameter := reference()) is None or parameter not in _additions:
+        return
+    addition = _additions[parameter]
+    # The term may have cancelled the gradient, which was then zero without `zero_grad`.
+    may_be_cleared = addition.gradient._version != addition.gradient_version or addition.magnitude
+    is_replaced = addition.gradient is not parameter.grad
+    if is_replaced or (may_be_cleared and not addition.gradient.any()):
+        del _additions[parameter]
 
 
 def _pop_additions(optimizer: torch.optim.Optimizer) -> Iterator[_Addition]:
@@ -56,7 +81,7 @@ def _pop_additions(optimizer: torch.optim.Optimizer) -> Iterator[_Addition]:
 
 def _restore_term(addition: _Addition, ratio: float) -> None:
     """The gradient has been multiplied by `ratio`."""
-    addition.gradient.add_((1 - ratio * addition.term_count) * addition.term)
+    addition.gradient.add_((1 - ratio) * addition.term)
 
 
 @functools.wraps(_original_unscale)
@@ -84,11 +109,13 @@ def _restore_terms(optimizer: torch.optim.Optimizer, *_: object) -> None:
     pending_scale = getattr(optimizer, "grad_scale", None)
     for addition in _pop_additions(optimizer):
         if pending_scale is not None:
-            addition.gradient.add_((pending_scale - addition.term_count) * addition.term)
+            addition.gradient.add_((pending_scale - 1) * addition.term)
             continue
         ratio = float(addition.gradient.abs().max() / addition.magnitude)
+        tolerance = 2 * torch.finfo(addition.gradient.dtype).eps
+        is_batch_mean = math.isclose(ratio * addition.term_count, 1, rel_tol=tolerance)
         # Any other ratio results from clipping, which also applies to the term.
-        if math.frexp(ratio)[0] == 0.5 and ratio * addition.term_count < 1:
+        if ratio < 1 and (math.frexp(ratio)[0] == 0.5 or is_batch_mean):
             _restore_term(addition, ratio)
 
 
