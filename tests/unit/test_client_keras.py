@@ -109,6 +109,7 @@ def test_buffers_of_a_torch_module_are_saved_loaded_and_trained(keras, adapter, 
     adapter.load_weights(second, model := export_weights(first))
     np.testing.assert_array_equal(*(n.predict_on_batch(inputs) for n in (second, first)))
     assert adapter.get_roles(first)["norm/running_mean"] == "averaged"
+    assert len(model) == len(first.layers[0].module.state_dict())
 
     second(inputs, training=True)
     delta = adapter.create_result(second, model, 1).tensors
@@ -138,3 +139,45 @@ def test_control_variates_of_a_version_are_ignored(keras, adapter, export_weight
     model = export_weights(first)
     adapter.load_weights(second, model | {"rookfl.control/head_2/bias": np.ones(1, np.float32)})
     np.testing.assert_array_equal(*(n.predict_on_batch(INPUTS) for n in (second, first)))
+
+
+def create_torch_state_network(keras, value):
+    import torch
+
+    layer = keras.layers.Dense(1)
+    network = keras.Sequential([keras.Input([1]), layer, keras.layers.Dropout(0.1)])
+    network.scale = layer.tied_scale = torch.nn.Parameter(torch.tensor([value]))
+    network.tied_kernel = layer.kernel.value
+    layer.offset = torch.nn.Parameter(torch.tensor([value]), requires_grad=False)
+    layer.register_buffer("running_mean", torch.tensor([value]))
+    layer.register_buffer("cache", torch.tensor([value]), persistent=False)
+    layer.add_module("gate", torch.nn.PReLU(init=value))
+    return network
+
+
+def test_torch_tensors_without_a_variable_are_saved_loaded_and_trained(
+    keras, adapter, export_weights
+):
+    first, second = (create_torch_state_network(keras, value) for value in (1.0, 5.0))
+    assert adapter.get_roles(first) == {
+        "dense/kernel": "trained",
+        "dense/bias": "trained",
+        "scale": "trained",
+        "dense/offset": "frozen",
+        "dense/running_mean": "averaged",
+        "dense/gate.weight": "trained",
+    }
+    adapter.load_weights(second, model := export_weights(first))
+    layer = second.layers[0]
+    tensors = second.scale, layer.offset, layer.running_mean, layer.gate.weight
+    assert [tensor.item() for tensor in tensors] == [1] * 4
+    assert [tensor.requires_grad for tensor in tensors] == [True, False, False, True]
+    second.scale.data += 2
+    assert adapter.create_result(second, model, 1).tensors["scale"].item() == 2
+
+
+def test_torch_parameter_with_the_name_of_a_variable_is_refused(keras, export_weights):
+    network = create_torch_state_network(keras, 1.0)
+    network.layers[0].bias._name = "offset"
+    with pytest.raises(ValueError, match="'dense/offset'"):
+        export_weights(network)

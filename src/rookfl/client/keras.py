@@ -106,7 +106,13 @@ def _index_weights(network: keras.Layer) -> dict[str, _Weight]:
     weights: dict[int, tuple[str, _Weight]] = {}
     for name, weight in _iterate_weights(network, ""):
         weights.setdefault(id(weight.variable), (name, weight))
-    return dict(weights.values())
+    result = dict(weights.values())
+    if keras.backend.backend() == "torch":
+        known_ids = {id(weight.variable.value) for weight in result.values()}
+        for name, weight in _iterate_torch_weights(network, "", known_ids):
+            if result.setdefault(name, weight) is not weight:
+                raise ValueError(f"a Keras variable and a PyTorch tensor are both named {name!r}")
+    return result
 
 
 def _iterate_weights(layer: keras.Layer, prefix: str) -> Iterator[tuple[str, _Weight]]:
@@ -119,9 +125,38 @@ def _iterate_weights(layer: keras.Layer, prefix: str) -> Iterator[tuple[str, _We
     if isinstance(layer, keras.layers.TorchModuleWrapper):
         for name, variable in _iterate_torch_buffers(layer):
             yield prefix + name, _Weight(variable, layer, is_buffer=True)
-    stem_prefix = _DIRECTION_PATTERN if isinstance(layer, keras.layers.Bidirectional) else ""
-    for name, sublayer in _assign_names(layer._layers, stem_prefix):
+    for name, sublayer in _iterate_sublayers(layer):
         yield from _iterate_weights(sublayer, f"{prefix}{name}/")
+
+
+def _iterate_sublayers(layer: keras.Layer) -> Iterator[tuple[str, keras.Layer]]:
+    stem_prefix = _DIRECTION_PATTERN if isinstance(layer, keras.layers.Bidirectional) else ""
+    return _assign_names(layer._layers, stem_prefix)
+
+
+def _iterate_torch_weights(
+    layer: keras.Layer, prefix: str, known_ids: set[int]
+) -> Iterator[tuple[str, _Weight]]:
+    """Yield the tensors that only PyTorch tracks, and add their IDs to `known_ids`."""
+    import torch
+
+    child_names = {name for name, child in layer._modules.items() if child in layer._layers}
+    is_wrapper = isinstance(layer, keras.layers.TorchModuleWrapper)
+    for name, tensor in layer.state_dict(keep_vars=True).items():
+        path, is_buffer = name.split("."), not isinstance(tensor, torch.nn.Parameter)
+        # `_torch_params` holds the Keras variables, which include metrics and random seeds.
+        if path[0] in child_names or "_torch_params" in path or id(tensor) in known_ids:
+            continue
+        known_ids.add(id(tensor))
+        is_wrapped_buffer = is_wrapper and is_buffer and path[0] == "module"
+        if isinstance(tensor, torch.Tensor) and not is_wrapped_buffer:
+            alias = torch.nn.Parameter(tensor, requires_grad=False) if is_buffer else tensor
+            variable = keras.Variable(
+                alias, dtype=alias.dtype, trainable=alias.requires_grad, name="tensor"
+            )
+            yield prefix + name, _Weight(variable, layer, is_buffer)
+    for name, sublayer in _iterate_sublayers(layer):
+        yield from _iterate_torch_weights(sublayer, f"{prefix}{name}/", known_ids)
 
 
 def _iterate_torch_buffers(layer: keras.Layer) -> Iterator[tuple[str, keras.Variable]]:
