@@ -10,6 +10,7 @@ from rookfl.core.aggregation.outliers import create_base_vector
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.secure import encoding as secure_encoding
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
@@ -220,3 +221,14 @@ def test_secure_job_bounds_or_refuses_faulty_controls_and_gradients():
     first[name] = np.full(SHAPE, 1e30, np.float32)
     job.publish_round([first, *others], [1] * DEVICE_COUNT)
     assert np.linalg.norm(job.model[name]) < 2 * np.linalg.norm(gradients[0])
+
+
+def test_limits_of_format_4_reject_no_dense_update_after_the_upgrade():
+    job, generator = PlainJob(), np.random.default_rng(0)
+    config = job.config
+    for format_version in (4, 4, 5, 5):
+        job.config = downgrade_config(config, format_version)
+        gradients = np.float32(generator.normal(0.002, 0.01, (DEVICE_COUNT, *SHAPE)))
+        _, causes = job.publish_deltas([create_delta(job.model, item) for item in gradients])
+        assert not causes
+    assert job.manifest.plan.outlier_rule.limits

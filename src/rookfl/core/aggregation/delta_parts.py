@@ -28,9 +28,14 @@ _STATISTIC_MARGIN = 2.0
 _MIN_POWER_RATIO = 2.0
 
 
-def plan_control_clip_norm(config: JobConfig, state: LearningState) -> float | UnsetType:
+def has_separate_controls(config: JobConfig) -> bool:
     """In a secure job, installed apps measure and clip the whole delta."""
-    if config.secure_aggregation or not (config.control_variates and config.rules.separates_norms):
+    has_controls = config.control_variates and config.rules.separates_norms
+    return has_controls and not config.secure_aggregation
+
+
+def plan_control_clip_norm(config: JobConfig, state: LearningState) -> float | UnsetType:
+    if not has_separate_controls(config):
         return UNSET
     adapted = state.control_clip_norm if config.adaptive_clipping else UNSET
     return min(config.clip_norm, adapted or math.inf)

@@ -20,6 +20,7 @@ from rookfl.core.aggregation.clipping import (
     compute_quantiles,
     select_unchanged_updates,
 )
+from rookfl.core.aggregation.delta_parts import has_separate_controls
 from rookfl.core.aggregation.sampled_rows import Delta
 from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, get_sum_schema
 from rookfl.core.config import JobConfig
@@ -252,5 +253,8 @@ def _get_model_age(manifest: Manifest) -> int | None:
 
 def digest_training(config: JobConfig) -> str:
     settings = [getattr(config, key) for key in ("training", *ROLE_SETTINGS)]
+    if has_separate_controls(config):
+        # Limits that include the controls do not apply to measurements without them.
+        settings.append("separate_controls")
     content = msgspec.json.encode(settings, order="deterministic")
     return compute_digest(content)[:_TRAINING_DIGEST_LENGTH]

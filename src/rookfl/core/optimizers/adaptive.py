@@ -121,7 +121,7 @@ class _StepComputation:
             slope=math.fsum(item.scale * item.slope for item in directions.values()),
             step_norm=_compute_norm(np.array(norms)),
             max_step_norm=self._compute_max_norm(inputs.mean_delta),
-            is_untrained=self._is_untrained,
+            is_untrained=self._is_untrained and rate_control.is_chance_level(inputs.metrics),
         )
         rate_state = rate_control.advance_rate(
             self._config, self._rules, rate_state, inputs, measurements
@@ -136,9 +136,9 @@ class _StepComputation:
         return step
 
     def _detect_untrained_start(self) -> bool:
-        if self._inputs.step_number > 1:
-            return bool(self._inputs.get_moment("is_untrained").any())
-        if not rate_control.is_chance_level(self._inputs.metrics):
+        if self._inputs.get_moment("is_untrained").any():
+            return True
+        if self._inputs.step_number > 1 or not rate_control.is_chance_level(self._inputs.metrics):
             return False
         # A pretrained model with a new output layer is at chance level too.
         return not self._rules.bounds_adaptive_steps or not any(

@@ -93,7 +93,7 @@ class Measurements(NamedTuple):
     step_norm: float
     # The norm of the values' largest steps.
     max_step_norm: float = math.inf
-    # Whether the job has started from a model that had learned nothing.
+    # Whether the model has learned nothing yet.
     is_untrained: bool = False
 
 

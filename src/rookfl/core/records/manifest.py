@@ -238,6 +238,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     optimizer_step_count: int = 0
     # The steps since the model was near zero. None if version 0 was not, and unset before format 4.
     model_age: int | UnsetType | None = UNSET
+    # Whether the job is exempt from the adaptive optimizer's step bounds. Unset before format 5.
+    starts_untrained: bool | UnsetType = UNSET
     # Set if this version repeats an earlier one's model. It then has its parent's `round_id`.
     rollback_version: int | None = None
     # The manifest only reserves the number of a version that a restore has lost.

@@ -63,6 +63,7 @@ from rookfl.core.versions.model_step import (
     get_effective_optimizer,
     get_optimized_schema,
 )
+from rookfl.core.versions.untrained_start import advance_untrained_start, restore_untrained_start
 from rookfl.tensors import (
     IntVector,
     Metadata,
@@ -279,7 +280,7 @@ def derive_version(
                 config,
                 model,
                 roles,
-                state or {},
+                restore_untrained_start(config, parent_manifest, state or {}),
                 mean_delta,
                 schema,
                 step_number,
@@ -310,6 +311,7 @@ def derive_version(
         learning_state=summary.learning_state,
         optimizer_step_count=step_number,
         model_age=advance_model_age(config, parent_manifest, plan, base, model),
+        starts_untrained=advance_untrained_start(config, parent_manifest, state),
         privacy=account,
         evaluation=evaluation or {},
         invalid_metric_counts=dict(invalid_metric_counts or {}),
@@ -357,6 +359,7 @@ def derive_rollback(
         learning_state=learning_state or state,
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, restored_version),
+        starts_untrained=advance_untrained_start(config, parent_manifest, {}),
         rollback_version=restored_version,
         is_lost=is_lost,
         privacy=account,
