@@ -5,7 +5,7 @@ Status: open
 This is what remains of [the step length](normalized-secure-step-length.md), [the metrics' weights](secure-metrics-use-training-weights.md)
 and [the rejected controls](secure-job-rejects-devices-with-controls.md). A round that invites such an app restores a normalized step from the
 histogram, so it can be an eighth off, and more if norms and weights are correlated. Its metrics have the updates' weights. Such an app
-also counts its controls in its norm, as does every app in a job that 0.5.0 created.
+also counts its controls in its norm, as does every app in a job that 0.5.0 created. In that job, the round also has [no exact statistics](upgraded-secure-job-rounds-statistics.md).
 
 No fix of the first two is possible while those apps take part. In a normalized round, they send the same reports for norms of 1 and of 1.24, so every
 estimate is over 10% off for one of them. Their metric sums likewise do not determine the mean under other weights. Asking only the current

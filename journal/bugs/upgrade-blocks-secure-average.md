@@ -7,7 +7,7 @@ examples of 1,000 and norms of 0.02. Every round was then abandoned for its roun
 
 Format 5 scales the words for `clip_norm` times `max_example_count`, and without `adaptive_clipping` nothing lowered that product.
 Such a round now lowers its clip norm just until a sum like the previous one has an error of 0.25%. Format 4 has stored that sum's
-norm, so this covers the first round after the upgrade. A rollback keeps it. The checks of overflow and rounding are unchanged.
+norm, so this covers the first round after the upgrade. The checks of overflow and rounding are unchanged.
 
 In those rounds, an update above the lowered norm is clipped although it is below `clip_norm`. The lowered norm is at least 32 times
 the 90th percentile of the previous norms, and the manifest's plan has it.

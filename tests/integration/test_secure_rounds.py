@@ -419,9 +419,28 @@ async def test_job_lowers_a_clip_norm_that_is_far_above_its_first_updates(create
     await job.open_round()
     await job.report_updates(*updates)
     assert "rounding error" in (await job.wait_for_round_end())[1].abandon_reason
+    assert (await decline_round(job))[0].state == "running"
     await job.open_round()
     await job.report_updates(*updates)
     assert (await job.wait_for_values(2))["w"] == pytest.approx([1e-5] * SIZE, rel=0.01)
+
+
+async def test_rollback_restores_the_clip_norm_that_fits_its_model(create_job):
+    job = await create_job(3, 3, reject_outliers=False, max_example_count=1000)
+
+    async def check_step(version, value):
+        await job.open_round()
+        await job.report_updates(*[({"w": [value] * SIZE}, 10)] * 3)
+        assert (await job.wait_for_round_end())[1].abandon_reason is None
+        base, values = [(await job.wait_for_values(v))["w"] for v in (version - 1, version)]
+        assert np.subtract(values, base).mean() == pytest.approx(value, rel=0.01)
+
+    for version in range(1, 11):
+        await check_step(version, 0.3 / 3**version)
+    # `clip_norm` does not resolve the updates of version 7, and the last norm clips those of 0.
+    for version, restored_version in [(12, 0), (14, 7)]:
+        await job.operator.roll_back_job(job.job_id, restored_version)
+        await check_step(version, 0.1 / 3**restored_version)
 
 
 async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job):

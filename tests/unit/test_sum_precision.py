@@ -4,7 +4,7 @@ import pickle
 
 import numpy as np
 import pytest
-from msgspec import structs
+from msgspec import UNSET, structs
 from safetensors.numpy import load, save
 
 from rookfl.aggregator.uploads.parser import UpdateParser
@@ -35,6 +35,7 @@ AVERAGED_NAMES = "bn.running_mean", "bn.running_var", "rotary.inv_freq", "token_
 
 class InProcessJob:
     supports_masked_exact = True
+    retry_norm = UNSET
 
     def __init__(self, model, device_count, **settings):
         table = {"cohort_size": device_count, "optimizer": {"kind": "average"}, **settings}
@@ -54,7 +55,10 @@ class InProcessJob:
     def publish_round(self, deltas, example_counts):
         config, round_id = self.config, self.manifest.round_id + 1
         state, cell_counts = self.manifest.learning_state, {(STRATUM, 0): config.cohort_size}
-        plan = derive_plan(config, state, cell_counts, "none", self.supports_masked_exact)
+        plan = derive_plan(
+            config, state, cell_counts, "none", self.supports_masked_exact, self.retry_norm
+        )
+        self.retry_norm = UNSET
         model, roles = decode_model(config, self.content)
         plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
         total = Accumulator(count_sum_values(plan, schema))
@@ -150,8 +154,17 @@ def test_upgraded_secure_job_has_no_plan_field_that_installed_apps_refuse():
     deltas = [{"w": np.float32([1, 2]), "count": np.float32([5])}] * 2
     assert job.publish_round(deltas, [1, 3]).exact
     job.config = upgrade_config(downgrade_config(job.config, 4))
+    job.supports_masked_exact = False
     assert not job.publish_round(deltas, [1, 3]).exact
     assert job.model["count"].tolist() == [10]
+
+
+def test_upgraded_secure_job_with_current_apps_averages_statistics_exactly():
+    variances = np.geomspace(1e-6, 1e6, 64, dtype=np.float32)
+    job = InProcessJob({"w": np.zeros(2, np.float32), "bn.running_var": variances}, 2, **SECURE)
+    job.config = upgrade_config(downgrade_config(job.config, 4))
+    job.publish_round([{"w": np.float32([1, 2]), "bn.running_var": variances / 8}] * 2, [1, 3])
+    np.testing.assert_allclose(job.model["bn.running_var"], 1.125 * variances, rtol=1e-5)
 
 
 def test_large_counter_does_not_clip_the_update():
@@ -235,6 +248,32 @@ def test_secure_job_with_a_fixed_clip_norm_publishes_the_mean_of_shrinking_updat
         check_mean_step(job, np.full(24, 2.0**-index), 10)
 
 
+@pytest.mark.parametrize("factor", [0.03, 0.1, 30])
+def test_secure_job_with_a_fixed_clip_norm_publishes_the_mean_after_a_change_of_rate(factor):
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
+    check_mean_step(job, np.full(24, 0.1), 10)
+    job.config = structs.replace(job.config, training={"learning_rate": factor})
+    check_mean_step(job, np.full(24, 0.1 * factor), 10)
+
+
+def test_secure_job_publishes_the_mean_after_adaptive_clipping_is_turned_off():
+    settings = SECURE_AVERAGE | {"adaptive_clipping": True, "reject_outliers": True}
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **settings)
+    check_mean_step(job, np.full(24, 0.01), 10)
+    job.config = structs.replace(job.config, adaptive_clipping=False)
+    check_mean_step(job, np.full(24, 0.01), 10)
+
+
+def test_round_that_a_lowered_clip_norm_has_shortened_is_retried():
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
+    for index in range(12):
+        check_mean_step(job, np.full(24, 2.0**-index), 10)
+    with pytest.raises(publication.InvalidRoundError, match="24 updates exceed") as caught:
+        check_mean_step(job, np.full(24, 5.0), 10)
+    job.retry_norm = caught.value.max_norm
+    check_mean_step(job, np.full(24, 5.0), 10)
+
+
 def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
     check_mean_step(job, np.full(24, 0.02), 500)
@@ -243,17 +282,14 @@ def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
 
 @pytest.mark.parametrize("adaptive_clipping", [False, True])
 @pytest.mark.parametrize(("norm", "example_count"), [(0.01, 10), (1e-9, 10), (0.02, 1)])
-def test_repeated_base_resolves_updates_far_below_the_clip_norm(
-    adaptive_clipping, norm, example_count
-):
+def test_retry_resolves_updates_far_below_the_clip_norm(adaptive_clipping, norm, example_count):
     settings = SECURE_AVERAGE | {"adaptive_clipping": adaptive_clipping}
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **settings)
     norms = np.array([norm] * 23 + [5 * norm])
     with pytest.raises(publication.InvalidRoundError, match="rounding error") as caught:
         check_mean_step(job, norms, example_count)
     # The process of an optimizer plugin pickles the error.
-    max_norm, base = pickle.loads(pickle.dumps(caught.value)).max_norm, job.latest
-    job.set_latest(publication.derive_base_repeat(base.record, base.blobs, job.config, max_norm))
+    job.retry_norm = pickle.loads(pickle.dumps(caught.value)).max_norm
     plan = check_mean_step(job, norms, example_count)
     assert plan.clip_norm > norms.max(), "the two sums would differ in the one clipped update"
     check_mean_step(job, np.full(24, norm / 2), example_count)

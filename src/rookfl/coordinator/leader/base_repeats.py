@@ -23,14 +23,12 @@ class BaseRepeater:
         self._writer = writer
         self._replicator = replicator
 
-    async def repeat_base(
-        self, snapshot: Snapshot, job: Job, active: Round, cause: str, max_norm: float = 0.0
-    ) -> None:
-        """Abandon `active` in the same transaction. `InvalidRoundError` describes `max_norm`."""
+    async def repeat_base(self, snapshot: Snapshot, job: Job, active: Round, cause: str) -> None:
+        """Abandon `active` in the same transaction."""
         view, base = self._view, job.latest
         digests = [*base.permanent_digests, *filter(None, [base.privacy_digest])]
         blobs = await self._replicator.read_blobs(job.job_id, base, digests)
-        publication = await asyncio.to_thread(derive_base_repeat, base, blobs, job.config, max_norm)
+        publication = await asyncio.to_thread(derive_base_repeat, base, blobs, job.config)
         expected = await self._replicator.store_publication(job, publication)
         unix_time, progress = view.get_unix_time(), snapshot.get_progress(job.job_id)
         record = transitions.set_publication_time(publication.record, job.config, unix_time)

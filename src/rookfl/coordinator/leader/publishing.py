@@ -84,7 +84,7 @@ class RoundPublisher:
         progress = snapshot.get_progress(job.job_id)
         if progress.update_count < job.config.quorum:
             if cause := find_exhausted_base(job, progress):
-                if can_repeat_base(job, is_sum_released=False):
+                if can_repeat_base(job):
                     return await self._repeater.repeat_base(snapshot, job, active, cause)
                 reason = f"{cause}; {format_rollback_advice(job)}"
                 return await self._writer.fail_round(snapshot, job, active, reason)
@@ -120,10 +120,12 @@ class RoundPublisher:
     async def _end_invalid_round(
         self, snapshot: Snapshot, job: Job, active: Round, error: Exception
     ) -> None:
-        reason = format_reason(str(error))
-        max_norm = error.max_norm if isinstance(error, InvalidRoundError) else 0.0
-        if max_norm and can_repeat_base(job, is_sum_released=True):
-            return await self._repeater.repeat_base(snapshot, job, active, reason, max_norm)
+        reason, counts = format_reason(str(error)), job.base_counts
+        if isinstance(error, InvalidRoundError) and error.max_norm and counts:
+            job = structs.replace(job, base_counts=structs.replace(counts, max_norm=error.max_norm))
+            if not counts.max_norm:
+                # The next attempt's clip norm fits, so the job needs no operator.
+                return await self._writer.abandon_round(snapshot, job, active, reason)
         return await self._writer.fail_round(snapshot, job, active, reason)
 
     async def _commit_publication(

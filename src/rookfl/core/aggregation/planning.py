@@ -21,6 +21,7 @@ from rookfl.core.aggregation.outliers import (
 )
 from rookfl.core.aggregation.secure_scales import (
     advance_encoding,
+    limit_expected_norms,
     limit_fixed_clip_norm,
     plan_encoding,
 )
@@ -35,6 +36,7 @@ from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
 from rookfl.core.records.outliers import OutlierEntry, Relaxation
 from rookfl.core.records.secure import SecureRecord
+from rookfl.core.secure.encoding import MAX_EXACT_WEIGHT
 from rookfl.core.tensor_roles import resolve_roles
 from rookfl.core.weighting import direction_classes, measured_weights
 from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS, classify_members, classify_update
@@ -61,13 +63,14 @@ def plan_round(
     budget: RoundBudget | None = None,
     relaxation: Relaxation = "none",
     supports_masked_exact: bool = True,
+    retry_norm: float | UnsetType = UNSET,
 ) -> tuple[RoundPlan, list[int]]:
     """Return the plan and each member's device class."""
     device_classes = [OLD_CLIENT_CLASS] * len(members)
     if config.rules.weighting == "reports":
         device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
-    plan = derive_plan(config, state, cell_counts, relaxation, supports_masked_exact)
+    plan = derive_plan(config, state, cell_counts, relaxation, supports_masked_exact, retry_norm)
     return plan, device_classes
 
 
@@ -92,8 +95,11 @@ def derive_plan(
     cell_counts: Mapping[Cell, int],
     relaxation: Relaxation,
     supports_masked_exact: bool = True,
+    retry_norm: float | UnsetType = UNSET,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
+    if retry_norm:
+        state = limit_expected_norms(config, state, retry_norm)
     clip_norm = config.clip_norm
     if config.adaptive_clipping:
         clip_norm = min(clip_norm, state.clip_norm)
@@ -125,11 +131,15 @@ def derive_plan(
     plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
     plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
     secure = plan_encoding(config, state.secure, plan, relaxation)
+    if secure:
+        secure = structs.replace(secure, retry_norm=retry_norm)
     if secure and supports_masked_exact and config.rules.has_exact_sums:
+        is_upgraded = not config.initial_rules.has_exact_sums
         secure = structs.replace(
             secure,
             max_summed_norm=config.clip_norm if secure.is_normalized else UNSET,
             metric_factors=plan_metric_factors(config, state, plan),
+            allows_exact=(is_upgraded and config.max_weight <= MAX_EXACT_WEIGHT) or UNSET,
         )
     return structs.replace(plan, secure=secure)
 

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from rookfl.core.aggregation.secure_scales import (
     MIN_SPAN,
     WORST_CASE_SPAN,
+    can_limit_fixed_clip_norm,
     compute_retry_clip_norm,
     estimate_rounding_error,
     is_clip_norm_typical,
@@ -24,6 +25,7 @@ from rookfl.core.records.secure import UNDECODABLE_SUM_REASON, SecureRecord
 from rookfl.core.secure.encoding import compute_max_body_norm
 from rookfl.core.secure.parameters import (
     EncodingParameters,
+    compute_density_scale,
     create_descriptor,
     create_encoding_parameters,
 )
@@ -44,6 +46,9 @@ from rookfl.tensors import IntVector, Schema
 
 # The largest expected norm of the mean delta's rounding error, over the updates' typical norm.
 _MAX_ERROR_FRACTION = 0.01
+# A lowered fixed clip norm may shorten this share of the updates. A retry after fewer would give
+# two sums that differ in only those devices.
+_MAX_CLIPPED_SHARE = 0.25
 # Covers the floating-point error of a device's norm and rotation.
 _NORM_TOLERANCE = 1.001
 # With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
@@ -151,7 +156,14 @@ def decode_sum(
         total,
         totals.clipped_norm_total * norm_unit,
         min(1.0, parameters.body_length / parameters.parameter_count),
-        SecureRecord(descriptor, unmasking.header_digest, signatures, deviation, listed_tail),
+        SecureRecord(
+            descriptor,
+            unmasking.header_digest,
+            signatures,
+            deviation,
+            listed_tail,
+            compute_density_scale(plan, schema),
+        ),
         decode_limbs(limbs) * parameters.max_weight,
         _decode_mean_norm(parameters, norm_word, totals),
     )
@@ -204,6 +216,18 @@ def _check_bounds(
         if max_norm := _find_resolving_norm(config, plan, totals, error):
             raise ImpreciseSumError(message, max_norm)
         raise MaskingError(message)
+    clipped_count = sum(totals.norm_counts[NORM_BINS.find_bin(plan.clip_norm) + 1 :])
+    if (
+        can_limit_fixed_clip_norm(config)
+        and plan.clip_norm < config.clip_norm
+        and clipped_count > _MAX_CLIPPED_SHARE * len(entries)
+        and (max_norm := _find_resolving_norm(config, plan, totals, error))
+    ):
+        raise ImpreciseSumError(
+            f"{clipped_count} updates exceed the round's clip norm of {plan.clip_norm:.2g}, which "
+            f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates",
+            max_norm,
+        )
 
 
 def _find_resolving_norm(

@@ -23,6 +23,8 @@ from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
 MAX_CLIP_ERROR_FRACTION = 0.001
 # The largest predicted rounding error of a sum, over its norm, that keeps a fixed clip norm.
 _MAX_PREDICTED_ERROR_FRACTION = 0.0025
+# The same after a change of the training settings, which may have lowered the local rate.
+_MAX_UNCERTAIN_ERROR_FRACTION = _MAX_PREDICTED_ERROR_FRACTION / 16
 # The smallest ratio of a lowered fixed clip norm to the previous round's 90th percentile of norms.
 _MIN_CLIP_NORM_RATIO = 32.0
 
@@ -108,8 +110,10 @@ def limit_fixed_clip_norm(config: JobConfig, state: LearningState, plan: RoundPl
     update_count = max(1, sum(plan.invited_counts.values())) / slice_count
     weight = max(1, _sum_invited_weights(config, plan)[0]) / slice_count
     error = estimate_rounding_error(plan.secure, update_count, weight)
+    is_unchanged = state.secure and state.secure.training_digest == digest_training(config)
+    fraction = _MAX_PREDICTED_ERROR_FRACTION if is_unchanged else _MAX_UNCERTAIN_ERROR_FRACTION
     # The error is proportional to the clip norm.
-    max_clip_norm = plan.clip_norm * _MAX_PREDICTED_ERROR_FRACTION * sum_norm / error
+    max_clip_norm = plan.clip_norm * fraction * sum_norm / error
     return min(plan.clip_norm, max(max_clip_norm, _MIN_CLIP_NORM_RATIO * state.clip_norm))
 
 
@@ -121,12 +125,19 @@ def compute_retry_clip_norm(config: JobConfig, max_norm: float) -> float:
 
 
 def limit_expected_norms(config: JobConfig, state: LearningState, max_norm: float) -> LearningState:
-    """Return `state` after an attempt whose scale could not resolve norms of at most `max_norm`."""
+    """Return `state` after an attempt whose clip norm did not fit norms of at most `max_norm`."""
     secure = state.secure
     if can_limit_fixed_clip_norm(config):
         # The sum's norm is unknown, so the plan must resolve the smallest one that it can.
         secure = structs.replace(secure or SecureState(), sum_norm=sys.float_info.min)
     return structs.replace(state, clip_norm=max_norm, secure=secure)
+
+
+def restore_expected_norms(state: LearningState, earlier: LearningState) -> LearningState:
+    """Return `state` with the values from which `limit_fixed_clip_norm` followed in `earlier`."""
+    rotation_seed = (state.secure or SecureState()).rotation_seed
+    secure = structs.replace(earlier.secure or SecureState(), rotation_seed=rotation_seed)
+    return structs.replace(state, clip_norm=earlier.clip_norm, secure=secure)
 
 
 def is_clip_norm_typical(config: JobConfig, plan: RoundPlan) -> bool:
@@ -166,7 +177,7 @@ def advance_encoding(
     if not (plan.secure and record):
         return UNSET
     # Devices receive the scale, so in a private job it must not depend on their data.
-    if config.privacy or (config.rules.bounds_secure_sums and config.adaptive_clipping):
+    if config.privacy:
         return SecureState(plan.secure.rotation_seed + 1)
     # The next round may clip less, and a normalized round has changed the norms.
     clip_norm = config.clip_norm

@@ -60,7 +60,8 @@ def list_measured_updates(
     totals = split_tail(record.tail, config.metrics)
     zero_count, *counts = totals.norm_counts
     norms = [0.0] * zero_count + _expand_bins(counts, lambda i: NORM_BINS.get_lower_bound(i + 1))
-    densities = _expand_bins(totals.density_counts, lambda index: index / DENSITY_BIN_COUNT)
+    unit = DENSITY_BIN_COUNT * (record.density_scale or 1)
+    densities = _expand_bins(totals.density_counts, lambda index: index / unit)
     # The updates that contain the model are taken to be the largest.
     projections = [None] * (len(norms) - totals.weights_count) + [1.0] * totals.weights_count
     return [

@@ -89,11 +89,13 @@ def list_exact_indices(exact: ExactValues) -> IntVector:
     return np.concatenate([np.arange(*span) for span in exact.spans])
 
 
-def _select_exact_tensors(config: JobConfig, model: Tensors, roles: Roles) -> set[str]:
+def _select_exact_tensors(
+    config: JobConfig, model: Tensors, roles: Roles, is_allowed: bool = False
+) -> set[str]:
     """Return the smallest averaged tensors that fit in `MAX_EXACT_VALUE_COUNT` values."""
     # The installed apps of an upgraded secure job would refuse a plan with exact values.
     rules = config.initial_rules if config.secure_aggregation else config.rules
-    if not rules.has_exact_sums:
+    if not (rules.has_exact_sums or is_allowed):
         return set()
     names = [n for n in model if roles[n] == "averaged" and model[n].size and not is_control(n)]
     names.sort(key=lambda name: (model[name].size, name))
@@ -104,7 +106,8 @@ def _select_exact_tensors(config: JobConfig, model: Tensors, roles: Roles) -> se
 def _plan_exact_values(
     plan: RoundPlan, config: JobConfig, summed: Tensors, roles: Roles
 ) -> ExactValues | UnsetType:
-    spans = _list_spans(summed, _select_exact_tensors(config, summed, roles))
+    is_allowed = bool(plan.secure and plan.secure.allows_exact)
+    spans = _list_spans(summed, _select_exact_tensors(config, summed, roles, is_allowed))
     # The clip norm of a normalized round is only a unit, and may be far below the updates' norms.
     clip_norm = config.clip_norm if plan.is_normalized else plan.clip_norm
     return ExactValues(spans, clip_norm) if spans else UNSET

@@ -16,23 +16,26 @@ class SecurePlan(Struct, frozen=True):
     rotation_seed: int
     # Every update is scaled to the clip norm.
     is_normalized: bool = False
-    # Apps of release 0.5.0 would abort a round with either field below, so only a cohort without
-    # them gets these. Devices also sum their weighted norms, each limited to this value.
+    # Apps of release 0.5.0 would abort a round with one of the next three fields, so only a cohort
+    # without them gets these. Devices also sum their weighted norms, each limited to this value.
     max_summed_norm: float | UnsetType = UNSET
     # For each cell of `RoundPlan.cell_counts`, in sorted order: `SecureAssignment.metric_factor`.
     metric_factors: tuple[int, ...] | UnsetType = UNSET
+    # The round may have `RoundPlan.exact`, although release 0.5.0 created the job.
+    allows_exact: bool | UnsetType = UNSET
+    # The `BaseCounts.max_norm` from which the clip norm follows.
+    retry_norm: float | UnsetType = UNSET
 
     @property
     def needs_masked_exact(self) -> bool:
-        return bool(self.max_summed_norm or self.metric_factors)
+        return bool(self.max_summed_norm or self.metric_factors or self.allows_exact)
 
 
 class SecureState(Struct, frozen=True):
     """What a published round's sum implies for the next round's scale."""
 
     rotation_seed: int = 0
-    # The expected norm of a slice's sum over its invited weight, or 0 if unknown. Format 5 stores
-    # it only without `adaptive_clipping`.
+    # The expected norm of a slice's sum over its invited weight, or 0 if unknown.
     sum_norm: float = 0.0
     # Identifies the `training` table and the tensor roles with which that norm holds.
     training_digest: str = ""
@@ -52,6 +55,8 @@ class BaseCounts(Struct, frozen=True):
     # Before each attempt, a quorum of the holders had kept their disks and endorsed at most one
     # list for this base. One of them would therefore compare another sum of the model with it.
     has_single_list: bool | UnsetType = UNSET
+    # A bound on the norms in the last attempt on this model whose clip norm did not fit them.
+    max_norm: float | UnsetType = UNSET
 
 
 class SecureRecord(Struct, frozen=True):
@@ -65,3 +70,5 @@ class SecureRecord(Struct, frozen=True):
     deviation: float
     # The unmasked sum of the tails, after `suppress_small_metrics`.
     tail: list[int]
+    # The result of `compute_density_scale`.
+    density_scale: float | UnsetType = UNSET

@@ -51,9 +51,21 @@ def select_attempt_keys(
     )
     has_single_list &= compares_lists and single_count >= HOLDER_QUORUM
     base_counts = BaseCounts(
-        version, tuple(counts), has_changed, _is_base_inherited(job), has_single_list or UNSET
+        version,
+        tuple(counts),
+        has_changed,
+        _is_base_inherited(job),
+        has_single_list or UNSET,
+        get_retry_norm(job),
     )
     return tuple(keys if has_changed else unchanged), base_counts
+
+
+def get_retry_norm(job: Job) -> float | UnsetType:
+    """Return `BaseCounts.max_norm` if the latest version has the model that it was measured on."""
+    counts = job.base_counts
+    versions = [r.version for r in job.recent_versions if r.model_digest == job.latest.model_digest]
+    return counts.max_norm if counts and counts.base_version in versions else UNSET
 
 
 def _is_base_inherited(job: Job) -> bool:
@@ -95,17 +107,16 @@ def format_rollback_advice(job: Job) -> str:
     return advice if _has_spare_version(job) else f"{advice}; raise max_version first"
 
 
-def can_repeat_base(job: Job, *, is_sum_released: bool) -> bool:
+def can_repeat_base(job: Job) -> bool:
     """Return whether the leader may end the active round by publishing its base again.
 
-    Key holders compare only pairs of sums, so the model must have had at most one. That includes
-    the active round's if `is_sum_released`.
+    Key holders compare only pairs of sums, so the model must have had at most one.
     """
     counts, latest = job.base_counts, job.latest
     if not (counts and counts.has_single_list) or counts.is_inherited:
         return False
     is_rollback = latest.version > 0 and latest.sum_digest is None
-    return _has_spare_version(job) and not (is_rollback or (is_sum_released and counts.has_changed))
+    return _has_spare_version(job) and not is_rollback
 
 
 def _has_spare_version(job: Job) -> bool:

@@ -31,7 +31,7 @@ MAX_WORD_RMS = 2**22
 # choose weights with which the low bits of an exact sum are those of one device.
 _DITHER_FRACTION = 2.0**-23
 # A weight that is smaller by more would put its device below the last bit of the others' noise.
-_MAX_EXACT_WEIGHT = 2**32
+MAX_EXACT_WEIGHT = 2**32
 # Controls may have this fraction of the other tensors' norm even if the delta is then clipped,
 # which shortens those tensors by at most another 3%.
 _MIN_CONTROL_FRACTION = 0.25
@@ -256,7 +256,7 @@ def _encode_exact_values(
 ) -> IntVector:
     if not (exact := parameters.exact):
         return np.zeros(0, np.int64)
-    if parameters.max_weight > _MAX_EXACT_WEIGHT:
+    if parameters.max_weight > MAX_EXACT_WEIGHT:
         raise MaskingError(f"max_weight is {parameters.max_weight}; the limit with exact is 2^32")
     indices = np.concatenate([np.arange(*span) for span in exact.spans])
     values = _select_values(delta, indices)

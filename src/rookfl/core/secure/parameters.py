@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Meta, Struct, UnsetType, structs
 
 from rookfl.core.config import JobConfig, PositiveInt, TrainingSettings
 from rookfl.core.masking.descriptor import (
@@ -21,6 +21,7 @@ from rookfl.core.secure.slices import Segment, get_body_length, plan_segments
 from rookfl.core.secure.tail import count_tail_words
 from rookfl.core.settings.secure import MIN_BIT_COUNT
 from rookfl.tensors import Schema
+from rookfl.tensors.control_variates import is_control
 
 PositiveFloat = Annotated[float, Meta(gt=0)]
 
@@ -70,6 +71,13 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
         return count_tail_words(len(self.metric_ranges)) + limb_count + bool(self.max_summed_norm)
 
 
+def compute_density_scale(plan: RoundPlan, schema: Schema) -> float | UnsetType:
+    """Return a device's density over that without the scaled controls, which it counts as zeros."""
+    sizes = {n: math.prod(schema[n]) for n in schema.keys() - set(plan.frozen_tensors or ())}
+    control_count = sum(sizes[n] for n in sizes if is_control(n) and n in plan.tensor_scales)
+    return math.sqrt(1 - control_count / sum(sizes.values())) if control_count else UNSET
+
+
 def create_encoding_parameters(
     config: JobConfig, plan: RoundPlan, schema: Schema
 ) -> EncodingParameters:
@@ -80,6 +88,10 @@ def create_encoding_parameters(
     segments = plan_segments(lengths, plan.secure.slice_count, config.privacy is not None)
     window_length = get_window_length(get_body_length(segments))
     weights = [c.correction_weight for s in plan.strata.values() for c in s.get_classes().values()]
+    rule = plan.outlier_rule
+    if rule and rule.limits and (density_scale := compute_density_scale(plan, schema)):
+        limits = structs.replace(rule.limits, max_density=density_scale * rule.limits.max_density)
+        rule = structs.replace(rule, limits=limits)
     return EncodingParameters(
         segments=tuple(segments),
         slice_count=plan.secure.slice_count,
@@ -91,7 +103,7 @@ def create_encoding_parameters(
         is_private=config.privacy is not None,
         max_example_count=config.max_example_count,
         max_weight=max(weights) * config.max_example_count,
-        outlier_rule=plan.outlier_rule,
+        outlier_rule=rule,
         tensor_scales=plan.tensor_scales,
         frozen_tensors=frozen_tensors,
         metric_ranges=config.metrics,

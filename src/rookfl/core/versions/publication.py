@@ -25,7 +25,7 @@ from rookfl.core.aggregation.secure_rounds import (
     check_endorsements,
     decode_sum,
 )
-from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm, limit_expected_norms
+from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm
 from rookfl.core.aggregation.secure_statistics import (
     compute_norm_correction,
     get_metric_sums,
@@ -374,15 +374,14 @@ def derive_rollback(
 
 
 def derive_base_repeat(
-    base: VersionRecord, blobs: Mapping[str, bytes], config: JobConfig, max_norm: float
+    base: VersionRecord, blobs: Mapping[str, bytes], config: JobConfig
 ) -> Publication:
-    """Return a rollback to `base`. `InvalidRoundError` describes `max_norm`.
+    """Return a rollback to `base`.
 
     It keeps the learning state. With a new clip norm, two sums of the model could differ in a
     single clipped update.
     """
     manifest = decode_manifest(blobs[base.manifest_digest])
-    state = manifest.learning_state
     return derive_rollback(
         base,
         manifest,
@@ -390,7 +389,7 @@ def derive_base_repeat(
         base.version,
         blobs[base.model_digest],
         privacy_state=blobs[base.privacy_digest] if base.privacy_digest else b"",
-        learning_state=limit_expected_norms(config, state, max_norm) if max_norm else state,
+        learning_state=manifest.learning_state,
     )
 
 

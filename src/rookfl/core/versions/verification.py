@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from msgspec import UNSET
+
 from rookfl.core.aggregation import clipping, planning
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements
 from rookfl.core.aggregation.secure_statistics import get_metric_sums, is_tail_possible
@@ -222,12 +224,13 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         Counter((entry.stratum, entry.device_class) for entry in updates) <= invited_counts,
         "a stratum or one of its device classes has more updates than invitations",
     )
-    # The abandoned attempt that caused a relaxation has no manifest.
+    # The abandoned attempt that caused a relaxation or a `retry_norm` has no manifest.
     relaxation: Relaxation = "limits" if plan.is_normalized else "none"
     relaxation = plan.outlier_rule.relaxation if plan.outlier_rule else relaxation
     supports_masked_exact = bool(plan.secure and plan.secure.needs_masked_exact)
+    retry_norm = plan.secure.retry_norm if plan.secure else UNSET
     expected_plan = planning.derive_plan(
-        config, parent.learning_state, invited_counts, relaxation, supports_masked_exact
+        config, parent.learning_state, invited_counts, relaxation, supports_masked_exact, retry_norm
     )
     _require(
         remove_tensor_rules(plan, config) == remove_tensor_rules(expected_plan, config),
