@@ -1,9 +1,9 @@
 """A key holder's only durable state: the lists that it has endorsed for each base version."""
 
 import contextlib
+import secrets
 import shutil
 import sqlite3
-import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -17,6 +17,8 @@ from rookfl.system.serialization.hashing import hash_parts
 DATABASE_FILE = "endorsements.sqlite"
 
 _INITIAL_COUNT_KEY = b""
+# A database may be copied 65,536 times before its counts exceed the protocol's 2**53.
+_COUNT_INCREMENT = 2**36
 _MIN_FREE_BYTES = 2**20
 # A list takes about 8 bytes per device.
 _RETAINED_LIST_COUNT = 10_000
@@ -24,9 +26,9 @@ _DEVICE_TAG_SIZE = 4
 
 
 class EndorsementCounts:
-    """A count starts at the database's creation time in milliseconds.
+    """A count starts at a random number.
 
-    After the loss of the disk, every count is therefore higher than any that was stated before.
+    After the loss of the disk, every count therefore differs from those that were stated before.
     A copy of the database may lack endorsements, so its counts start anew too.
     """
 
@@ -48,8 +50,9 @@ class EndorsementCounts:
             database.execute("DELETE FROM file_ids")
             database.execute("INSERT INTO file_ids VALUES (?)", (file_id,))
             database.execute(
-                f"INSERT OR {'REPLACE' if is_copy else 'IGNORE'} INTO counts VALUES (?, ?)",
-                (_INITIAL_COUNT_KEY, time.time_ns() // 10**6),
+                f"INSERT OR {'REPLACE' if is_copy else 'IGNORE'} INTO counts "
+                "SELECT ?, IFNULL(MAX(count), 0) + ? FROM counts",
+                (_INITIAL_COUNT_KEY, _COUNT_INCREMENT + secrets.randbelow(_COUNT_INCREMENT)),
             )
 
     def check_health(self) -> None:
