@@ -128,6 +128,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [production-path](production-path.md): The servers' cost with production traffic
 - [main-job](main-job.md): The main job on separate machines, and each remaining second
 - [load-and-faults](load-and-faults.md): Slow machines, storms, three jobs and scaling on separate machines
+- [cost-of-fixes](cost-of-fixes.md): What the fixes since 0.5.0 cost
 - [large-lstm](large-lstm.md): The 8 MB LSTM on real text, on separate machines
 
 ## Checks
@@ -153,39 +154,26 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
-- [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint times out on a full link, although it keeps moving
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
-- [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log makes `backup salvage` save nothing
-- [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit can serve old state until it is outvoted
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
-- [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counts after a 409 or 422 for another request with its update ID
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
-- [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
+- [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that cannot reach each other commit no update
-- [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step can be an eighth too long or short
-- [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brings back retired secrets
-- [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): Three kinds of old disk can still vote while their only witness is down
-- [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that starts while all coordinators are down excludes them
+- [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's pods read the TLS keys of their whole role
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [reconnecting-devices-displace-uploads](bugs/reconnecting-devices-displace-uploads.md): At the descriptor limit, waiting devices that reconnect displace uploads
-- [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
-- [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update gets `invalid_ticket` once its ticket key is retired
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
-- [secure-average-first-round](bugs/secure-average-first-round.md): A secure job's first round is abandoned if its updates are far below `clip_norm`
-- [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waits for a rollback after a lost sum
-- [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls still dominate the norm
-- [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric has the weights of its updates
+- [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
-- [uploaded-model-loses-flag](bugs/uploaded-model-loses-flag.md): An uploaded copy of a flagged model loses its flag when the original job is deleted
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
 ## Fixed bugs
 
+- [accumulation-multiplies-proximal-term](bugs/accumulation-multiplies-proximal-term.md): Gradient accumulation multiplied the proximal term
 - [adapter-loads-as-another-model](bugs/adapter-loads-as-another-model.md): `load_adapter` returned another model than was saved
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
 - [archive-into-data-directory-loses-manifests](bugs/archive-into-data-directory-loses-manifests.md): An archive in a coordinator's data directory lost every copy
@@ -196,7 +184,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
+- [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
 - [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
+- [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint timed out on a full link, although it kept moving
 - [checks-hide-failures](bugs/checks-hide-failures.md): Checks that passed although their promise was broken
 - [client-crashes-on-numpy-dtypes](bugs/client-crashes-on-numpy-dtypes.md): A float64 Flower client and a profile with NumPy numbers crashed
 - [client-hangs-on-broken-chunked-reply](bugs/client-hangs-on-broken-chunked-reply.md): A chunked reply with broken framing hung the Python SDK
@@ -211,17 +201,23 @@ One entry per design decision. An entry names modules and figures as they were w
 - [copied-disk-duplicates-etcd-member](bugs/copied-disk-duplicates-etcd-member.md): A coordinator on a copy of another's disk never rejoined
 - [corrupt-etcd-page-never-recovers](bugs/corrupt-etcd-page-never-recovers.md): With etcd 3.5, a member with a damaged page crashed at every start
 - [counted-scores-reported-as-abandoned](bugs/counted-scores-reported-as-abandoned.md): Counted scores got `round_abandoned`, and an archived round got no answer
+- [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log made `backup salvage` save nothing
+- [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit served old state until it was outvoted
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
+- [damaged-stored-update-is-published](bugs/damaged-stored-update-is-published.md): A damaged stored update was uploaded and published
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
 - [dashboard-shows-private-strata](bugs/dashboard-shows-private-strata.md): The dashboard showed a private job's strata to viewers
 - [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplified the devices' weight decay where it could not recognize it
 - [delayed-etcd-leader-abandons-round](bugs/delayed-etcd-leader-abandons-round.md): A delay on the link of etcd's leader stopped the cluster and abandoned the open round
+- [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counted after a 409 or 422 for another request with its update ID
+- [deleted-jobs-accumulate-command-keys](bugs/deleted-jobs-accumulate-command-keys.md): The idempotency keys of deleted jobs accumulated without a limit
 - [descriptor-limit-excludes-devices](bugs/descriptor-limit-excludes-devices.md): At the descriptor limit, held check-ins and spilled uploads excluded invited devices
 - [device-client-hangs-after-concurrent-call](bugs/device-client-hangs-after-concurrent-call.md): A second call hung a blocking client
 - [device-trains-job-no-longer-named](bugs/device-trains-job-no-longer-named.md): A resumed round ignored that the app no longer names its job
 - [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
+- [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
 - [evaluation-evicts-routed-round](bugs/evaluation-evicts-routed-round.md): A device repeated an evaluation and a routed round in a loop
 - [evaluation-scores-quantized-copy](bugs/evaluation-scores-quantized-copy.md): An evaluation scores a quantized copy
@@ -238,12 +234,15 @@ One entry per design decision. An entry names modules and figures as they were w
 - [frozen-disk-stalls-all-jobs](bugs/frozen-disk-stalls-all-jobs.md): A hung disk on the leader stopped all publishing
 - [gate-ignores-staged-release](bugs/gate-ignores-staged-release.md): A gate ignores the staged release that it replaces
 - [gate-loses-candidate-to-retention](bugs/gate-loses-candidate-to-retention.md): Retention deleted a gate's candidate before its release
+- [gate-omits-part-of-fleet](bugs/gate-omits-part-of-fleet.md): A gate passes although no evaluation can invite a part of the fleet
 - [gate-passes-without-evidence](bugs/gate-passes-without-evidence.md): A gate passes a group for which it has no evidence
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
 - [generate-crashes-after-failed-run](bugs/generate-crashes-after-failed-run.md): After a failed run, `deployment generate` crashed on every repetition
 - [guard-misses-groups](bugs/guard-misses-groups.md): The guard misses harm to a large group, or names a damaged version
 - [guard-misses-spread-attribute](bugs/guard-misses-spread-attribute.md): The guard misses an attribute value that is spread over locales
+- [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
 - [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
+- [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
 - [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
@@ -254,6 +253,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [javascript-trains-unverified-prefetch](bugs/javascript-trains-unverified-prefetch.md): The JavaScript client trained on bytes whose digest it had not checked
 - [job-delete-erases-previous-release](bugs/job-delete-erases-previous-release.md): `job delete` erased the release that a withdrawal would restore
 - [keras-bidirectional-names-change](bugs/keras-bidirectional-names-change.md): A Keras model with `Bidirectional` loaded only into its first instance
+- [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
@@ -271,10 +271,15 @@ One entry per design decision. An entry names modules and figures as they were w
 - [metrics-use-training-weights](bugs/metrics-use-training-weights.md): Metrics are weighted as the updates are
 - [moved-coordinator-never-rejoins](bugs/moved-coordinator-never-rejoins.md): A coordinator that moved with its data never rejoined after minutes of downtime
 - [new-client-repeats-open-round](bugs/new-client-repeats-open-round.md): A new `DeviceClient` for each call trained one round again and again
+- [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
+- [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step was up to an eighth too long or short
+- [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brought back retired secrets
 - [old-disk-without-witness-loses-version](bugs/old-disk-without-witness-loses-version.md): An old disk lost a version while its only witness was down
 - [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions
+- [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that started while all coordinators were down excluded them
 - [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
+- [one-request-hides-unreachable-aggregator](bugs/one-request-hides-unreachable-aggregator.md): One device's requests hid an aggregator that the others could not reach
 - [optimizer-damages-pretrained-model](bugs/optimizer-damages-pretrained-model.md): The default optimizer erased pretrained values that devices hardly changed
 - [optimizer-kind-change-keeps-state](bugs/optimizer-kind-change-keeps-state.md): A change from `adaptive` to `whitened` kept the optimizer's state
 - [optimizer-state-exceeds-blob-limit](bugs/optimizer-state-exceeds-blob-limit.md): The backup of a model of narrow matrices could not be restored
@@ -289,8 +294,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
 - [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
+- [python-uses-truncated-prefetch](bugs/python-uses-truncated-prefetch.md): The Python SDK used a truncated prefetch as verified
 - [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
 - [rebuilt-records-stop-periodic-backup](bugs/rebuilt-records-stop-periodic-backup.md): After the restore of rebuilt version records, the periodic backup refused the job
+- [reconnecting-devices-displace-uploads](bugs/reconnecting-devices-displace-uploads.md): At the descriptor limit, waiting devices that reconnected displaced uploads
 - [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache
 - [refused-old-host-excludes-majority](bugs/refused-old-host-excludes-majority.md): With an external etcd, a refused old host took over and excluded a healthy majority
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
@@ -309,6 +316,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
+- [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
+- [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update got `invalid_ticket` once its ticket key was retired
 - [retry-accepts-regression](bugs/retry-accepts-regression.md): A retry of a blocked job accepts a regression
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
 - [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
@@ -323,9 +332,16 @@ One entry per design decision. An entry names modules and figures as they were w
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
 - [second-restore-ignores-tombstone](bugs/second-restore-ignores-tombstone.md): A second restore reused version numbers that the cluster knew
 - [secure-arm-captures-old-apps](bugs/secure-arm-captures-old-apps.md): Apps that cannot mask were routed to a secure job
+- [secure-average-first-round](bugs/secure-average-first-round.md): A secure job published nothing if its first updates were far below `clip_norm`
+- [secure-clip-norm-is-mispredicted](bugs/secure-clip-norm-is-mispredicted.md): A secure job with a fixed clip norm stalled after a lower rate, and clipped every update after a rollback
+- [secure-controls-hide-noise](bugs/secure-controls-hide-noise.md): A secure job with control variates counted pure noise
 - [secure-job-counts-broken-app-version](bugs/secure-job-counts-broken-app-version.md): A secure job lifted its outlier limits for a broken app version
+- [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waited for a rollback after a lost sum
+- [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls dominated the norm
+- [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric had the weights of its updates
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
+- [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
 - [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
 - [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
@@ -335,12 +351,17 @@ One entry per design decision. An entry names modules and figures as they were w
 - [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
 - [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
+- [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback
 - [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
 - [update-config-resets-non-finite-value](bugs/update-config-resets-non-finite-value.md): `update_config` with infinity or NaN reset the setting
 - [update-unsets-fine-tune](bugs/update-unsets-fine-tune.md): `job update` removed a private job's required `fine_tune`
 - [upgrade-blocks-secure-average](bugs/upgrade-blocks-secure-average.md): The upgrade blocked a secure job with a fixed clip norm
+- [upgrade-rejects-updates-with-controls](bugs/upgrade-rejects-updates-with-controls.md): After the upgrade, a job with control variates rejected every honest update of one round
 - [upgraded-job-differs-from-request](bugs/upgraded-job-differs-from-request.md): An upgraded job no longer equals the request that created it
+- [upgraded-secure-job-rounds-statistics](bugs/upgraded-secure-job-rounds-statistics.md): An upgraded secure job published wrong batch-norm variances
+- [uploaded-model-loses-flag](bugs/uploaded-model-loses-flag.md): An uploaded copy of a flagged model loses its flag when the original job is deleted
 - [valid-http-request-is-refused](bugs/valid-http-request-is-refused.md): A gzip body with two members and a 12 KB header were refused
+- [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
 - [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
