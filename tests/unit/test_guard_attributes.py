@@ -95,6 +95,42 @@ def test_slow_decline_of_a_group_is_found_while_app_versions_retire(stratum, exp
     assert find_regression(rounds, CONFIG).locale == expected_group
 
 
+@pytest.mark.parametrize("unit", [1, 0.1])
+def test_harm_to_an_app_version_in_many_locales_is_found(unit):
+    rounds = [
+        [
+            (f"l{index}", loss, 1, app_version)
+            for index in range(6)
+            for app_version, loss in [("2.0", 2)] * 46 + [("1.0", unit * old_loss)] * 4
+        ]
+        for old_loss in [2] * 4 + [20] * 4
+    ]
+    regression = find_regression(rounds)
+    assert (regression.locale, regression.last_good_version) == ("app_version=1.0", 3)
+
+
+def test_shift_between_the_small_locales_of_an_app_version_is_no_regression():
+    rounds = [
+        [
+            (f"l{index}", 1 if index < 4 else 9, 1, app_version)
+            for index in range(8)
+            for app_version in ["2.0"] * 40 + ["1.0"] * 6 * (index in old_locales)
+        ]
+        for old_locales in [range(4)] * 5 + [range(4, 8)] * 5
+    ]
+    assert find_regression(rounds) is None
+
+
+def test_harm_to_small_app_versions_is_not_taken_for_another_unit():
+    def create_round(loss, major):
+        low_reports = [("en/0/low", loss, 1, f"{major}.{index % 4}") for index in range(24)]
+        return [("en/0/high", 2, 1, "2.0")] * 276 + low_reports
+
+    regression = find_regression([create_round(2, 1)] * 4 + [create_round(20, 1)] * 4, CONFIG)
+    assert (regression.locale, regression.last_good_version) == ("attributes.tier=low", 3)
+    assert find_regression([create_round(2, 1)] * 4 + [create_round(20, 3)] * 4, CONFIG) is None
+
+
 def test_app_version_that_returns_with_another_unit_is_no_regression():
     rounds = [
         [

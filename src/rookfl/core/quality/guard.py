@@ -149,7 +149,8 @@ def advance_trends(
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
             trend, found = _advance_trend(config, trend, name, means, histogram, units, current)
-            advanced[name] = structs.replace(trend, unit_members=members)
+            is_worse = trend.worse_round_count > 0
+            advanced[name] = trend if is_worse else structs.replace(trend, unit_members=members)
             regressions += filter(None, [found])
     for item in [item for item in regressions if _is_chance_variation(item, advanced)]:
         regressions.remove(item)
@@ -266,6 +267,7 @@ def _advance_trend(
         current if all(verdict.is_steady for verdict in verdicts.values()) else trend.last_steady,
         current if all(verdict.is_best for verdict in verdicts.values()) else trend.last_best,
         trend.worse_round_count + 1 if worse_groups else 0,
+        trend.unit_members,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None

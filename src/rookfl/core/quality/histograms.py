@@ -30,7 +30,8 @@ MIN_TESTED_SHARE = 0.03
 # An attribute value is pooled over its locales if their own means cover less of its reports.
 _MIN_COVERED_SHARE = 0.75
 # Of the app versions whose unit is stored with a metric's trend.
-_MAX_UNIT_MEMBER_COUNT = 16
+_MAX_UNIT_MEMBER_COUNT = 48
+_APP_VERSION_PREFIX = "app_version="
 
 Histogram = Mapping[str, MetricSum]
 # By app version: its name or that of the pool of small ones, and the name of its unit.
@@ -106,16 +107,17 @@ def identify_units(
 ) -> tuple[Units, UnitMembers]:
     """Return this round's units, and the `members` for the next round.
 
-    A unit keeps the name under which its largest app version was last measured.
+    A known app version has its earlier unit in this round, so that harm is not taken for another
+    unit. A unit keeps the name under which its largest app version was last measured.
     """
     histogram = _merge_attributes(histogram)
-    units, sizes = _find_units(config, sign, histogram), Counter[tuple[str, str]]()
+    units, sizes = _find_units(config, sign, histogram), Counter[str]()
     for key in sorted(histogram):
-        sizes[units[_get_app_version(key)]] += histogram[key].device_count
-    # The members of the pool of small app versions change, so it comes last.
-    ordered = sorted(sizes, key=lambda item: (item[0] == POOLED_APP_VERSION, -sizes[item]))
-    current = {zlib.crc32(version.encode()): unit for version, unit in ordered}
-    previous = {checksum: name for name, checksums in members.items() for checksum in checksums}
+        sizes[_get_app_version(key)] += histogram[key].device_count
+    # A small version has the unit of its pool, which must not apply once it has a mean of its own.
+    checksums = {key: zlib.crc32(f"{name}/{key}".encode()) for key, (name, _) in units.items()}
+    current = {checksums[version]: units[version][1] for version, _ in sizes.most_common()}
+    previous = {checksum: name for name, items in members.items() for checksum in items}
     names: dict[str, str] = {}
     for checksum, unit in current.items():
         if checksum in previous and previous[checksum] not in names.values():
@@ -128,7 +130,8 @@ def identify_units(
     next_members: UnitMembers = {}
     for checksum, name in itertools.islice(named.items(), _MAX_UNIT_MEMBER_COUNT):
         next_members.setdefault(name, []).append(checksum)
-    return {key: (name, names.get(unit, unit)) for key, (name, unit) in units.items()}, next_members
+    named |= previous
+    return {key: (name, named[checksums[key]]) for key, (name, _) in units.items()}, next_members
 
 
 def compute_group_means(
@@ -174,7 +177,8 @@ def compute_attribute_means(
     """Return the means of each large link class or attribute value, by its largest locales.
 
     A mean over several locales follows their time zones, so it comes with a mean of ratios, which
-    does not. `offset` is added to both terms of a ratio.
+    does not. `offset` is added to both terms of a ratio. An app version that is spread over
+    locales gets these two means as well.
     """
     merged = _merge_attributes(histogram)
     device_count = _count_devices(histogram)
@@ -183,6 +187,7 @@ def compute_attribute_means(
     for key, bucket in histogram.items():
         for dimension, value in zip(dimensions, _get_attributes(key), strict=False):
             parts[f"{dimension}={value}"][key] = bucket
+    parts |= _list_spread_versions(config, merged)
     sizes = {name: _count_devices(parts[name]) for name in sorted(parts)}
     names = [
         n for n, size in sizes.items() if MIN_TESTED_SHARE * device_count <= size < device_count
@@ -197,18 +202,31 @@ def compute_attribute_means(
 
     locale_fractions = {
         group: compute_trimmed_mean(config, sign, part.values()).fraction
-        for group, part in _list_large_groups(merged, get_group, 1).items()
+        for get_name in (get_group, get_locale)
+        for group, part in _list_large_groups(merged, get_name, 1).items()
     }
 
-    def divide_bucket(key: str, bucket: MetricSum) -> MetricSum:
+    def divide_bucket(group: str, bucket: MetricSum) -> MetricSum:
         if not bucket.weight:
             return bucket
         total = bucket.total + offset * (bucket.weight << get_fraction_bits(config))
-        total /= locale_fractions[get_group(key)] + offset
+        total /= locale_fractions[group] + offset
         return MetricSum(bucket.device_count, bucket.weight, math.ceil(total))
+
+    def compute_pool_means(
+        pool: Histogram, get_name: Callable[[str], str]
+    ) -> tuple[TrimmedMean, TrimmedMean]:
+        ratios = (divide_bucket(get_name(key), bucket) for key, bucket in pool.items())
+        mean = compute_trimmed_mean(config, sign, pool.values())
+        return mean, compute_trimmed_mean(config, sign, ratios)
 
     means = {}
     for name in names:
+        if name.startswith(_APP_VERSION_PREFIX):
+            if max_group_count // len(names) >= 2:
+                pool_means = compute_pool_means(parts[name], get_locale)
+                means[name] = AttributeMeans({}, {POOLED_STRATUM: pool_means})
+            continue
         groups = _list_large_groups(parts[name], get_group, config.min_metric_group_size)
         keys = sorted(groups, key=lambda key: -_count_devices(groups[key]))
         group_count, pooled = max_group_count // len(names), {}
@@ -216,9 +234,7 @@ def compute_attribute_means(
         if covered_count < _MIN_COVERED_SHARE * sizes[name] and group_count >= 2:
             pools = _list_large_groups(parts[name], get_pool, config.min_metric_group_size)
             for key in sorted(pools, key=lambda key: -_count_devices(pools[key]))[:1]:
-                ratios = itertools.starmap(divide_bucket, pools[key].items())
-                mean = compute_trimmed_mean(config, sign, pools[key].values())
-                pooled[key] = mean, compute_trimmed_mean(config, sign, ratios)
+                pooled[key] = compute_pool_means(pools[key], get_group)
         by_locale = {
             key: compute_trimmed_mean(config, sign, groups[key].values())
             for key in keys[: group_count - 2 * len(pooled)]
@@ -274,6 +290,18 @@ def _find_units(config: JobConfig, sign: int, histogram: Histogram) -> dict[str,
         matches = (first for first in units.values() if _has_same_unit(means[first], means[name]))
         units[name] = next(matches, name)
     return {version: (name, f"~{units[name]}") for version, name in names.items()}
+
+
+def _list_spread_versions(
+    config: JobConfig, histogram: Histogram
+) -> dict[str, dict[str, MetricSum]]:
+    """Return the app versions that have too few reports for a mean in many of their locales."""
+    min_size, versions = config.min_metric_group_size, {}
+    for version, part in _list_large_groups(histogram, _get_app_version, min_size).items():
+        locales = _list_large_groups(part, get_locale, min_size)
+        if sum(map(_count_devices, locales.values())) < _MIN_COVERED_SHARE * _count_devices(part):
+            versions[_APP_VERSION_PREFIX + version] = part
+    return versions
 
 
 def _has_same_unit(first: TrimmedMean, second: TrimmedMean) -> bool:
