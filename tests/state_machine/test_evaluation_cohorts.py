@@ -170,6 +170,65 @@ def test_evaluation_waits_for_devices_that_are_busy_or_asleep(cause):
     run_fleet(check_fleet)
 
 
+@pytest.mark.parametrize("change", ["stop_routed", "stop_named", "finish", "period", "widen"])
+def test_evaluation_waits_for_devices_that_follow_an_earlier_schedule(change):
+    async def check_fleet(fleet):
+        job_id, busy_id = (OTHER_ID, ENTRY_ID) if change == "widen" else (ENTRY_ID, OTHER_ID)
+        is_asleep = change in ("finish", "period")
+        for item in (ENTRY_ID, OTHER_ID):
+            is_routed = item == OTHER_ID and change != "stop_named"
+            await fleet.create_job(
+                item,
+                100 if item == busy_id else 40,
+                targeting=SPANISH_TARGETING if is_routed else None,
+                check_in_period_seconds=(60 if is_routed else 2) if is_asleep else UNSET,
+                max_version=1 if is_routed and change == "finish" else None,
+            )
+        await fleet.commands.set_state(job_id, "pause", "paused")
+        fleet.work_seconds[busy_id] = 2 if is_asleep else 50
+        fleet.add_group(100, "en")
+        fleet.add_group(100, "es", other_job_ids=(OTHER_ID,) * (change == "stop_named"))
+        await wait_until(lambda: fleet.get_job(busy_id).active_round)
+        await asyncio.sleep(5)
+        if change.startswith("stop"):
+            await fleet.commands.set_state(OTHER_ID, "stop", "stopped")
+        elif change == "period":
+            await fleet.commands.update_config(OTHER_ID, "update", {"check_in_period_seconds": 1})
+        elif change == "widen":
+            changes = {"targeting": {"locales": ["en", "es"]}}
+            await fleet.commands.update_config(OTHER_ID, "update", changes)
+            await asyncio.sleep(1)
+            check_ins = fleet.environment.get_hosts("aggregator")[0].service.check_ins
+            sample = (await check_ins.report_census(OTHER_ID)).values()
+            assert {device.profile.stratum for device in sample} == {"en/0", "es/0"}
+        await fleet.start_evaluation(job_id, "evaluate")
+        await wait_until(lambda: fleet.evaluator_counts)
+        await asyncio.sleep(10)
+        counts = next(iter(fleet.evaluator_counts.values()))
+        # The standard deviation is 0.07.
+        assert counts["es"] / counts.total() == pytest.approx(0.5, abs=0.21)
+
+    run_fleet(check_fleet)
+
+
+def test_evaluation_of_a_finished_arm_does_not_delay_itself():
+    arm = TargetingConfig(entry_job=ENTRY_ID, experiment="rate", arm=(0, 50))
+
+    async def check_fleet(fleet):
+        await fleet.create_job(ENTRY_ID, 10)
+        await fleet.create_job("trial", 10, max_version=1, targeting=arm)
+        fleet.work_seconds.default_factory = lambda: 0.5
+        fleet.add_group(60, "en")
+        await wait_until(lambda: fleet.get_job("trial").is_finished)
+        await fleet.create_job(OTHER_ID, 10, targeting=arm)
+        await wait_until(lambda: fleet.get_job(OTHER_ID).latest.version)
+        await fleet.start_evaluation("trial", "evaluate")
+        async with asyncio.timeout(40):
+            await wait_until(lambda: fleet.evaluator_counts)
+
+    run_fleet(check_fleet)
+
+
 def test_evaluation_fails_while_devices_sleep_for_long():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 4, max_version=1, check_in_period_seconds=30)

@@ -3,7 +3,9 @@
 from collections.abc import Iterable
 
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import Absences
+from rookfl.core.rounds.routed_evaluations import Absences, estimate_work_end, list_sharing_jobs
+from rookfl.core.settings.targeting import TargetingConfig
+from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state.view import ClusterView
 
 # Devices choose the groups.
@@ -15,11 +17,15 @@ class AbsenceTracker:
         self._view = view
         # The jobs that one check-in has named.
         self._job_groups: set[frozenset[str]] = set()
-        # By job ID, on the cluster clock: when the last device that it sent away returns, and that
-        # time as it was at the job's last change of targeting and at its last continuation.
+        # By job ID, on the cluster clock: when the last device that it sent away returns, and the
+        # two times of its `Absences`.
         self._return_times: dict[str, float] = {}
         self._retargeted_times: dict[str, float] = {}
         self._continued_times: dict[str, float] = {}
+        # By job ID: the end of its latest ordinary retry window.
+        self._retry_times: dict[str, float] = {}
+        # By routed job: until when its new devices may be in the rounds of their earlier jobs.
+        self._takeover_times: dict[str, float] = {}
         view.events.job_listeners.append(self._update_job)
 
     def record_jobs(self, job_ids: Iterable[str]) -> None:
@@ -29,28 +35,85 @@ class AbsenceTracker:
 
     def record_delay(self, job_id: str, seconds: float) -> None:
         """Call for a delay that is longer than the period of the job's training."""
-        return_time = self._view.clock.get_time() + seconds
-        self._return_times[job_id] = max(return_time, self._return_times.get(job_id, 0.0))
+        _extend_time(self._return_times, job_id, self._view.clock.get_time() + seconds)
+
+    def record_retry(self, job_id: str, seconds: float) -> None:
+        _extend_time(self._retry_times, job_id, self._view.clock.get_time() + seconds)
 
     def report_absences(self, job_id: str) -> Absences:
         job = self._view.snapshot.jobs.get(job_id)
-        own_ids = {job_id, job.targeting.entry_job if job and job.targeting else None}
-        named_ids = {item for group in self._job_groups if group & own_ids for item in group}
+        entry_id = job.targeting.entry_job if job and job.targeting else None
+        named_ids = self._list_named_ids(job_id, entry_id)
+        if entry_id and self._view.clock.get_time() < self._takeover_times.get(job_id, 0.0):
+            named_ids.add(entry_id)
         return Absences(
-            sorted(named_ids - own_ids),
+            sorted(named_ids),
             self._retargeted_times.get(job_id, 0.0),
             self._continued_times.get(job_id, 0.0),
         )
 
+    def _list_named_ids(self, job_id: str, entry_id: str | None) -> set[str]:
+        own_ids = {job_id, entry_id}
+        return {item for group in self._job_groups if group & own_ids for item in group} - own_ids
+
     def _update_job(self, job_id: str, before: Job | None, job: Job | None) -> None:
+        now = self._view.clock.get_time()
         if job is None:
             self._job_groups = {group for group in self._job_groups if job_id not in group}
+            self._takeover_times.pop(job_id, None)
+            # The job may be restored before its devices return, so only past times are deleted.
+            _extend_time(self._return_times, job_id, self._retry_times.pop(job_id, 0.0))
             for times in (self._return_times, self._retargeted_times, self._continued_times):
-                times.pop(job_id, None)
+                for key in [key for key, time in times.items() if time < now]:
+                    del times[key]
             return
         entry_id = job.targeting.entry_job if job.targeting else None
         return_time = max(self._return_times.get(key or "", 0.0) for key in (job_id, entry_id))
-        if before is None or before.targeting != job.targeting:
-            self._retargeted_times[job_id] = return_time
-        if before and before.is_finished and not job.is_finished:
-            self._continued_times[job_id] = return_time
+        is_continued = before is None or (before.is_finished and not job.is_finished)
+        # Devices that are still on the schedule of a removed route would return before the others.
+        is_mixed = self._retargeted_times.get(job_id, 0.0) > now
+        if (before and before.targeting) != job.targeting or (is_continued and is_mixed):
+            _extend_time(self._retargeted_times, job_id, return_time)
+        if is_continued:
+            _extend_time(self._continued_times, job_id, return_time)
+        if before:
+            self._record_schedule_change(before, job)
+        if entry_id and before and before.targeting != job.targeting and _has_conditions(job):
+            self._record_takeover(job, entry_id)
+
+    def _record_schedule_change(self, before: Job, job: Job) -> None:
+        """Devices keep the schedule of `before` until their next check-in."""
+        retry_time = self._retry_times.get(job.job_id, 0.0)
+        entry_id = before.targeting.entry_job if before.targeting else None
+        is_changed = before.config.check_in_period_seconds != job.config.check_in_period_seconds
+        if is_changed and job.max_period_seconds < before.max_period_seconds:
+            for job_id in filter(None, [job.job_id, entry_id]):
+                _extend_time(self._continued_times, job_id, retry_time)
+        has_same_route = job.has_rounds and before.targeting == job.targeting
+        if has_same_route or not before.has_rounds:
+            return
+        work_end = max((estimate_work_end(job, round_) for round_ in job.ended_rounds), default=0.0)
+        if entry_id and _has_conditions(before):
+            return_time = max(retry_time, self._continued_times.get(entry_id, 0.0), work_end)
+            _extend_time(self._retargeted_times, entry_id, return_time)
+        for job_id in self._list_named_ids(job.job_id, entry_id):
+            _extend_time(self._retargeted_times, job_id, work_end)
+
+    def _record_takeover(self, job: Job, entry_id: str) -> None:
+        """The new devices of `job` sleep or work for its entry job or another routed job."""
+        for other in list_sharing_jobs(self._view.snapshot.jobs, job, [entry_id]):
+            for times in (self._retry_times, self._retargeted_times):
+                _extend_time(self._retargeted_times, job.job_id, times.get(other.job_id, 0.0))
+            if other.active_round:
+                end_time = other.active_round.deadline + CANDIDATE_HOLD_SECONDS
+                _extend_time(self._takeover_times, job.job_id, end_time)
+
+
+def _has_conditions(job: Job) -> bool:
+    """Return whether the job's devices may differ from its entry job's. An arm is random."""
+    targeting = job.targeting or TargetingConfig()
+    return targeting != TargetingConfig(targeting.entry_job, targeting.experiment, targeting.arm)
+
+
+def _extend_time(times: dict[str, float], job_id: str, time: float) -> None:
+    times[job_id] = max(time, times.get(job_id, 0.0))

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.checkin.routing import matches_check_in
 from rookfl.core.devices.selection import hash_device
 from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
 from rookfl.core.rounds.jobs import Job
@@ -15,6 +16,7 @@ from rookfl.storage.state.view import ClusterView
 # A device counts for one to two epochs. This exceeds the delay of one that no job can use.
 MIN_EPOCH_SECONDS = 1200.0
 _RANK_SIZE = 6
+_MIN_TARGETED_COUNT = CENSUS_SAMPLE_SIZE // 4
 
 
 class CensusEntry(NamedTuple):
@@ -58,9 +60,29 @@ class FleetCensus:
     def record_check_in(self, job_id: str, entry_id: str, device_id: str, request: CheckIn) -> None:
         if job := self._view.snapshot.jobs.get(job_id):
             now = self._view.clock.get_time()
-            digest = hash_device(self._caches.get_job_key(job), b"census", 0, device_id)
+            # A routed device has the same rank in both of its jobs.
+            key = self._caches.get_job_key(self._view.snapshot.jobs.get(entry_id, job))
+            digest = hash_device(key, b"census", 0, device_id)
             entry = CensusEntry(now, entry_id, device_id, request)
             self._rotate_epochs(job, now)[-1].add_entry(int.from_bytes(digest[:_RANK_SIZE]), entry)
+
+    def get_fleet(self, job: Job) -> dict[int, CensusEntry]:
+        """Like `get_entries`, but with the devices that their next check-in routes to `job`."""
+        entries, targeting = self.get_entries(job), job.targeting
+        if not (targeting and (entry := self._view.snapshot.jobs.get(targeting.entry_job or ""))):
+            return entries
+        shared = self.get_entries(entry)
+        targeted = {
+            rank: item
+            for rank, item in shared.items()
+            if item.request.routed_round_ids is not None
+            and matches_check_in(targeting, item.device_id, item.request)
+        }
+        if len(shared) == CENSUS_SAMPLE_SIZE and len(targeted) >= _MIN_TARGETED_COUNT:
+            # Higher ranks are known only for the devices that have been routed already.
+            max_rank = max(shared)
+            entries = {rank: item for rank, item in entries.items() if rank <= max_rank}
+        return entries | targeted
 
     def get_entries(self, job: Job) -> dict[int, CensusEntry]:
         """Return the sampled devices by rank."""

@@ -99,7 +99,7 @@ class CheckInService:
     async def report_census(self, job_id: str) -> dict[int, census.SampledDevice]:
         """Describe the job's sampled devices, by rank, under the current settings and routes."""
         job, devices = await self._view.get_job(job_id), {}
-        for rank, (time, entry_id, device_id, request) in self._census.get_entries(job).items():
+        for rank, (time, entry_id, device_id, request) in self._census.get_fleet(job).items():
             routed = self._view.snapshot.jobs.get(
                 self._router.route_check_in(job_id, device_id, request)[0], job
             )
@@ -221,7 +221,13 @@ class CheckInService:
             if membership:
                 slots = self.pacer.get_slots(paced_job, paced_key, device_id)
                 retry = self.pacer.get_assigned_retry_window(paced_job, slots)
-                if not route and self._has_counted_slot(job, job_key, device_id, slots):
+                entry = self._view.snapshot.jobs.get(target.entry_id, job)
+                is_awaited = entry.next_evaluation and self._router.has_routes(
+                    entry.job_id, request
+                )
+                if is_awaited or (
+                    not route and self._has_counted_slot(job, job_key, device_id, slots)
+                ):
                     retry = RetryWindow(0.0, 0.0)
                 if assignment := await self._replies.create_assignment(
                     job, membership, request, retry, transaction_count

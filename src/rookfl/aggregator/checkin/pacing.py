@@ -44,6 +44,11 @@ class CheckInPacer:
         return Slots(*times, period_seconds)
 
     def get_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
+        window = self._compute_retry_window(job, slots)
+        self._absences.record_retry(job.job_id, window.max_seconds)
+        return window
+
+    def _compute_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         window_seconds = job.config.selection_window_seconds
         if job.config.check_in_period_seconds == 0:
             idle_seconds = max(0.0, job.earliest_selection_time - self._view.clock.get_time())

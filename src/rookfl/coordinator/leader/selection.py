@@ -165,7 +165,7 @@ class CohortSelector:
         now, reason = self._view.clock.get_time(), find_evaluation_failure(snapshot, job)
         if return_time > now + MAX_RETURN_SECONDS:
             reason = (
-                "devices that were sent away before the job was retargeted or continued would be "
+                "devices that were sent away before a change of the job or its routes would be "
                 f"missing; the last returns in {return_time - now:.0f} s, so start it again then"
             )
         if not reason:

@@ -13,7 +13,7 @@ from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.devices.slots import Pacing, SlotSet
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import has_finished_slots
+from rookfl.core.rounds.routed_evaluations import has_finished_slots, has_shared_evaluation
 from rookfl.core.rounds.steering import PeriodController
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
@@ -21,6 +21,8 @@ from rookfl.storage.state.events import isolate_errors
 from rookfl.storage.state.view import ClusterView
 
 _POLL_SECONDS = 0.5
+# Above this load, a pending evaluation defers no change of the period.
+_MAX_DEFERRED_SLOTS_PER_SECOND = 1000
 _SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, list[int]])
 
 
@@ -72,7 +74,12 @@ class PaceSteering:
                 (controller, slots), driver = self._states[job_id], self._get_driver(job_id)
                 count = slots.add_tags(tags[job_id], now)
                 pacing = controller.update_pacing(job, count, driver.eligible_fraction, now)
-                if pacing != job.pacing:
+                # Such an evaluation distorts the supply, and its selection lasts two periods.
+                is_deferred = (
+                    count < _MAX_DEFERRED_SLOTS_PER_SECOND * _POLL_SECONDS
+                    and has_shared_evaluation(snapshot.jobs, job, now)
+                )
+                if pacing != job.pacing and not is_deferred:
                     change = functools.partial(_replace_pacing, pacing)
                     await driver.writer.commit_change(snapshot, job_id, change)
 

@@ -27,8 +27,8 @@ class Absences(Struct, frozen=True):
 
     # The other jobs that their check-ins name.
     job_ids: list[str]
-    # The cluster times by which those return that were sent away before the job's targeting
-    # changed, and before the job was continued.
+    # The cluster times by which those return that were sent away before the job's targeting or
+    # routes changed, and before it was continued or a check-in period changed.
     retargeted_return_time: float
     continued_return_time: float
 
@@ -55,6 +55,17 @@ def list_sharing_jobs(jobs: Mapping[str, Job], job: Job, named_ids: Iterable[str
         and other.has_rounds
         and entry_ids & {other.job_id, other.targeting and other.targeting.entry_job}
     ]
+
+
+def has_shared_evaluation(jobs: Mapping[str, Job], job: Job, now: float) -> bool:
+    """Return whether a recent evaluation needs the devices of `job` and those of another job."""
+    entry = jobs.get(job.targeting.entry_job or "") if job.targeting else None
+    for item in filter(None, [job, entry]):
+        started_at = item.selecting_round.phase_started_at if item.selecting_round else now
+        is_recent = item.pending_evaluations and now < started_at + 2 * MAX_RETURN_SECONDS
+        if is_recent and list_sharing_jobs(jobs, item, ()):
+            return True
+    return False
 
 
 def get_finished_period(job: Job) -> float:
@@ -100,13 +111,31 @@ def compute_slot_delay(pseudonym: bytes, period_seconds: float, max_period_secon
     return period_seconds * math.floor(seconds / period_seconds) if period_seconds else seconds
 
 
+def estimate_work_end(job: Job, round_: Round) -> float:
+    """Return when the members of an ended round stop working.
+
+    They do not learn that a command has abandoned it, so they take as long as in earlier rounds.
+    """
+    end_time = round_.closed_at or round_.phase_started_at
+    if round_.closed_at is None and round_.evaluation_id is None:
+        work_end = round_.opened_at + _get_max_duration(job)
+        end_time = min(max(end_time, work_end), end_time + MAX_RETURN_SECONDS / 2)
+    return min(end_time, round_.deadline)
+
+
+def _get_max_duration(job: Job) -> float:
+    durations = (item.closed_at - item.opened_at for item in job.ended_rounds if item.closed_at)
+    return max(durations, default=math.inf)
+
+
 def are_devices_pending(
     entry: Job, sharing_jobs: Sequence[Job], selecting: Round, now: float, hold_seconds: float
 ) -> bool:
     """Return whether devices cannot have checked in yet, in a fleet that has several schedules."""
     age_seconds = now - selecting.phase_started_at
     routed_jobs = list_routed_jobs(sharing_jobs, entry.job_id)
-    if age_seconds < min(get_return_seconds(entry, routed_jobs), MAX_RETURN_SECONDS):
+    idle_seconds = min(get_return_seconds(entry, routed_jobs), MAX_RETURN_SECONDS)
+    if age_seconds < idle_seconds:
         return True
     for job in [entry, *sharing_jobs]:
         config = job.config
@@ -117,11 +146,21 @@ def are_devices_pending(
         if age_seconds < return_seconds:
             return True
         # The members of a later round had the chance to become candidates before it opened.
-        last_opening_time = selecting.phase_started_at + return_seconds
+        last_opening_time = selecting.phase_started_at + max(
+            return_seconds, idle_seconds, hold_seconds
+        )
+        if routed_jobs and job in (entry, *routed_jobs):
+            # A member returns at once if it has had a slot since the selection began.
+            return_seconds = hold_seconds
         for round_ in filter(None, [job.active_round, *job.ended_rounds]):
             end_time = min(now, round_.deadline)
             if round_.phase is not Phase.OPEN:
-                end_time = min(end_time, round_.closed_at or round_.phase_started_at)
+                end_time = estimate_work_end(job, round_)
+            elif entry.targeting and entry.targeting.entry_job:
+                # Members that are now routed to `entry` never report, so the round may not close.
+                end_time = min(
+                    end_time, round_.opened_at + 2 * _get_max_duration(job) + hold_seconds
+                )
             has_returned = end_time < selecting.phase_started_at or now > end_time + return_seconds
             if round_.opened_at < last_opening_time and not has_returned:
                 return True
