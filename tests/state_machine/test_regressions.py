@@ -15,7 +15,13 @@ from rookfl.node.peers import PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
-from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS, Connection, Environment
+from tests.state_machine.environment import (
+    ETCD,
+    NODE_TIMEOUT_SECONDS,
+    Connection,
+    Environment,
+    decode_snapshot,
+)
 from tests.state_machine.schedule import DEVICE_COUNT, create_job
 from tests.state_machine.virtual_loop import VirtualLoop
 
@@ -120,11 +126,16 @@ def test_sealed_round_with_unreachable_live_holders_is_abandoned():
         view = environment.get_hosts("aggregator")[0].view
         devices = [Device(environment, history, str(index)) for index in range(8)]
         tasks = [asyncio.create_task(device.run()) for device in devices]
-        while getattr(view.snapshot.jobs[JOB_ID].active_round, "phase", None) is not Phase.DRAINING:
-            await view.events.changed.wait()
-        for coordinator in environment.get_hosts("coordinator"):
-            for aggregator in environment.get_hosts("aggregator"):
-                environment.blocked_links.add((coordinator.name, aggregator.name))
+
+        def block_links_when_draining(before, after):
+            """The leader may have fetched the sums by the time an aggregator reads that phase."""
+            active = decode_snapshot(after).jobs[JOB_ID].active_round
+            if active and active.phase is Phase.DRAINING:
+                for coordinator in environment.get_hosts("coordinator"):
+                    for aggregator in environment.get_hosts("aggregator"):
+                        environment.blocked_links.add((coordinator.name, aggregator.name))
+
+        environment.write_listeners.append(block_links_when_draining)
         while not (ended_rounds := view.snapshot.jobs[JOB_ID].ended_rounds):
             await view.events.changed.wait()
         assert "unreachable" in ended_rounds[0].abandon_reason
