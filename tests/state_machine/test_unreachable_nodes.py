@@ -5,9 +5,15 @@ import asyncio
 import pytest
 
 from testkit.known_bugs import expect_bug, mark_known_bug
-from tests.state_machine.environment import NODE_TIMEOUT_SECONDS
+from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
 from tests.state_machine.test_regressions import run_scenario
-from tests.state_machine.test_round_survival import JOB_ID, get_leader, open_round, upload_updates
+from tests.state_machine.test_round_survival import (
+    JOB_ID,
+    get_leader,
+    open_round,
+    upload_updates,
+    wait_until,
+)
 
 
 async def try_uploads(*arguments):
@@ -49,6 +55,31 @@ def test_one_device_that_reaches_an_aggregator_does_not_hide_the_others():
             await host.service.updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
         await asyncio.sleep(NODE_TIMEOUT_SECONDS)
         assert host.view.snapshot.get_impairment(host.view.node) is None
+
+    run_scenario(check_cluster)
+
+
+def test_request_that_failed_during_a_loss_of_etcd_costs_no_shard():
+    async def check_cluster(environment):
+        devices = await open_round(environment)
+        host = environment.hosts[devices[0][1].update_url.partition("/")[0]]
+        replica, other = [item for item in environment.get_hosts("aggregator") if item is not host]
+        other.process.kill()
+        await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
+        # No coordinator can move the shard during this outage.
+        environment.blocked_links |= {(name, ETCD) for name in environment.hosts}
+        environment.blocked_links.add((host.name, replica.name))
+        task = asyncio.create_task(upload_updates(environment, devices[:1]))
+        await wait_until(lambda: not host.view.is_connected)
+        environment.blocked_links -= {(name, ETCD) for name in environment.hosts}
+        await wait_until(lambda: host.view.is_connected)
+        # The first replication has timed out by then, and the second has not.
+        for _ in range(30):
+            await asyncio.sleep(NODE_TIMEOUT_SECONDS / 10)
+            assert not host.view.status.job_failures
+        await wait_until(lambda: host.view.status.job_failures)
+        environment.blocked_links.clear()
+        await task
 
     run_scenario(check_cluster)
 

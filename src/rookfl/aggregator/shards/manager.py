@@ -136,7 +136,7 @@ class ShardManager:
 
     def _wake_requests(self) -> None:
         for shard, _ in self._shards.values():
-            shard.changed.notify()
+            shard.observe_disconnection()
 
     def _reconcile_shards(self, snapshot: Snapshot) -> None:
         owned: dict[ShardKey, tuple[ShardHead, Phase]] = {

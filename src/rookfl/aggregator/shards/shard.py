@@ -80,6 +80,7 @@ class Shard:
         self._uncommitted: set[str] = set()
         self._batch_started_at = math.inf
         self._registration_failed_at = math.inf
+        self._disconnected_at = -math.inf
         self._uploaded_size = 0
         self._replicated_size = 0
         self._transfer_count = 0
@@ -216,6 +217,11 @@ class Shard:
             self._view.check_connection()
             await self.changed.wait()
         return True
+
+    def observe_disconnection(self) -> None:
+        """Call when etcd becomes unreachable. Requests in progress may fail for the same cause."""
+        self._disconnected_at = self._loop.time()
+        self.changed.notify()
 
     def observe_phase(self, phase: Phase) -> None:
         """Call with every snapshot, which may also show that a replica has died."""
@@ -461,11 +467,12 @@ class Shard:
 
     async def _retry_operation(self, operation: Callable[[], Awaitable[Result]]) -> Result:
         while True:
-            started_at = self._loop.time()
+            started_at, was_connected = self._loop.time(), self._view.is_connected
             try:
                 result = await operation()
             except UnavailableError as error:
-                if not self._view.is_ready:
+                has_kept_connection = was_connected and self._disconnected_at < started_at
+                if not (self._view.is_ready and has_kept_connection):
                     # Without etcd this node cannot tell a dead peer from its own isolation.
                     self.failing_since = None
                 elif self.failing_since is None:
