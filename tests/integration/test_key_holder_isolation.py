@@ -15,8 +15,10 @@ from tests.integration.test_disk_space import change_node_files
 from tests.integration.test_isolation import connect_store
 
 
-@pytest.mark.parametrize("role", ["coordinator", "aggregator"])
-async def test_node_without_key_holders_loses_its_work(role, create_cluster, transport):
+@pytest.mark.parametrize(
+    ("role", "cut_count"), [("coordinator", 4), ("aggregator", 4), ("coordinator", 1)]
+)
+async def test_node_without_key_holders_loses_its_work(role, cut_count, create_cluster, transport):
     cluster = await asyncio.to_thread(create_cluster, coordinator_count=3, use_key_holders=True)
     job = Job(cluster, transport)
     await job.create(create_secure_config(4, 4), MODEL)
@@ -26,7 +28,8 @@ async def test_node_without_key_holders_loses_its_work(role, create_cluster, tra
     with socket.socket() as closed_socket:
         closed_socket.bind(("127.0.0.1", 0))
         url = f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
-        change_node_files(cluster, [name], key_holders=[item | {"url": url} for item in holders])
+        holders[:cut_count] = [item | {"url": url} for item in holders[:cut_count]]
+        change_node_files(cluster, [name], key_holders=holders)
         await asyncio.to_thread(cluster.stop_node, name)
         await asyncio.to_thread(cluster.start)
         if role == "coordinator":

@@ -62,6 +62,7 @@ class Heartbeat(Struct, frozen=True):
     has_key_holders: bool = False
     # Whether enough key holders for a round answer this node.
     reaches_key_holders: bool = False
+    reaches_all_key_holders: bool = False
     # An impairment that needs no comparison of hosts.
     isolation: str | None = None
     # By the instance of a shard's owner: when this aggregator last redirected a device to it.

@@ -23,15 +23,18 @@ async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             holders, snapshot = monitor.list_statuses(), view.snapshot
-            status.reaches_key_holders = sum(item.is_ready for item in holders) >= HOLDER_QUORUM
-            is_worse = (
-                len(holders) == HOLDER_COUNT
-                and not status.reaches_key_holders
-                and any(
-                    snapshot.heartbeats[node.name].reaches_key_holders
-                    for node in snapshot.get_ready_nodes(view.node.role).values()
-                )
-            )
+            ready_count = sum(item.is_ready for item in holders)
+            status.reaches_key_holders = ready_count >= HOLDER_QUORUM
+            status.reaches_all_key_holders = ready_count == HOLDER_COUNT
+            nodes = snapshot.get_ready_nodes(view.node.role).values()
+            peers = [snapshot.heartbeats[node.name] for node in nodes]
+            if status.reaches_key_holders:
+                # The leader collects a round's keys, and only one with all of them survives a loss.
+                lacks_key = view.node.role == "coordinator" and ready_count < HOLDER_COUNT
+                is_worse = lacks_key and any(peer.reaches_all_key_holders for peer in peers)
+            else:
+                has_holders = len(holders) == HOLDER_COUNT
+                is_worse = has_holders and any(peer.reaches_key_holders for peer in peers)
             last_equal_time = last_equal_time if is_worse else get_time()
             is_isolated = get_time() > last_equal_time + _EVIDENCE_SECONDS
             if is_isolated and not status.lacks_key_holders:

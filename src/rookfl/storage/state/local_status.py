@@ -32,6 +32,7 @@ class LocalStatus:
     requires_secure_aggregation: bool = False
     has_key_holders: bool = False
     reaches_key_holders: bool = False
+    reaches_all_key_holders: bool = False
     lacks_key_holders: bool = False
     is_unreachable: bool = False
     redirect_times: dict[str, float] = field(default_factory=dict)
@@ -64,6 +65,7 @@ class LocalStatus:
             requires_secure_aggregation=self.requires_secure_aggregation,
             has_key_holders=self.has_key_holders,
             reaches_key_holders=self.reaches_key_holders,
+            reaches_all_key_holders=self.reaches_all_key_holders,
             isolation=UNREACHABLE if self.is_unreachable else isolation,
             redirect_times=dict(self.redirect_times),
             redirect_counts=dict(self.redirect_counts),
