@@ -32,17 +32,12 @@ ExistingDirectoryArgument = Annotated[
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
     """Copy every job and the audit log. A later run copies only what is new."""
     from rookfl.cluster.audit import save_audit_log
-    from rookfl.cluster.backup import back_up_job, expire_absent_jobs
+    from rookfl.cluster.backup import expire_absent_jobs
+    from rookfl.cluster.backup_set import back_up_jobs
     from rookfl.system.errors import ClusterError
 
-    backup_files, errors = [], []
     jobs = await client.list_jobs()
-    for job in jobs:
-        # One job that cannot be saved, or that is being deleted, must not cost the others' backups.
-        try:
-            backup_files.append(await back_up_job(client, job.job_id, directory))
-        except (ClusterError, ProtocolError, OSError) as error:
-            errors.append(f"job {job.job_id!r} is not saved: {error}")
+    backup_files, errors = await back_up_jobs(client, [job.job_id for job in jobs], directory)
     unreadable_jobs = (await client.get_cluster()).unreadable_jobs
     for job_id, reason in unreadable_jobs.items():
         errors.append(f"job {job_id!r} is not saved: {reason}")

@@ -527,6 +527,7 @@ async def restore_job(
     job = structs.replace(
         job, pinned_versions=tuple(filter(job.retained.has_model, job.pinned_versions))
     )
+    missing_blob_count = len(absent_blobs.intersection(list_retained_blobs(job)))
     omitted_blobs = intact_blobs.difference(list_retained_blobs(job))
     await _upload_items(upload_blob, [b for b in list_retained_blobs(job) if b not in absent_blobs])
     evaluations = [
@@ -576,6 +577,7 @@ async def restore_job(
         withdraw_missing_releases,
         served_release,
         min((item for item in generations if item is not None), default=None),
+        missing_blob_count=missing_blob_count,
     )
     status, omissions = await client.restore_job(job_id, request), []
     if saved.version < listed_version:

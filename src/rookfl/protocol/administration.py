@@ -72,3 +72,5 @@ class Restore(Struct, frozen=True):
     served_release: Annotated[int, Meta(ge=0, le=2**48)] | None = None
     # The lowest one in the replies to the uploads. With it, a refusal discards the uploads.
     generation: int | None = None
+    # The number of retained blobs that the backup lacks. With it, all others must be stored.
+    missing_blob_count: int | None = None

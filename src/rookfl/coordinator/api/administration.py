@@ -19,6 +19,7 @@ from rookfl.coordinator.releases.restoration import (
     remove_missing_releases,
 )
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.coordinator.replication.restored_blobs import check_restored_blobs
 from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
@@ -264,6 +265,7 @@ class AdministrationRoutes:
                 if not (is_digest and await has_blob(self._replicator, page_id)):
                     message = f"page {digest[:64]!r} of page_digests is not stored"
                     raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+            await check_restored_blobs(self._replicator, job, restore)
             for digest in job.get_retained_digests(job.latest):
                 await self._replicator.read_blob(job.create_blob_id(job.latest.version, digest))
             job = restore_flags(job, await read_deleted_flags(self._view.store, job))

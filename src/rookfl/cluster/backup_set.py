@@ -1,0 +1,55 @@
+"""Backups of several jobs, which together hold the model of every saved release."""
+
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+
+from rookfl.client.operator import OperatorClient
+from rookfl.cluster.backup import BackupFile, back_up_job
+from rookfl.core.records.releases import ReleasedModel, list_pinned_models
+from rookfl.protocol.errors import ProtocolError
+from rookfl.system.errors import ClusterError
+
+_MAX_PASS_COUNT = 4
+
+
+async def back_up_jobs(
+    client: OperatorClient, job_ids: Iterable[str], directory: Path
+) -> tuple[list[BackupFile], list[str]]:
+    """Return the backups and the errors.
+
+    A job can release another job's new version after that one was saved, which is then saved again.
+    """
+    backup_files, reasons = dict[str, BackupFile](), dict[str, str]()
+    for _ in range(_MAX_PASS_COUNT):
+        for job_id in job_ids:
+            # One job that cannot be saved, or is being deleted, must not cost the others' backups.
+            try:
+                backup_files[job_id] = await back_up_job(client, job_id, directory)
+            except (ClusterError, ProtocolError, OSError) as error:
+                reasons[job_id] = str(error)
+        unsaved_models = _list_unsaved_models(backup_files)
+        job_ids = sorted({model.job_id for _, model in unsaved_models} - reasons.keys())
+    errors = [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
+    errors += [
+        f"job {job_id!r} has released version {model.version} of job {model.job_id!r}, "
+        "which is not saved"
+        for job_id, model in unsaved_models
+        if model.job_id not in reasons
+    ]
+    return list(backup_files.values()), errors
+
+
+def _list_unsaved_models(backup_files: Mapping[str, BackupFile]) -> list[tuple[str, ReleasedModel]]:
+    """Return each released model that its own job's backup lacks, with the releasing job's ID."""
+
+    def is_saved(model: ReleasedModel) -> bool:
+        source = backup_files.get(model.job_id)
+        records = source.backup.versions[model.version : model.version + 1] if source else []
+        return any(record.model_digest == model.digest for record in records)
+
+    return [
+        (job_id, model)
+        for job_id, backup_file in backup_files.items()
+        for model in list_pinned_models(backup_file.job.releases)
+        if model.job_id != job_id and not is_saved(model)
+    ]

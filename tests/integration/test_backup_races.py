@@ -1,0 +1,71 @@
+"""A backup or restore that exits with 0 is complete, whatever happened while it ran."""
+
+import asyncio
+import shutil
+
+import pytest
+from typer.testing import CliRunner
+
+from rookfl.cli.backup import app
+from rookfl.client import OperatorClient
+from rookfl.cluster.backup import back_up_job, read_backup, restore_job
+from rookfl.protocol.errors import RefusalError
+from testkit.jobs import Job, create_config
+from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+
+
+@pytest.fixture
+async def job(create_cluster, transport):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport, "a-source")
+    await job.create(create_config(1, 1))
+    return job
+
+
+async def test_backup_saves_the_models_of_releases_made_meanwhile(job, tmp_path, monkeypatch):
+    releasing_job, new_job = (Job(job.cluster, job.transport, name) for name in ("b", "c"))
+    await releasing_job.create(create_config(1, 1))
+    loop, get_backup = asyncio.get_running_loop(), OperatorClient.get_backup
+
+    async def release_new_versions():
+        await publish_versions(job, 1)
+        await job.operator.release_version("b", 1, source_job_id=job.job_id)
+        await new_job.create(create_config(1, 1))
+        await job.operator.release_version("b", 0, source_job_id="c")
+
+    async def get_backup_after_releases(client, job_id):
+        if job_id == "b":
+            await asyncio.wrap_future(
+                asyncio.run_coroutine_threadsafe(release_new_versions(), loop)
+            )
+        return await get_backup(client, job_id)
+
+    monkeypatch.setattr(OperatorClient, "get_backup", get_backup_after_releases)
+    arguments = ["create", str(tmp_path), f"--cluster={job.cluster.directory}"]
+    result = await asyncio.to_thread(CliRunner().invoke, app, arguments, catch_exceptions=False)
+
+    assert result.exit_code == 0
+    models = [release.model for release in read_backup(tmp_path, "b").job.releases]
+    assert [(model.job_id, model.version) for model in models] == [(job.job_id, 1), ("c", 0)]
+    for model in models:
+        assert read_backup(tmp_path, model.job_id).backup.versions[-1].model_digest == model.digest
+
+
+async def test_restore_whose_uploads_are_lost_is_refused(
+    job, create_cluster, tmp_path, monkeypatch
+):
+    await publish_versions(job, 2)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    restored = Job(cluster, job.transport, job.job_id)
+    operator, commit_restore = restored.operator, restored.operator.restore_job
+
+    async def commit_after_loss(*arguments):
+        shutil.rmtree(get_job_directory(restored, cluster.coordinator_names[0]) / "1")
+        return await commit_restore(*arguments)
+
+    monkeypatch.setattr(operator, "restore_job", commit_after_loss)
+    with pytest.raises(RefusalError, match="lost an uploaded blob of version 1"):
+        await restore_job(operator, job.job_id, tmp_path, 2, 99)
+    monkeypatch.undo()
+    await restore_job(operator, job.job_id, tmp_path, 2, 99)
+    assert (await operator.verify_version(job.job_id, 1)).is_rederived
