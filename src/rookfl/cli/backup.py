@@ -163,6 +163,7 @@ async def restore_backup(
 ) -> None:
     """Restore one job, paused. No version number or round ID up to the given ones is reused."""
     from rookfl.cluster.backup import read_backup, restore_job
+    from rookfl.core.records.releases import list_pinned_models
 
     saved_version = read_backup(directory, job_id).backup.versions[-1].version
     job = await restore_job(
@@ -182,6 +183,14 @@ async def restore_backup(
         f"Job {job_id} is {job.state} at version {job.latest.version}, "
         f"which has the model of version {saved_version}"
     )
+    if job.first_model_version:
+        typer.echo(
+            f"Models before version {job.first_model_version} are pruned, except kept ones; "
+            "`rookfl backup fetch` reads those that are saved"
+        )
+    if source_ids := {model.job_id for model in list_pinned_models(job.releases)} - {job_id}:
+        for source_id in sorted(source_ids - {item.job_id for item in await client.list_jobs()}):
+            typer.echo(f"Restore job {source_id} next: it has a model that {job_id} has released")
     if job.config.privacy and job.state == "stopped":
         typer.echo(
             "A private job continues only if it was not stopped, no version was lost, and the "

@@ -29,8 +29,10 @@ from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import (
     History,
+    ReleasedModel,
     ReleaseError,
     get_last_release,
+    list_pinned_models,
     list_ungated_models,
     restore_releases,
 )
@@ -57,6 +59,8 @@ R = TypeVar("R")
 MAX_LOST_VERSION_COUNT = 100_000
 
 _CONCURRENT_UPLOAD_COUNT = 8
+# A restore undoes prunes only if the job then needs at most this part of the free disk space.
+_MAX_UNPRUNED_DISK_FRACTION = 0.5
 _LOCK_FILE = "backup.lock"
 
 # Returns None if the source lacks the blob. A live one raises `blob_lost` unless it is pruned.
@@ -153,6 +157,13 @@ async def _write_locked_backup(
             f"{path} may hold releases, pins or evaluations that the source's record of job "
             f"{job.job_id!r} lacks; use another directory"
         )
+    if saved and job.salt == saved.job.salt and backup.cluster_key_id is None:
+        backup = structs.replace(backup, cluster_key_id=saved.backup.cluster_key_id)
+    if saved and _is_stopped_by_cluster_key(saved, job, backup.cluster_key_id):
+        raise ClusterError(
+            f"{path} holds private job {job.job_id!r} as it can continue with its cluster.key, "
+            "and the source has restored it as stopped; use another directory"
+        )
     pruned_blobs = set[BlobId]()
 
     async def fetch_unless_lost(blob_id: BlobId) -> bytes | None:
@@ -202,6 +213,16 @@ def _write_backup_file(directory: Path, backup_file: BackupFile) -> BackupFile:
     path = directory / f"{backup_file.job.job_id}.json"
     write_private_file(path, msgspec.json.encode(backup_file).decode())
     return backup_file
+
+
+def _is_stopped_by_cluster_key(saved: BackupFile, job: Job, cluster_key_id: str | None) -> bool:
+    return (
+        job.is_private
+        and job.requested_state == "stopped" != saved.job.requested_state
+        and job.salt != saved.job.salt
+        and job.latest == saved.job.latest
+        and saved.backup.cluster_key_id not in (None, cluster_key_id)
+    )
 
 
 def _can_replace_record(saved: Job, job: Job, is_live: bool) -> bool:
@@ -407,6 +428,56 @@ def _select_restored_models(
     return job
 
 
+def _repeat_prunes(job: Job, saved: Job) -> Job:
+    """Return `job` without the unprotected models that the `saved` record lacks."""
+    first_version = max(job.first_model_version, saved.first_model_version)
+    protected_versions = get_protected_versions(job)
+    kept_versions = {*job.kept_versions, *saved.kept_versions}
+    versions = {*filter(saved.retained.has_model, kept_versions), *protected_versions}
+    kept_versions = {n for n in versions if n < first_version and job.retained.has_model(n)}
+    return structs.replace(
+        job, first_model_version=first_version, kept_versions=tuple(sorted(kept_versions))
+    )
+
+
+def _measure_retained_size(job: Job, versions: Sequence[VersionRecord], store: BlobStore) -> int:
+    return sum(
+        size
+        for record in versions
+        for digest, size in store.list_blobs(job.job_id, record.version).items()
+        if digest in job.get_retained_digests(record)
+    )
+
+
+def _list_cyclic_sources(directory: Path, job: Job) -> list[str]:
+    """Return the saved jobs that hold releases of `job`, and whose own releases need `job`."""
+    backups, store = dict[str, BackupFile](), BlobStore(directory / "blobs")
+
+    def needs_job(job_id: str, visited_ids: set[str]) -> bool:
+        if job_id == job.job_id or job_id in visited_ids:
+            return job_id == job.job_id
+        visited_ids.add(job_id)
+        try:
+            backups[job_id] = read_backup(directory, job_id)
+        except (ClusterError, OSError):
+            return False
+        models = list_pinned_models(backups[job_id].job.releases)
+        return any(needs_job(model.job_id, visited_ids) for model in models)
+
+    def is_saved(model: ReleasedModel) -> bool:
+        records = backups[model.job_id].backup.versions[model.version : model.version + 1]
+        blob_id = BlobId(model.job_id, model.version, model.digest)
+        is_listed = [record.model_digest for record in records] == [model.digest]
+        return is_listed and store.read_blob(blob_id) is not None
+
+    models = [model for model in list_pinned_models(job.releases) if model.job_id != job.job_id]
+    return [
+        job_id
+        for job_id in sorted({model.job_id for model in models})
+        if needs_job(job_id, set()) and all(is_saved(m) for m in models if m.job_id == job_id)
+    ]
+
+
 async def _upload_items(upload_item: Callable[[T], Awaitable[R]], items: Sequence[T]) -> list[R]:
     results = []
     for start in range(0, len(items), _CONCURRENT_UPLOAD_COUNT):
@@ -519,6 +590,16 @@ async def restore_job(
         content = await asyncio.to_thread(read_blob, blob_id)
         generations.add(await client.restore_blob(job_id, blob_id.version, blob_id.digest, content))
 
+    pruned_job = _repeat_prunes(job, backup_file.job)
+    if list_retained_blobs(pruned_job) != list_retained_blobs(job):
+        content = read_blob(BlobId(job_id, saved.version, saved.manifest_digest))
+        reply = await client.upload_restored_blob(
+            job_id, saved.version, saved.manifest_digest, content
+        )
+        size = await asyncio.to_thread(_measure_retained_size, job, versions, store)
+        available_bytes = reply.available_disk_bytes
+        if available_bytes is not None and size > _MAX_UNPRUNED_DISK_FRACTION * available_bytes:
+            job = pruned_job
     absent_blobs = await asyncio.to_thread(
         lambda: {item for item in list_retained_blobs(job) if store.read_blob(item) is None}
     )
@@ -578,6 +659,7 @@ async def restore_job(
         served_release,
         min((item for item in generations if item is not None), default=None),
         missing_blob_count=missing_blob_count,
+        cyclic_job_ids=[] if withdraw_missing_releases else _list_cyclic_sources(directory, job),
     )
     status, omissions = await client.restore_job(job_id, request), []
     if saved.version < listed_version:

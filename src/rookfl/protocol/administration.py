@@ -50,6 +50,8 @@ class JobBackup(Struct, frozen=True):
 class RestoredBlob(Struct, frozen=True):
     # For `Restore.generation`. A coordinator up to 0.5.0 sends none.
     generation: int | None = None
+    # The least free space above `min_free_disk_bytes` of the coordinators that store uploads.
+    available_disk_bytes: int | None = None
 
 
 class RestoredPage(Struct, frozen=True):
@@ -72,5 +74,7 @@ class Restore(Struct, frozen=True):
     served_release: Annotated[int, Meta(ge=0, le=2**48)] | None = None
     # The lowest one in the replies to the uploads. With it, a refusal discards the uploads.
     generation: int | None = None
+    # Saved jobs whose releases need this job. Its releases of their models stay if they are absent.
+    cyclic_job_ids: list[str] = []
     # The number of retained blobs that the backup lacks. With it, all others must be stored.
     missing_blob_count: int | None = None

@@ -108,6 +108,9 @@ class BlobStore:
     def list_job_ids(self) -> list[str]:
         return [path.name.partition(".")[0] for path in self._directory.glob("[!.]*")]
 
+    def has_generation(self, job_id: str, generation: int) -> bool:
+        return self._get_job_directory(job_id, generation).exists()
+
     def delete_generations(self, job_id: str, before_generation: int) -> None:
         for generation in tuple(self._generations.get(job_id, ())):
             if generation < before_generation:

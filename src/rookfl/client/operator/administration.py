@@ -94,13 +94,17 @@ class AdministrationMethods(OperatorRequests):
         self, job_id: str, version: int, digest: str, content: bytes
     ) -> int | None:
         """Return the value for `Restore.generation`."""
+        return (await self.upload_restored_blob(job_id, version, digest, content)).generation
+
+    async def upload_restored_blob(
+        self, job_id: str, version: int, digest: str, content: bytes
+    ) -> administration.RestoredBlob:
         path = format_job_path(
             administration.RESTORE_BLOB_PATH, job_id, version=version, digest=digest
         )
-        blob = await self._client.fetch_message(
+        return await self._client.fetch_message(
             "PUT", path, administration.RestoredBlob, self._retry_timeout_seconds, body=content
         )
-        return blob.generation
 
     async def restore_page(self, job_id: str, content: bytes) -> str:
         """Store a JSON list of 100 version records. Return its entry of `Restore.page_digests`."""

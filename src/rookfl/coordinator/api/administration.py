@@ -169,7 +169,10 @@ class AdministrationRoutes:
         if await asyncio.to_thread(compute_digest, content) != digest:
             raise RefusalError(ErrorCode.INVALID_REQUEST, "the body does not have this digest")
         generation = await self._store_restored_blob(job_id, version, digest, content)
-        return create_json_response(administration.RestoredBlob(generation))
+        sizes = sorted(self._view.snapshot.get_available_disk_bytes().values())
+        # A coordinator whose disk is already full gets no upload.
+        available_bytes = next(filter(None, sizes), 0) if sizes else None
+        return create_json_response(administration.RestoredBlob(generation, available_bytes))
 
     async def _post_restored_page(self, request: web.Request) -> web.Response:
         job_id, content = parse_job_id(request.match_info["job_id"]), await request.read()
@@ -251,6 +254,13 @@ class AdministrationRoutes:
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         if job_id not in (await self._read_snapshot()).jobs:
             check_job_capacity(self._view.snapshot)
+            if key_id is None and _depends_on_cluster_key(job, restore, tombstone):
+                message = (
+                    f"private job {job_id!r} continues only with its cluster.key, and this "
+                    "cluster's is unknown; start the aggregators, remove those with another key "
+                    "or a release before 0.4.0, and repeat the restore"
+                )
+                raise RefusalError(ErrorCode.INVALID_REQUEST, message)
             if restore.generation not in (None, job.generation):
                 message = (
                     f"a deletion or a refused restore of job {job_id!r} has discarded the uploads; "
@@ -324,8 +334,11 @@ class AdministrationRoutes:
             content = await self._replicator.read_blob(page_id)
             return msgspec.json.decode(content, type=list[VersionRecord])[version % PAGE_SIZE]
 
-        job = await remove_missing_releases(view, self._replicator, job, may_withdraw, read_version)
-        related = await prepare_job_write(view, None, job, is_restore=True)
+        later_ids = set(restore.cyclic_job_ids) - view.snapshot.jobs.keys() - {job.job_id}
+        job = await remove_missing_releases(
+            view, self._replicator, job, may_withdraw, read_version, later_ids
+        )
+        related = await prepare_job_write(view, None, job, is_restore=True, later_job_ids=later_ids)
         return update_pins(job, view.snapshot.jobs.values()), related
 
     async def _read_snapshot(self) -> Snapshot:
@@ -388,10 +401,18 @@ def _create_restored_job(
         has_paused_for_reports=UNSET,
         webhook_event_count=0,
         blocked_reason=None,
+        # The resumption that follows every restore must not accept it.
+        regression=job.regression and structs.replace(job.regression, is_unseen=True),
     )
     last_round_id = max(restore.last_round_id, tombstone.last_round_id)
     reason = "the job was restored from a backup"
     return transitions.skip_round_ids(restored_job, last_round_id, reason, now)
+
+
+def _depends_on_cluster_key(job: Job, restore: Restore, tombstone: Tombstone) -> bool:
+    """Return whether the restored `job` would have another state under the backup's key."""
+    key_id = restore.backup.cluster_key_id
+    return job.state != _create_restored_job(job.job_id, restore, tombstone, key_id, 0.0).state
 
 
 def _create_exists_error(job_id: str) -> RefusalError:

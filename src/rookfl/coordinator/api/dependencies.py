@@ -38,7 +38,12 @@ class RelatedWrites(NamedTuple):
 
 
 async def prepare_job_write(
-    view: ClusterView, before: Job | None, job: Job, *, is_restore: bool = False
+    view: ClusterView,
+    before: Job | None,
+    job: Job,
+    *,
+    is_restore: bool = False,
+    later_job_ids: Collection[str] = (),
 ) -> RelatedWrites:
     """Check what `job` newly depends on. The caller has derived `job` from `view.snapshot`."""
     initial_snapshot, added = view.snapshot, _list_required(job)
@@ -50,6 +55,8 @@ async def prepare_job_write(
         return _write_jobs(initial_snapshot, sources)
     snapshot, fence = await read_fenced_snapshot(view)
     for dependency in added:
+        if dependency.job_id in later_job_ids:
+            continue
         if dependency.kind != "entry_job":
             _check_model(initial_snapshot.jobs, snapshot.jobs, job, dependency)
         elif not is_restore:

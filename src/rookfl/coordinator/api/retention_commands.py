@@ -2,6 +2,7 @@
 
 import logging
 import math
+import re
 
 from msgspec import structs
 
@@ -14,11 +15,13 @@ from rookfl.core.records.releases import get_last_release
 from rookfl.core.rounds.dependencies import get_protected_versions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.retention import MAX_PINNED_VERSION_COUNT, prune_models
+from rookfl.core.settings.targeting import JOB_ID_PATTERN
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
 from rookfl.storage.state.deleted_flags import write_deleted_flags
 from rookfl.storage.state.evaluations import format_evaluation_prefixes
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import (
     Tombstone,
     compute_lineage_digest,
@@ -100,6 +103,19 @@ class RetentionCommands:
             job_id, command, f"archived before version {before_version}", change
         )
 
+    async def _discard_failed_restore(
+        self, snapshot: Snapshot, job_id: str, generation: int
+    ) -> bool:
+        """Return whether `job_id` names only uploads, which are then deleted."""
+        job_key = records.JOB_PREFIX + job_id
+        if not re.fullmatch(JOB_ID_PATTERN, job_id) or job_key in snapshot.values:
+            return False
+        if not await self._replicator.has_local_generation(job_id, generation):
+            return False
+        snapshot.check_format("deleting a job")
+        await discard_uploads(self._view, job_id, generation)
+        return job_key not in self._view.snapshot.values
+
     async def delete_job(self, job_id: str, key: str) -> None:
         """Replace the job's keys by a tombstone, from which each coordinator deletes its blobs.
 
@@ -118,6 +134,8 @@ class RetentionCommands:
                 logger.info("job %s: deleted", job_id)
                 return
             if (job := snapshot.jobs.get(job_id)) is None:
+                if await self._discard_failed_restore(snapshot, job_id, previous.next_generation):
+                    return
                 await self._view.read_job(job_id)
                 continue
             snapshot.check_format("deleting a job")

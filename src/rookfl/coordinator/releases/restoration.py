@@ -1,6 +1,6 @@
 """The releases of a restored job, whose models may be in jobs that the cluster lacks."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from msgspec import structs
 
@@ -34,10 +34,16 @@ async def remove_missing_releases(
     job: Job,
     may_withdraw: bool,
     read_own_version: Callable[[int], Awaitable[VersionRecord]],
+    later_job_ids: Collection[str] = (),
 ) -> Job:
-    """Return `job` with only the releases that it can serve, now or after a withdrawal."""
+    """Return `job` with only the releases that it can serve, now or after a withdrawal.
+
+    It keeps the models of `later_job_ids`, which can be restored only after it.
+    """
 
     async def has_model(model: ReleasedModel) -> bool:
+        if model.job_id in later_job_ids:
+            return True
         source = job if model.job_id == job.job_id else view.snapshot.jobs.get(model.job_id)
         if not (source and model.version <= source.latest.version):
             return False

@@ -75,6 +75,9 @@ class BlobReplicator:
     async def read_local_blob(self, blob_id: BlobId) -> bytes | None:
         return await asyncio.to_thread(self._store.read_blob, blob_id)
 
+    async def has_local_generation(self, job_id: str, generation: int) -> bool:
+        return await asyncio.to_thread(self._store.has_generation, job_id, generation)
+
     async def list_local_blobs(self, job: Job, version: int) -> set[str]:
         sizes = await asyncio.to_thread(self._store.list_blobs, job.job_id, version, job.generation)
         return sizes.keys() - {""}

@@ -1,0 +1,13 @@
+# The `job resume` after a restore accepted a regression
+
+Status: fixed
+
+Found by an independent tester (a model), who then released a version with 9 times the loss without a gate.
+
+**Cause.** A restore pauses the job, and the resumption of a paused job accepts its regression.
+
+**Fix.** A restore marks the regression as unseen, so the first resumption only shows it.
+
+**Cost.** Accepting it takes a second `resume`.
+
+**Test.** `test_first_resume_after_a_restore_accepts_no_regression` in `tests/integration/test_restore_conditions.py`.

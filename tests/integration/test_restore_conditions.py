@@ -1,0 +1,137 @@
+"""Restores into a cluster that lacks aggregators, disk space or another job."""
+
+import asyncio
+import secrets
+
+import pytest
+from msgspec import structs
+
+from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
+from rookfl.protocol.errors import RefusalError
+from rookfl.storage.blobs import BlobStore
+from rookfl.system.errors import ClusterError
+from rookfl.tensors import compute_digest
+from testkit.jobs import Job, decode_values
+from testkit.waiting import wait_until
+from tests.integration import test_privacy
+from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_regression_guard import assert_flagged, create_flagged_job, run_rounds
+from tests.integration.test_retention import run_command
+
+
+async def test_first_resume_after_a_restore_accepts_no_regression(create_job, tmp_path):
+    job = await create_flagged_job(create_job)
+    await job.operator.update_config(job.job_id, {"regression_guard": "alert"})
+    assert (await run_rounds(job, [9])).state == "running"
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
+
+    status = await job.operator.resume_job(job.job_id)
+    assert status.state == "running" and status.regression
+    await assert_flagged(job, 2, 5, 8)
+
+
+async def back_up_private_job(cluster, transport, directory):
+    job = Job(cluster, transport)
+    await job.create(test_privacy.create_private_config(4, min_separation=3), test_privacy.MODEL)
+    await back_up_job(job.operator, job.job_id, directory)
+    await delete_job(job)
+    return job
+
+
+async def copy_backup(job, source, target, cluster_key_id):
+    async def fetch_blob(blob_id):
+        return BlobStore(source / "blobs").read_blob(blob_id)
+
+    backup = structs.replace(read_backup(source, job.job_id).backup, cluster_key_id=cluster_key_id)
+    await write_backup(backup, fetch_blob, target, is_live=True)
+
+
+async def test_private_job_is_not_restored_before_the_cluster_key_is_known(
+    create_cluster, transport, tmp_path
+):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    job = await back_up_private_job(cluster, transport, tmp_path / "backup")
+    # A backup that is made while the key is unknown keeps the saved key ID.
+    await copy_backup(job, tmp_path / "backup", tmp_path / "backup", None)
+    [name] = cluster.coordinator_names
+    for node_name in (*cluster.aggregator_names, name):
+        await asyncio.to_thread(cluster.stop_node, node_name)
+    get_job_directory(job, name).parents[1].rename(tmp_path / "lost")
+    cluster.command_prefixes[name] = ["sh", "-c", 'exec "$@" --bootstrap', "sh"]
+    await asyncio.to_thread(cluster.start_node, name)
+    arguments = job.operator, job.job_id, tmp_path / "backup", 0, 9
+    with pytest.raises(RefusalError, match="start the aggregators"):
+        await restore_job(*arguments)
+
+    for node_name in cluster.aggregator_names:
+        await asyncio.to_thread(cluster.start_node, node_name)
+    await asyncio.to_thread(cluster.wait_until_ready)
+    assert (await restore_job(*arguments)).state == "paused"
+
+
+async def test_job_that_another_cluster_key_has_stopped_does_not_replace_its_backup(
+    cluster, transport, tmp_path
+):
+    job = await back_up_private_job(cluster, transport, tmp_path / "source")
+    directory = tmp_path / "backup"
+    await copy_backup(job, tmp_path / "source", directory, "another key")
+    assert (await restore_job(job.operator, job.job_id, directory, 0, 9)).state == "stopped"
+    with pytest.raises(ClusterError, match=r"can continue with its cluster\.key"):
+        await back_up_job(job.operator, job.job_id, directory)
+    assert read_backup(directory, job.job_id).job.state == "running"
+
+
+async def test_restore_undoes_no_prune_without_disk_space(create_job, tmp_path, monkeypatch):
+    job = await create_job(1, 1)
+    await publish_versions(job, 6)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await job.operator.prune_job(job.job_id, 3)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    upload_blob = job.operator.upload_restored_blob
+
+    async def report_small_disk(*arguments):
+        reply = await upload_blob(*arguments)
+        assert reply.available_disk_bytes > 2**20
+        return structs.replace(reply, available_disk_bytes=1000)
+
+    monkeypatch.setattr(job.operator, "upload_restored_blob", report_small_disk)
+    status = await restore_job(job.operator, job.job_id, tmp_path, 6, 99, [1])
+    assert (status.first_model_version, status.kept_versions) == (3, (1,))
+    assert decode_values(await job.operator.get_model(job.job_id, 1))["b"] == [11]
+
+
+async def test_delete_discards_the_uploads_of_an_interrupted_restore(cluster, transport):
+    job, content = Job(cluster, transport), secrets.token_bytes(64)
+    await job.operator.restore_blob(job.job_id, 3, compute_digest(content), content)
+    directories = [get_job_directory(job, name) for name in cluster.coordinator_names]
+    assert any(directory.exists() for directory in directories)
+    await run_command(job, "job", "delete", job.job_id)
+    await wait_until(lambda: not any(directory.exists() for directory in directories))
+    assert "no job" in await run_command(job, "job", "delete", job.job_id, expected_code=1)
+
+
+@pytest.mark.parametrize("job_count", [2, 3])
+async def test_jobs_that_release_each_other_are_restored(create_job, tmp_path, job_count):
+    jobs = [await create_job(1, 1, {"b": [index]}) for index in range(job_count)]
+    for index, job in enumerate(jobs):
+        await job.operator.release_version(job.job_id, 0, source_job_id=jobs[index - 1].job_id)
+    for job in jobs:
+        await back_up_job(job.operator, job.job_id, tmp_path)
+    for job in jobs:
+        await job.operator.withdraw_release(job.job_id, 1)
+    for job in jobs:
+        await delete_job(job)
+
+    for index, job in enumerate(jobs):
+        bounds = "--last-version=0", "--last-round=99", "--last-release=9", "--serve-release=1"
+        output = await run_command(job, "backup", "restore", tmp_path, job.job_id, *bounds)
+        assert (f"Restore job {jobs[-1].job_id} next" in output) == (index == 0)
+        await run_command(job, "job", "status", job.job_id)
+    for index, job in enumerate(jobs):
+        client = job.devices[0].client
+        content = await client.download_model((await client.get_release()).model)
+        assert decode_values(content) == {"b": [(index - 1) % job_count]}
