@@ -11,7 +11,7 @@ A first fix gave the read timeout that allowance too, which left transfers below
 4 MiB timed out after 10 s in two of two calls, and now arrive after 17.8 s. The benchmark was not repeated.
 
 **Cost and limits.** An owner keeps its shard on a slow link until it is set aside. So that every wait ends, a transfer below 64 KiB/s still times out.
-Only Linux reports acknowledged bytes.
+A peer gets up to 8 s more for the bytes that it has buffered, so a stalled transfer fails that much later. Only Linux reports acknowledged bytes.
 
 **Tests.** `test_checkpoint_that_keeps_moving_does_not_time_out` and `test_checkpoint_that_stops_moving_times_out` in `tests/unit/test_peer_requests.py`.
-The first one's receiver had acknowledged the whole body within 0.25 s, unlike a slow link. It now has small buffers, and still fails without the fix.
+The first has a slow link, and a peer that acknowledges the whole body at once and reads it slowly.

@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from rookfl.aggregator.shards.refusals import RefusedUpdates
 from rookfl.protocol.device import Missing
 from testkit.jobs import Job, create_config, encode_values, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -72,6 +73,24 @@ async def test_only_an_upload_sent_after_the_last_refusal_counts(create_job, cod
     assert await job.get_update_ids(1) == [headers["Rookfl-Update-Id"]]
 
 
+async def test_nonce_is_sent_only_after_the_whole_body(create_job):
+    """Some clients read no earlier reply, and a proxy then cuts their upload."""
+
+    async def iterate_slowly():
+        yield BODY[:-1]
+        await asyncio.sleep(0.5)
+        is_sent.set()
+        yield BODY[-1:]
+
+    job, is_sent = await create_job(1, 1), asyncio.Event()
+    [device] = await job.open_round()
+    headers = device.create_headers()
+    await send_refused_upload(device, headers, "future_base")
+    arguments = device.assignment.update_url, device.token, headers, iterate_slowly
+    reply = await send_request(job.transport, "PUT", *arguments, is_retried=False)
+    assert "?" in reply.json["url"] and is_sent.is_set()
+
+
 async def test_every_one_of_many_refusals_rules_out_a_delayed_upload(create_job):
     job = await create_job(1, 1)
     [device] = await job.open_round()
@@ -96,4 +115,15 @@ async def test_refusal_rules_out_a_delayed_upload_at_the_next_owner(create_clust
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
         while "?" not in await deliver_delayed_upload(device, headers, url):  # noqa: ASYNC110
             await asyncio.sleep(0.1)
-    assert (await device.send_upload(BODY, headers, url=url)).json["status"] == "accepted"
+    # The status request that follows a failover saves the device a second upload.
+    reply = await send_request(transport, "GET", url, device.token, headers, is_retried=False)
+    for method, body, expected in [("GET", None, "missing"), ("PUT", BODY, "accepted")]:
+        arguments = method, reply.json["url"], device.token, headers, body
+        assert (await send_request(transport, *arguments, False)).json["status"] == expected
+
+
+def test_refusals_of_one_ticket_fill_one_bucket():
+    refusals = RefusedUpdates(b"")
+    for number in range(100):
+        refusals.add_refusal("a" * 32, f"{number:032x}")
+    assert len(refusals.buckets) == 1

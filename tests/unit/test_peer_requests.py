@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
-from rookfl.node import peers
+from rookfl.node import peers, send_progress
 from rookfl.protocol.errors import UnavailableError
 
 
@@ -52,7 +52,8 @@ async def test_read_timeout_of_a_checkpoint_grows_with_its_size():
     assert await call_peer(request, delay_seconds=0.5, timeout_seconds=0.1) == b"stored"
 
 
-async def test_checkpoint_that_keeps_moving_does_not_time_out():
+@pytest.mark.parametrize("has_small_buffers", [False, True])
+async def test_checkpoint_that_keeps_moving_does_not_time_out(monkeypatch, has_small_buffers):
     async def read_slowly(http_request):
         while await http_request.content.read(2**14):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
@@ -60,11 +61,14 @@ async def test_checkpoint_that_keeps_moving_does_not_time_out():
 
     def create_listener(host, port, family):
         listener = socket.create_server((host, port), family=family)
-        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**14)
+        if has_small_buffers:
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**14)
         return listener
 
     # With small buffers, the bytes are acknowledged at the reader's rate, as on a slow link.
-    application = web.Application(handler_args={"read_bufsize": 2**14})
+    application = web.Application(handler_args={"read_bufsize": 2**14} if has_small_buffers else {})
+    if has_small_buffers:
+        monkeypatch.setattr(send_progress, "_MAX_BUFFER_SECONDS", 0)
     application.router.add_post(peers.PEER_PATH, read_slowly)
     server = test_utils.TestServer(application, socket_factory=create_listener)
     async with server, aiohttp.ClientSession() as session:
@@ -77,6 +81,7 @@ async def test_checkpoint_that_keeps_moving_does_not_time_out():
 @pytest.mark.parametrize("read_size", [0, 2**20, 8 * 2**20])
 async def test_checkpoint_that_stops_moving_times_out(monkeypatch, read_size):
     monkeypatch.setattr(peers, "_MIN_BYTES_PER_SECOND", 2**30)
+    monkeypatch.setattr(send_progress, "_MAX_BUFFER_SECONDS", 0.3)
     writers = []
 
     async def read_part(reader, writer):

@@ -229,7 +229,7 @@ class DeviceRoutes:
 
     async def _get_update(self, request: Request, job_id: str, round_id: str) -> Response:
         ticket = await self._check_ticket(request, job_id, round_id)
-        return create_json_response(await self._updates.get_status(ticket))
+        return create_json_response(await self._updates.get_status(ticket, _parse_nonce(request)))
 
     async def _delete_update(self, request: Request, job_id: str, round_id: str) -> Response:
         ticket = await self._check_ticket(request, job_id, round_id)
@@ -260,6 +260,10 @@ def _parse_query_integer(request: Request, name: str) -> int:
     return parse_integer(parameters.get(name, "0"), name)
 
 
+def _parse_nonce(request: Request) -> str:
+    return dict(parse_qsl(request.query)).get(device.NONCE_PARAMETER, "")
+
+
 def _parse_upload(request: Request, device_id: str, update_id: str) -> Upload:
     base_version = _get_header(request, device.BASE_VERSION_HEADER)
     offset = _get_header(request, device.UPLOAD_OFFSET_HEADER, default="0")
@@ -273,7 +277,7 @@ def _parse_upload(request: Request, device_id: str, update_id: str) -> Upload:
         body=request.body,
         metrics=_parse_metrics(request),
         app_version=_parse_app_version(request),
-        nonce=dict(parse_qsl(request.query)).get(device.NONCE_PARAMETER, ""),
+        nonce=_parse_nonce(request),
     )
 
 

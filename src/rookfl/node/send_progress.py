@@ -13,6 +13,8 @@ from rookfl.system.tcp_info import read_acknowledged_size
 
 # A slower transfer times out, so that its work can move to a node with a usable link.
 _MIN_BYTES_PER_SECOND = 64 * 1024
+# A peer or a proxy acknowledges bytes when it buffers them, and may need this long to pass them on.
+_MAX_BUFFER_SECONDS = 8.0
 _POLL_SECONDS = 0.25
 
 
@@ -30,7 +32,7 @@ class MonitoredBody(AsyncIterablePayload):
 
     @contextlib.asynccontextmanager
     async def limit_stall(self, timeout_seconds: float) -> AsyncIterator[None]:
-        """Raise `TimeoutError` once the peer has acknowledged no byte for `timeout_seconds`."""
+        """Raise `TimeoutError` `timeout_seconds` after the peer can have read its last byte."""
         loop = asyncio.get_running_loop()
         started_at = loop.time()
         timer: asyncio.TimerHandle
@@ -38,7 +40,8 @@ class MonitoredBody(AsyncIterablePayload):
         def check_progress(previous_size: int) -> None:
             nonlocal timer
             if (size := self._measure_sent_size()) > previous_size and not timeout.expired():
-                progress_time = min(loop.time(), started_at + size / _MIN_BYTES_PER_SECOND)
+                latest_time = started_at + size / _MIN_BYTES_PER_SECOND
+                progress_time = min(loop.time() + _MAX_BUFFER_SECONDS, latest_time)
                 timeout.reschedule(progress_time + timeout_seconds)
             timer = loop.call_later(_POLL_SECONDS, check_progress, size)
 

@@ -7,7 +7,7 @@ its URL, which a device learns from a retryable error. An earlier request cannot
 import secrets
 import zlib
 
-# A shard's head lists the buckets of the refused update IDs, one byte each.
+# A shard's head lists the buckets of the tickets that have had a refusal, one byte each.
 _BUCKET_COUNT = 256
 # A ticket with this many refused update IDs needs the nonce for every ID.
 _MAX_UPDATE_ID_COUNT = 16
@@ -28,22 +28,23 @@ class RefusedUpdates:
         update_ids = self._update_ids.setdefault(pseudonym, set())
         if len(update_ids) < _MAX_UPDATE_ID_COUNT:
             update_ids.add(update_id)
-        bucket = _compute_bucket(pseudonym, update_id)
+        bucket = _compute_bucket(pseudonym)
         self.buckets = bytes(sorted({*self.buckets, bucket}))
         return bucket
 
-    def get_required_nonce(self, pseudonym: str, update_id: str) -> str | None:
+    def get_required_nonce(self, pseudonym: str, update_id: str | None) -> str | None:
+        """Without `update_id`, return the nonce only if every update ID needs it."""
         update_ids = self._update_ids.get(pseudonym, ())
         may_be_refused = (
             update_id in update_ids
             or len(update_ids) == _MAX_UPDATE_ID_COUNT
-            or _compute_bucket(pseudonym, update_id) in self._inherited_buckets
+            or _compute_bucket(pseudonym) in self._inherited_buckets
         )
         return self._nonces.setdefault(pseudonym, _create_nonce()) if may_be_refused else None
 
 
-def _compute_bucket(pseudonym: str, update_id: str) -> int:
-    return zlib.crc32((pseudonym + update_id).encode()) % _BUCKET_COUNT
+def _compute_bucket(pseudonym: str) -> int:
+    return zlib.crc32(pseudonym.encode()) % _BUCKET_COUNT
 
 
 def _create_nonce() -> str:

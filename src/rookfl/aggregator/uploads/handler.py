@@ -25,7 +25,7 @@ from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierCause
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import is_accepting_updates
 from rookfl.core.rounds.jobs import Job
-from rookfl.http_server.bodies import Body
+from rookfl.http_server.bodies import Body, discard_body
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.device import (
     METRICS_HEADER,
@@ -50,6 +50,7 @@ from rookfl.storage.state.view import ClusterView
 
 # Deleting spill files stalls other fsyncs on the disk, so it waits until the next round has opened.
 _DISCARD_DELAY_SECONDS = 3.0
+_NONCE_MESSAGE = "this request may precede a refusal of its update ID; repeat it at `url`"
 
 
 @dataclass(frozen=True)
@@ -142,7 +143,11 @@ class UpdateService:
         self._arrivals.record_request(ticket)
         outcome = await self._resolve_ticket(ticket)
         if isinstance(outcome, Shard):
-            self._check_nonce(outcome, ticket, upload)
+            # No await separates this check from the start of the transfer, which a refusal ends.
+            if url := self._find_nonce_url(outcome, ticket, upload.update_id, upload.nonce):
+                # Some clients read no reply until the body is sent, and a proxy would cut them off.
+                await discard_body(upload.body, outcome.context.max_update_size)
+                raise RetryableError(ErrorCode.WRONG_NODE, _NONCE_MESSAGE, url)
             await self._receive_update(outcome, ticket, upload)
             outcome = await self._resolve_ticket(ticket, waits_for_transfer=True)
         if isinstance(outcome, Shard):
@@ -178,12 +183,14 @@ class UpdateService:
                     return outcome
         raise error
 
-    async def get_status(self, ticket: Ticket) -> UpdateStatus:
+    async def get_status(self, ticket: Ticket, nonce: str = "") -> UpdateStatus:
         # A deposed owner would otherwise miss an update that its successor accepted.
         await self._view.read()
         outcome = await self._resolve_ticket(ticket)
         if not isinstance(outcome, Shard):
             return outcome
+        if url := self._find_nonce_url(outcome, ticket, None, nonce):
+            raise RetryableError(ErrorCode.WRONG_NODE, _NONCE_MESSAGE, url)
         round_ = self._view.snapshot.get_job(ticket.job_id).active_round
         assert round_ is not None
         remaining_seconds = max(0.0, round_.deadline - self._view.clock.get_time())
@@ -236,13 +243,14 @@ class UpdateService:
                 self._view.check_connection()
                 await self._view.events.changed.wait()
 
-    def _check_nonce(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
-        """No await may separate this from the start of the transfer, which a refusal discards."""
-        nonce = shard.refusals.get_required_nonce(ticket.pseudonym, upload.update_id)
-        if nonce not in (None, upload.nonce):
-            url = f"{format_update_url(self._view.snapshot, ticket)}?{NONCE_PARAMETER}={nonce}"
-            message = "this request may precede a refusal of its update ID; repeat it at `url`"
-            raise RetryableError(ErrorCode.WRONG_NODE, message, url)
+    def _find_nonce_url(
+        self, shard: Shard, ticket: Ticket, update_id: str | None, sent_nonce: str
+    ) -> str | None:
+        """Return None unless the request lacks a required nonce."""
+        nonce = shard.refusals.get_required_nonce(ticket.pseudonym, update_id)
+        if nonce in (None, sent_nonce):
+            return None
+        return f"{format_update_url(self._view.snapshot, ticket)}?{NONCE_PARAMETER}={nonce}"
 
     def _redirect_to_owner(self, job: Job, ticket: Ticket) -> None:
         round_ = job.active_round

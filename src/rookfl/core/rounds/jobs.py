@@ -312,7 +312,7 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     is_drained: bool = False
     # By slice index, in a secure job.
     slice_totals: dict[int, SliceTotals] | UnsetType = UNSET
-    # The hash buckets of the update IDs that got status 409 or 422 while their ticket was valid.
+    # The hash buckets of the tickets that got status 409 or 422 and stayed valid.
     refusal_buckets: bytes | UnsetType = UNSET
 
 
