@@ -6,7 +6,8 @@ Found by an independent tester (a model), who then released a version with 9 tim
 
 **Cause.** A restore pauses the job, and the resumption of a paused job accepts its regression.
 
-**Fix.** A restore marks the regression as unseen, so the first resumption only shows it.
+**Fix.** A restore marks a running job's regression as unseen, so the first resumption only shows it.
+A job that was already paused behaves as it would have without the restore.
 
 **Cost.** Accepting it takes a second `resume`.
 

@@ -383,6 +383,9 @@ def _create_restored_job(
         and cluster_key_id == restore.backup.cluster_key_id
     )
     is_paused = is_continuable and job.requested_state != "stopped"
+    if job.regression and job.requested_state == "running":
+        # Only the restore pauses this job, so the resumption must not accept its regression.
+        job = structs.replace(job, regression=structs.replace(job.regression, is_unseen=True))
     restored_job = structs.replace(
         job,
         # Tickets and privacy noise from before the restore must never be valid or used again.
@@ -401,8 +404,6 @@ def _create_restored_job(
         has_paused_for_reports=UNSET,
         webhook_event_count=0,
         blocked_reason=None,
-        # The resumption that follows every restore must not accept it.
-        regression=job.regression and structs.replace(job.regression, is_unseen=True),
     )
     last_round_id = max(restore.last_round_id, tombstone.last_round_id)
     reason = "the job was restored from a backup"
