@@ -1,5 +1,7 @@
 """Controls and statistics change neither the verdict on an update nor the trained tensors' step."""
 
+import itertools
+
 import numpy as np
 import pytest
 from safetensors.numpy import load, save
@@ -18,6 +20,7 @@ from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import get_schema
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.builders import STRATUM
 from tests.unit.test_sum_precision import SECURE, InProcessJob
 
@@ -206,6 +209,36 @@ def test_secure_job_scales_the_controls_of_apps_that_measure_the_whole_delta(mon
     job = create_secure_job()
     publish_secure_round(job, 8, 1e-3)
     assert max(publish_secure_round(job, 8, 1e-3)) < 0.02
+
+
+@pytest.mark.parametrize("rate", [1e-3, 2e-5, 1e-7])
+@pytest.mark.parametrize("installed_count", [8, 32, 56])
+def test_secure_step_is_the_mean_if_installed_and_current_apps_send_controls(
+    installed_count, rate, monkeypatch
+):
+    encode_vector, indices = secure_encoding.encode_vector, itertools.cycle(range(DEVICE_COUNT))
+
+    def encode_by_release(*arguments):
+        # Release 0.5.0 has no `control_span`, which is the last argument.
+        return encode_vector(*arguments[: -1 if next(indices) < installed_count else None])
+
+    monkeypatch.setattr(secure_encoding, "encode_vector", encode_by_release)
+    job = create_secure_job()
+    job.supports_masked_exact = False
+    for index in range(7):
+        if index == 4:
+            job.roll_back()
+        error = publish_secure_round(job, DEVICE_COUNT, rate)[0]
+        assert error < (0.125 if job.manifest.plan.is_normalized else 0.05)
+
+
+@mark_known_bug("installed-apps-limit-secure-statistics")
+def test_normalized_secure_step_with_an_installed_app_is_the_mean_if_half_send_controls():
+    job = create_secure_job()
+    job.supports_masked_exact = False
+    error = publish_secure_round(job, DEVICE_COUNT // 2, 2e-5)[0]
+    with expect_bug():
+        assert error < 0.125
 
 
 def test_secure_job_bounds_or_refuses_faulty_controls_and_gradients():

@@ -341,9 +341,38 @@ def test_heavy_faulty_device_does_not_set_a_normalized_secure_step(faulty_norm):
     assert ratio == pytest.approx(1, abs=0.02)
 
 
+@pytest.mark.parametrize("faulty_count", [2, 6, 12, 40])
+@pytest.mark.parametrize("faulty_norm", [5, 11, 50])
+@pytest.mark.parametrize(("example_count", "faulty_example_count"), [(1, 4), (4, 1)])
+def test_faulty_devices_with_other_weights_do_not_change_a_normalized_secure_step(
+    faulty_count, faulty_norm, example_count, faulty_example_count
+):
+    norms = [1.1] * 200 + [faulty_norm] * faulty_count
+    counts = [example_count] * 200 + [faulty_example_count] * faulty_count
+    # The middle of the ordinary norms' bin is 2.3% above them.
+    assert compare_normalized_steps(norms, counts) == pytest.approx(1, abs=0.023)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_sum_of_norms_never_makes_a_normalized_secure_step_less_precise(seed, monkeypatch):
+    generator = np.random.default_rng(seed)
+    counts, faulty_count = np.sort(generator.integers(1, 5, 60)), generator.integers(1, 9)
+    counts = [counts, counts[::-1], generator.permutation(counts)][seed % 3]
+    norms = generator.uniform(1, 1.3, 60) * counts ** generator.uniform(-0.4, 0.4)
+    norms[:faulty_count] *= 10 ** generator.uniform(1, 2.5, faulty_count)
+    norms[generator.integers(60, size=seed % 4)] = 0
+    error = abs(compare_normalized_steps(norms, counts.tolist()) - 1)
+    monkeypatch.setattr(InProcessJob, "supports_masked_exact", False)
+    assert error <= abs(compare_normalized_steps(norms, counts.tolist()) - 1) + 1e-4
+
+
+def test_normalized_secure_round_with_equal_weights_subtracts_a_faulty_norm():
+    assert compare_normalized_steps([1] * 23 + [1e6], [4] * 24) == pytest.approx(1, abs=1e-4)
+
+
 @mark_known_bug("secure-sums-have-no-subgroups")
 def test_normalized_secure_round_with_a_faulty_device_restores_the_step_length():
-    ratio = compare_normalized_steps([1] * 23 + [1e6], [4] * 24)
+    ratio = compare_normalized_steps([1] * 23 + [1e6], [1, 4, 2] * 8)
     with expect_bug():
         assert ratio == pytest.approx(1, abs=0.01)
 

@@ -26,9 +26,6 @@ from rookfl.core.secure.tail import (
     split_tail,
 )
 
-# The largest relative distance of a norm from the middle of its bin.
-_MAX_BIN_ERROR = 1 / 8
-
 
 def is_tail_possible(totals: TailTotals, update_count: int) -> bool:
     """Return whether `update_count` correct tails can add up to `totals`."""
@@ -80,16 +77,27 @@ def compute_norm_correction(
     """Return the ordinary updates' weighted mean norm over its estimate from `measured`.
 
     `mean_norm` is `DecodedSum.mean_norm`. It includes the updates that are not ordinary, whose
-    weights are unknown. The result is 1 if they would add more error than the bins do.
+    weights are unknown, so it only bounds the ordinary mean. The estimate is clamped to those
+    bounds, which hold for every assignment of `weights`.
     """
-    norms = sorted(min(entry.norm, config.clip_norm) for entry in measured if entry.norm)
+    norms = sorted(entry.norm for entry in measured if entry.norm)
     if not norms:
         return 1.0
-    count, mean_weight = len(select_ordinary_updates(config, plan, measured)), fmean(weights)
-    relative_deviation = fmean(abs(weight / mean_weight - 1) for weight in weights)
-    error = math.fsum(norms[count:]) * (relative_deviation + _MAX_BIN_ERROR)
-    error += max(norms[count:], default=0.0) * (max(weights) / mean_weight - 1)
-    return 1.0 if error > _MAX_BIN_ERROR * math.fsum(norms[:count]) else mean_norm / fmean(norms)
+    count, limit = len(select_ordinary_updates(config, plan, measured)), config.clip_norm
+    outlier_bins = [NORM_BINS.find_bin(norm) for norm in reversed(norms[count:])]
+
+    def compute_bound(ordered_weights: list[int], bin_offset: int) -> float:
+        """The outliers get the first of `ordered_weights`, and the ordinary updates the last."""
+        excess = math.fsum(
+            weight * max(0.0, min(NORM_BINS.get_lower_bound(index + bin_offset), limit) - mean_norm)
+            for weight, index in zip(ordered_weights, outlier_bins, strict=False)
+        )
+        return mean_norm - excess / sum(ordered_weights[-count:])
+
+    ascending = sorted(weights)
+    lower_bound, upper_bound = compute_bound(ascending[::-1], 1), compute_bound(ascending, 0)
+    estimate = fmean(min(norm, limit) for norm in norms[:count])
+    return min(max(estimate, lower_bound), upper_bound) / estimate
 
 
 def get_metric_sums(config: JobConfig, record: SecureRecord) -> MetricSums:

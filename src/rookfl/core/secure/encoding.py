@@ -84,10 +84,14 @@ def encode_update(
 
 
 def find_control_span(parameters: EncodingParameters, tensors: Tensors) -> tuple[int, int] | None:
-    """Return the controls' range in `flatten_update`'s vector, or None unless the plan scales them.
+    """Return the controls' range in `flatten_update`'s vector, or None if they count in the norm.
 
     Unscaled controls would not fit a clip norm that follows only the other tensors.
     """
+    if parameters.is_normalized and not parameters.max_summed_norm:
+        # The cohort has an app of release 0.5.0, which normalizes its whole delta. One mean norm
+        # restores all updates, so every device must measure the same tensors.
+        return None
     schema = {n: x for n, x in get_schema(tensors).items() if n not in parameters.frozen_tensors}
     names = set(filter(is_control, parameters.tensor_scales))
     spans = [span for name, span in iterate_slices(schema) if name in names]
