@@ -13,6 +13,9 @@ lists there. Nodes accumulate the history in memory and in their data directory.
 Inferring the history from the keys that a node has loaded was rejected: after a wrong file, the node would refuse the right one.
 
 **Cost and limits.** A node with old files does not start until it has current ones. Rotations by 0.5.0, and secrets that are replaced by hand, have no
-history. A node with an empty data directory knows only the history in its files. The certificate that a public listener serves can still be reverted.
+history. A node with an empty data directory knows only the history in its files. A key holder's certificate can still be reverted.
+
+**Failed attempt.** The first fix checked only `ca.pem`. A second tester (a model) put the current one into an old directory, whose certificates nodes then served.
+Commands and nodes now check each certificate's issuer, and commands the CA's key.
 
 **Test.** `tests/integration/test_old_cluster_directory.py` and `tests/unit/test_key_history.py`.

@@ -8,7 +8,8 @@ It needed several coordinators to have moved, so that the old host's table liste
 **Cause.** With no live coordinator, `AddressGuard` admitted any host, so that all coordinators could move at once. A returning coordinator was
 then outvoted by that one table, and wrote no heartbeat with which a second one could outvote it.
 
-**Fix.** With no live coordinator, a host whose table contradicts a registered address waits until a majority of that table's hosts answers it.
+**Fix.** With no live coordinator, a host whose table contradicts a registered address waits until a majority of that table's hosts answers with a table that lists it.
+The first attempt counted any answer, and a second tester (a model) showed that a new host at a vacated address then admitted the old one.
 A record of retired addresses was rejected, because coordinators could then not all move back.
 
 **Cost and limits.** The first new host of a move waits for the second. A majority of old hosts that starts during an outage is the same as a move back, and is admitted.

@@ -19,6 +19,7 @@ from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.etcd import gateway
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import KeyRange, Transaction
 from testkit.known_bugs import expect_bug, mark_known_bug
@@ -400,9 +401,12 @@ async def stored_value(group):
         yield value
 
 
-async def test_write_that_a_damaged_member_skips_is_read_from_another(group, stored_value):
+async def test_write_that_a_damaged_member_skips_is_read_from_another(
+    group, stored_value, monkeypatch
+):
+    monkeypatch.setattr(gateway, "_MAX_UNCONFIRMED_SECONDS", TIMEOUT_SECONDS)
     reader, member_id = create_store(group, 0), await group.get_member_id(0)
-    revision = (await reader.run_transaction(Transaction("new"))).revision
+    revision = (await reader.run_transaction(Transaction([KeyRange("new", "nex", 0, 1)]))).revision
     change_stored_value(group, 0, stored_value)
     write = Transaction("new", {"original": stored_value}, {"new": b"1"})
     assert (await create_store(group, 1).run_transaction(write)).is_applied
@@ -420,6 +424,9 @@ async def test_damaged_record_is_read_from_another_member(
     monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", TIMEOUT_SECONDS)
     change_stored_value(group, 0, b"original" if is_key_damaged else stored_value)
     assert await create_store(group, 0).read_value("original") == stored_value
+    # As a node catches up after a pause.
+    changes = Transaction([KeyRange("original", "p", 1024, min_revision=1)])
+    assert await create_store(group, 0).transact(changes) == {"original": stored_value}
 
     await group.kill_members(2)
     with pytest.raises(UnavailableError, match="members have different data"):

@@ -1,6 +1,7 @@
 """`backup salvage` exits with 0 only if everything is saved and restorable."""
 
 import asyncio
+import re
 import struct
 
 import aiohttp
@@ -11,8 +12,10 @@ from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_b
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.salvage import salvage_jobs
 from rookfl.etcd_supervisor.member_state import MemberDirectory
+from rookfl.storage.etcd.database_file import DatabaseFile
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state.audit import HEAD_KEY
 from rookfl.storage.state.evaluations import format_evaluation_key
 from rookfl.storage.state.records import JOB_PREFIX, format_version_key
 from rookfl.system.errors import ClusterError
@@ -58,7 +61,8 @@ async def test_job_with_a_damaged_key_is_named_and_a_deleted_job_is_not(job, tra
     get_job_directory(deleted, job.cluster.coordinator_names[0]).mkdir(exist_ok=True)
 
     output = await run_incomplete_salvage(job, tmp_path)
-    assert f"job {job.job_id!r} is not saved" in output
+    assert f"the record of job {job.job_id!r} is damaged" in output
+    assert read_backup(tmp_path, job.job_id).missing_blobs == []
     assert deleted.job_id not in output
     assert read_backup(tmp_path, intact.job_id).missing_blobs == []
 
@@ -137,3 +141,36 @@ async def test_damaged_database_page_does_not_prevent_a_salvage(job, tmp_path):
 
     assert "records may be absent or outdated" in await run_incomplete_salvage(job, tmp_path)
     assert read_backup(tmp_path, job.job_id).backup.versions == records
+
+
+@pytest.mark.parametrize("damage", ["key", "value", "branch_pages"])
+async def test_damage_around_the_last_job_record_costs_no_version(job, tmp_path, damage):
+    records = await publish_versions(job, 1)
+    await job.operator.stop_job(job.job_id)
+    await asyncio.to_thread(job.cluster.stop)
+    config, key = read_coordinator_config(job), JOB_PREFIX + job.job_id
+    path = MemberDirectory(config).etcd_data_directory / "member/snap/db"
+    value = await DatabaseFile(path, config.etcd_prefix).read_value(key)
+    content = bytearray(path.read_bytes())
+    if damage == "branch_pages":
+        for offset in range(0, len(content), PAGE_SIZE):
+            if struct.unpack_from("<QH", content, offset) == (offset // PAGE_SIZE, 1):
+                zero_block(path, offset)
+    else:
+        pattern = b"%s.{4,20}%s" % (
+            re.escape((config.etcd_prefix + key).encode()),
+            re.escape(value),
+        )
+        for match in re.finditer(pattern, bytes(content), re.DOTALL):
+            content[match.start() if damage == "key" else match.end() - 1] ^= 1
+        path.write_bytes(content)
+
+    assert "is damaged" in await run_incomplete_salvage(job, tmp_path)
+    saved = read_backup(tmp_path, job.job_id)
+    assert (saved.backup.versions, saved.job.state) == (records, "stopped")
+
+
+async def test_audit_log_with_a_damaged_key_is_named(job, tmp_path):
+    await stop_and_damage_etcd(job, "member/snap/db", HEAD_KEY)
+
+    assert f"{HEAD_KEY} has a damaged key" in await run_incomplete_salvage(job, tmp_path)

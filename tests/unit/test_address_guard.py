@@ -31,18 +31,19 @@ def create_snapshot(sites, live_names):
     return Snapshot(nodes=nodes, heartbeats=heartbeats, live_nodes=live_nodes)
 
 
-def start_guard(name, site, running_names=()):
+def start_guard(name, site, running_names=(), listed_site=None):
     """Return a function that gives the node's exclusion under a snapshot."""
     node = create_node(name, site)
     view = SimpleNamespace(node=node, status=LocalStatus(), has_classified_nodes=True)
     guard = AddressGuard(view, create_urls(site))
 
-    async def probe_node(node):
-        return node.peer_url in map(create_urls(site).get, running_names) or None
+    async def fetch_table(url):
+        is_running = url in map(create_urls(site).get, running_names)
+        return create_urls(listed_site or site) if is_running else {}
 
     def find_exclusion(sites, live_names):
         view.snapshot = create_snapshot(sites, live_names)
-        asyncio.run(guard.probe_hosts(probe_node))
+        asyncio.run(guard.probe_hosts(fetch_table))
         return guard.find_exclusion()
 
     return find_exclusion
@@ -69,3 +70,7 @@ def test_registered_coordinator_is_not_excluded_by_failed_ones():
 def test_old_host_that_starts_during_an_outage_does_not_exclude_the_majority():
     assert "c0 is registered at http://c0.new" in start_guard("c0", "old")(3 * ["new"], [])
     assert [start_guard(name, "new")(3 * ["new"], []) for name in ("c1", "c2")] == [None, None]
+
+
+def test_new_host_at_an_old_address_does_not_support_an_old_host():
+    assert start_guard("c0", "old", running_names=["c1"], listed_site="new")(3 * ["new"], [])

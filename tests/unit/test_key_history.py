@@ -12,6 +12,7 @@ from rookfl.cluster.local import LocalCluster
 from rookfl.cluster.rotation import AuthorityRotation, SecretRotation
 from rookfl.node import certificate_reload
 from rookfl.node.runtime import create_runtime
+from rookfl.system.errors import ClusterError
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.waiting import wait_until
 from tests.unit.test_deployment import generate_files, read_files
@@ -90,3 +91,26 @@ def test_replaced_access_token_of_a_key_holder_stays_refused(tmp_path):
 
     path.write_text(old_token)
     assert not ring.accepts_token(old_token)
+
+
+async def test_current_ca_file_does_not_admit_the_certificates_of_a_retired_ca(tmp_path, caplog):
+    cluster = generate_files(tmp_path)
+    shutil.copytree(cluster.directory, tmp_path / "old", ignore=shutil.ignore_patterns("ca.pem"))
+    rotation, tls = AuthorityRotation(cluster), cluster.read_node_config("a1").tls
+    rotation.add_authority()
+    rotation.renew_certificates()
+    rotation.retire_authorities()
+    context = tls.create_server_context()
+    certificate_reload.watch_server_context(tls, context)
+    shutil.copytree(tmp_path / "old", cluster.directory, dirs_exist_ok=True)
+
+    with pytest.raises(ClusterError, match=rf"node\.pem is {MESSAGE}"):
+        generate_files(tmp_path)
+    with pytest.raises(ClusterError, match=rf"ca\.key is {MESSAGE}"):
+        rotation.renew_certificates()
+    await wait_until(lambda: f"node.pem is {MESSAGE}" in caplog.text, timeout_seconds=10)
+    assert context.sni_callback is None
+
+    AuthorityRotation(cluster).add_authority()
+    rotation.renew_certificates()
+    generate_files(tmp_path)

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal
 
-from rookfl.auth.certificates import CertificateAuthority, read_authorities
+from rookfl.auth.certificates import CertificateAuthority, read_authorities, read_certificate_status
 from rookfl.auth.key_history import KeyHistory, extend_history, read_history
 from rookfl.auth.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
 from rookfl.auth.secret_files import (
@@ -135,6 +135,21 @@ class ClusterDirectory:
             if self.ca_file and (history := read_history(target / CA_FILE)) != KeyHistory():
                 history.check_active_ids(self.ca_file, *read_authorities(self.ca_file))
 
+    def check_certificates(self) -> None:
+        """Raise `ClusterError` if a retired CA has issued a node's certificate."""
+        if not (self.ca_file and (retired_names := read_history(self.ca_file).retired_ids)):
+            return
+        for name in self.process_names:
+            path = self.directory / name / SECRETS_DIRECTORY / CERTIFICATE_FILE
+            if (
+                path.exists()
+                and read_certificate_status(path, self.ca_file).issuer in retired_names
+            ):
+                raise ClusterError(
+                    f"{path} is from before a rotation, which has retired its CA; "
+                    "run `rookfl certificate renew`"
+                )
+
     def copy_secrets_to_nodes(self) -> None:
         """Give each node's directory the current secrets of its role, and the trusted CAs."""
         for name in self.node_names:
@@ -174,7 +189,14 @@ def read_authority(directory: Path) -> CertificateAuthority:
             f"{directory / AUTHORITY_KEY_FILE} does not exist; put the CA's key back, "
             "or start a rotation with `rookfl certificate add-ca`"
         )
-    return CertificateAuthority.read(directory / AUTHORITY_KEY_FILE)
+    authority = CertificateAuthority.read(directory / AUTHORITY_KEY_FILE)
+    if authority.name in read_history(directory / CA_FILE).retired_ids:
+        raise ClusterError(
+            f"{directory / AUTHORITY_KEY_FILE} is from before a rotation, which retired its CA; "
+            "put the current key back, or run `rookfl certificate add-ca` and `renew --force`, "
+            "and give the hosts only ca.pem until all have restarted"
+        )
+    return authority
 
 
 def write_certificate(

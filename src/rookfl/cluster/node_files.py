@@ -158,6 +158,7 @@ def update_cluster_files(
     else:
         _check_coordinators(ClusterDirectory(directory), coordinators, tables)
         ClusterDirectory(directory).check_secrets()
+        ClusterDirectory(directory).check_certificates()
 
     for node in nodes:
         node_directory = directory / node.name

@@ -30,6 +30,7 @@ class SecretRotation:
 
     def __init__(self, cluster: ClusterDirectory, secret: Secret) -> None:
         cluster.check_secrets()
+        cluster.check_certificates()
         self._cluster = cluster
         self._secret = secret
         self._path = cluster.secrets_directory / secret

@@ -5,7 +5,7 @@ import contextlib
 import shutil
 import socket
 import tempfile
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -26,12 +26,16 @@ from rookfl.node.sessions import create_session
 from rookfl.protocol.administration import JobBackup
 from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.etcd.database_file import DatabaseFile
+from rookfl.storage.etcd.database_file import DatabaseFile, KeyRevision
 from rookfl.storage.etcd.gateway import EtcdStore
-from rookfl.storage.etcd.transactions import MetadataStore, Transaction
+from rookfl.storage.etcd.transactions import Entry, MetadataStore, Transaction
 from rookfl.storage.state import records
-from rookfl.storage.state.audit import get_head, read_audit_page
-from rookfl.storage.state.evaluations import get_retained_ids, read_evaluations
+from rookfl.storage.state.audit import HEAD_KEY, get_head, read_audit_page
+from rookfl.storage.state.evaluations import (
+    format_evaluation_key,
+    get_retained_ids,
+    read_evaluations,
+)
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.system.errors import ClusterError
@@ -59,30 +63,40 @@ async def salvage_jobs(
         return blobs.read_blob(blob_id) or saved_blobs.read_blob(blob_id)
 
     backup_files, errors = [], list[str]()
+    database = DatabaseFile(_get_database_path(config), config.etcd_prefix)
+    if database.is_damaged:
+        errors.append("etcd's database is damaged, so records may be absent or outdated")
     async with contextlib.AsyncExitStack() as stack:
         try:
             _check_log(MemberDirectory(config))
             store: MetadataStore
             store = await stack.enter_async_context(_serve_copy(config, config.etcd_member))
-            values = await store.transact(Transaction(records.STATE_PREFIX))
-            is_database_damaged = False
+            state = await store.run_transaction(Transaction(records.STATE_PREFIX))
         except (ClusterError, UnavailableError, OSError, ValueError) as error:
-            store = DatabaseFile(_get_database_path(config), config.etcd_prefix)
-            values = await store.transact(Transaction(records.STATE_PREFIX))
+            store, state = (
+                database,
+                await database.run_transaction(Transaction(records.STATE_PREFIX)),
+            )
             errors.append(
                 f"{error}, so only its database file was read, which may lack the last changes"
             )
-            if is_database_damaged := store.is_damaged:
-                errors.append("that file is damaged, so records may be absent or outdated")
-        snapshot, jobs, reasons = _decode_state(values)
-        for job_id in sorted({*blobs.list_job_ids()} - {*jobs, *reasons}):
+        snapshot, job_entries = _decode_state(state.entries)
+        jobs, reasons = dict[str, Job](), dict[str, str]()
+        for job_id in sorted({*blobs.list_job_ids(), *job_entries}):
             try:
                 # Blobs can outlast the deletion of a job, but version records cannot.
-                prefix = records.format_version_prefix(job_id)
-                if is_database_damaged or await store.transact(Transaction(prefix)):
-                    reasons[job_id] = "it has blobs, but no job record"
+                entry, prefix = job_entries.get(job_id), records.format_version_prefix(job_id)
+                if entry or database.is_damaged or await store.transact(Transaction(prefix)):
+                    jobs[job_id], is_intact = _select_job_record(job_id, entry, database)
+                    if not is_intact:
+                        errors.append(
+                            f"the record of job {job_id!r} is damaged, so its newest intact copy "
+                            "is used, which may lack the last changes"
+                        )
             except (ProtocolError, ValueError) as error:
                 reasons[job_id] = str(error)
+        for key in _list_damaged_keys(jobs.values(), database):
+            errors.append(f"the last change of {key} has a damaged key, and is not saved")
         for job in jobs.values():
             try:
                 # No other member could supply a damaged record.
@@ -110,26 +124,63 @@ async def salvage_jobs(
     return backup_files, errors
 
 
-def _decode_state(values: dict[str, bytes]) -> tuple[Snapshot, dict[str, Job], dict[str, str]]:
-    """Return a snapshot without jobs, the jobs, and why the other jobs cannot be decoded.
+def _decode_state(entries: list[Entry]) -> tuple[Snapshot, dict[str, Entry]]:
+    """Return a snapshot without jobs, and the entries of the jobs by ID.
 
     A backup needs no record of a node or a shard, so damage to one must not cost a job.
     """
-    snapshot, jobs, reasons = Snapshot(), {}, {}
-    for key, value in values.items():
-        if key.startswith(records.JOB_PREFIX):
-            job_id = key.removeprefix(records.JOB_PREFIX)
-            try:
-                if (job := records.decode_job(value)).job_id != job_id or not job.recent_versions:
-                    raise ValueError("job_id differs from the key, or recent_versions is empty")
-                jobs[job_id] = job
-            except Exception as error:  # The migration of a damaged record can raise any error.
-                reasons[job_id] = f"its record cannot be decoded: {error!r}"
+    snapshot, job_entries = Snapshot(), {}
+    for entry in entries:
+        if (key := entry.key).startswith(records.JOB_PREFIX):
+            job_entries[key.removeprefix(records.JOB_PREFIX)] = entry
         # Heartbeats precede nodes, and every node of a snapshot needs one.
         elif key.removeprefix(records.NODE_PREFIX) in (key, *snapshot.heartbeats):
             with contextlib.suppress(ValueError):
-                snapshot = update_snapshot(snapshot, {key: value})
-    return snapshot, jobs, reasons
+                snapshot = update_snapshot(snapshot, {key: entry.value})
+    return snapshot, job_entries
+
+
+def _select_job_record(
+    job_id: str, entry: Entry | None, database: DatabaseFile
+) -> tuple[Job, bool]:
+    """Return the newest intact record, and whether that is `entry`, which etcd has served.
+
+    etcd serves the previous revision of a record if the key of the last one is damaged.
+    """
+    key, reason = records.JOB_PREFIX + job_id, "it has blobs, but no job record"
+    candidates: list[Entry | KeyRevision] = [entry] if entry else []
+    # The change log has a second copy of most revisions.
+    for name in (key, f"{records.CHANGE_PREFIX}keys/{key}"):
+        candidates += database.list_revisions(name)
+    for candidate in sorted(candidates, key=lambda item: -item.revision):
+        if not candidate.value and (candidate.key or "").endswith(key):
+            break  # Earlier revisions belong to a deleted job with this ID.
+        try:
+            if (
+                job := records.decode_job(candidate.value)
+            ).job_id != job_id or not job.recent_versions:
+                raise ValueError("job_id differs from the key, or recent_versions is empty")
+        except Exception as error:  # The migration of a damaged record can raise any error.
+            reason = f"its record cannot be decoded: {error!r}" if candidate is entry else reason
+        else:
+            return job, entry is not None and candidate.value == entry.value
+    raise ValueError(reason)
+
+
+def _list_damaged_keys(jobs: Iterable[Job], database: DatabaseFile) -> Iterator[str]:
+    """Yield the keys of the other saved records that change, if their last revision has moved."""
+    keys = {format_evaluation_key(job.job_id, n) for job in jobs for n in get_retained_ids(job)}
+    keys.add(HEAD_KEY)
+    for key in sorted(keys):
+        revisions = database.list_revisions(key)
+        own = next((item for item in revisions if item.key == key), None)
+        if any(
+            not own
+            or (item.revision > own.revision and item.create_revision == own.create_revision)
+            for item in revisions
+            if item.key not in keys
+        ):
+            yield key
 
 
 def _get_database_path(config: CoordinatorConfig) -> Path:

@@ -3,12 +3,17 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 
-from msgspec import structs
+import aiohttp
+import msgspec
+from aiohttp import web
 
-from rookfl.core.rounds.nodes import Node
+from rookfl.auth.key_rings import KeyRing
+from rookfl.node.peers import send_peer_request
+from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.view import ClusterView
 
 _PROBE_INTERVAL_SECONDS = 0.5
+_TABLE_PATH = "/peer/coordinators"
 
 
 class AddressGuard:
@@ -20,20 +25,35 @@ class AddressGuard:
         # By the name of each coordinator that was last seen live: its URL for this one.
         self._listed_urls: dict[str, str] = {}
         self._has_running_majority = False
+        self.routes = [web.get(_TABLE_PATH, self._get_table)]
 
-    async def run(self, probe_node: Callable[[Node], Awaitable[object]]) -> None:
+    async def run(self, session: aiohttp.ClientSession, peer_token: KeyRing) -> None:
+        timeout = aiohttp.ClientTimeout(self._view.timeout_seconds)
+
+        async def fetch_table(url: str) -> Mapping[str, str]:
+            try:
+                content = await send_peer_request(
+                    session, peer_token, url + _TABLE_PATH, (), timeout
+                )
+                return msgspec.json.decode(content, type=dict[str, str])
+            except (UnavailableError, ValueError):
+                return {}
+
         while True:
             await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
-            await self.probe_hosts(probe_node)
+            await self.probe_hosts(fetch_table)
 
-    async def probe_hosts(self, probe_node: Callable[[Node], Awaitable[object]]) -> None:
-        """`probe_node` returns None if no node of this cluster answers at the `peer_url`."""
+    async def probe_hosts(self, fetch_table: Callable[[str], Awaitable[Mapping[str, str]]]) -> None:
+        """Only hosts that list this one count, because an old address can have a new owner."""
         if self._find_conflict():
-            node = self._view.node
-            urls = [url for name, url in self._urls.items() if name != node.name]
-            probes = (probe_node(structs.replace(node, peer_url=url)) for url in urls)
-            running_count = 1 + sum(reply is not None for reply in await asyncio.gather(*probes))
+            name = self._view.node.name
+            urls = [url for other, url in self._urls.items() if other != name]
+            tables = await asyncio.gather(*map(fetch_table, urls))
+            running_count = 1 + sum(table.get(name) == self._urls.get(name) for table in tables)
             self._has_running_majority = 2 * running_count > len(self._urls)
+
+    async def _get_table(self, request: web.Request) -> web.Response:
+        return web.json_response(dict(self._urls))
 
     def find_exclusion(self) -> str | None:
         """Only live coordinators count, so that all of them can move at once.
@@ -63,7 +83,9 @@ class AddressGuard:
     def _find_conflict(self) -> str | None:
         """etcd cannot tell the first new host of a move from an old host that runs alone."""
         snapshot, name = self._view.snapshot, self._view.node.name
-        if snapshot.nodes.get(name) == self._view.node:
+        # A live coordinator has no table only if it is of release 0.5.0, which answers no probe.
+        live_names = {node.name for node in snapshot.live_nodes.values()} & self._urls.keys()
+        if snapshot.nodes.get(name) == self._view.node or live_names - {name}:
             return None
         for other in sorted(self._urls.keys() & snapshot.nodes.keys()):
             table = snapshot.heartbeats[other].coordinator_urls or {}

@@ -118,7 +118,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             *monitoring.create_routes(),
         ]
         async with (
-            runtime.serve_peers(handle_peer_request, member.routes if member else ()),
+            runtime.serve_peers(handle_peer_request, guard.routes),
             serve_routes(
                 config.listener,
                 config.tls,
@@ -132,7 +132,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             if member:
                 task_group.create_task(member.run())
             if isinstance(guard, AddressGuard):
-                task_group.create_task(guard.run(runtime.fetch_credentials))
+                task_group.create_task(guard.run(runtime.session, runtime.peer_token))
             if webhook:
                 task_group.create_task(webhook.run())
             task_group.create_task(watchdog.run())

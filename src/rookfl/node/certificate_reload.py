@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from msgspec.structs import astuple, replace
 
-from rookfl.auth.certificates import read_authorities, read_certificate_status
+from rookfl.auth.certificates import read_certificate_status
 from rookfl.auth.key_history import HistoryTracker
 from rookfl.node.config import PeerTlsConfig, TlsConfig
 from rookfl.system.errors import ClusterError
@@ -52,16 +52,20 @@ def watch_tls_files(tls: TlsConfig, owner: Owner, load_files: Callable[[Owner], 
 def _create_authority_check(
     tls: TlsConfig, data_directory: Path | None = None
 ) -> Callable[[], None]:
-    """Return a function that raises `ConfigError` if `ca_file` trusts a retired CA."""
-    if not isinstance(tls, PeerTlsConfig):
-        return lambda: None
-    path, tracker = tls.ca_file, HistoryTracker(tls.ca_file, data_directory)
+    """Return a function that raises `ConfigError` if the files trust or are from a retired CA."""
+    # A public listener may use the node's certificate, which lies beside the cluster's CAs.
+    path = (
+        tls.ca_file if isinstance(tls, PeerTlsConfig) else tls.certificate_file.with_name("ca.pem")
+    )
+    tracker = HistoryTracker(path, data_directory)
     with contextlib.suppress(ConfigError, OSError):
         tracker.update_history()
 
     def check_authorities() -> None:
         if (history := tracker.update_history()).retired_ids:
-            history.check_active_ids(path, *read_authorities(path))
+            status = read_certificate_status(tls.certificate_file, path)
+            history.check_active_ids(path, *status.trusted_issuers)
+            history.check_active_ids(tls.certificate_file, status.issuer)
 
     return check_authorities
 

@@ -3,11 +3,16 @@
 The file is a bbolt B+ tree. Its bucket `key` maps each revision to a protobuf `KeyValue`.
 """
 
+import contextlib
+import itertools
+import mmap
 import os
+import re
 import struct
 from bisect import bisect_left
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from rookfl.storage.etcd.transactions import Entry, MetadataStore, Reply, Transaction
 
@@ -26,8 +31,18 @@ _BRANCH_FLAG, _LEAF_FLAG = 1, 2
 _PAGE_SIZES = 2**12, 2**14, 2**16
 # A deletion's revision has one more byte.
 _REVISION_SIZE = 17
-_KEY_FIELD, _VALUE_FIELD = 1, 5
+_REVISION_PATTERN = re.compile(rb"\0.{7}_\0.{7}t?", re.DOTALL)
+_KEY_FIELD, _CREATE_REVISION_FIELD, _VALUE_FIELD = 1, 2, 5
 _VARINT_TYPE, _BYTES_TYPE = 0, 2
+
+
+class KeyRevision(NamedTuple):
+    revision: int
+    # Without the prefix. None if damage has moved it out of the prefix, or out of UTF-8.
+    key: str | None
+    value: bytes
+    # As encoded. It is equal in all revisions of a key since its last deletion.
+    create_revision: bytes
 
 
 class DatabaseFile(MetadataStore):
@@ -35,24 +50,28 @@ class DatabaseFile(MetadataStore):
 
     def __init__(self, path: Path, prefix: str) -> None:
         # If True, a key can be absent or have an earlier value.
-        self.is_damaged = False
-        with path.open("rb") as file:
+        self.is_damaged, revisions = True, {}
+        with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             self._descriptor, self._size = file.fileno(), path.stat().st_size
             revisions = self._read_revisions()
-        entries: dict[str, Entry] = {}
+        self._prefix = prefix.encode()
+        self._histories: dict[bytes, list[KeyRevision]] = {}
         for revision, content in sorted(revisions.items()):
             try:
-                fields = _decode_bytes_fields(content)
-                key = fields[_KEY_FIELD].decode()
+                fields = _decode_fields(content)
+                key = fields[_KEY_FIELD]
             except (LookupError, ValueError):
                 self.is_damaged = True
                 continue
             if len(revision) > _REVISION_SIZE:
-                entries.pop(key, None)
-            elif key.startswith(prefix):
+                self._histories.pop(key, None)
+            else:
                 value, number = fields.get(_VALUE_FIELD, b""), int.from_bytes(revision[:8], "big")
-                entries[key] = Entry(key.removeprefix(prefix), value, number)
-        self._entries = sorted(entries.values())
+                creation = fields.get(_CREATE_REVISION_FIELD, b"")
+                item = KeyRevision(number, self._decode_key(key), value, creation)
+                self._histories.setdefault(key, []).append(item)
+        latest = (history[-1] for history in self._histories.values())
+        self._entries = sorted(Entry(i.key, i.value, i.revision) for i in latest if i.key)
         self._revision = max((entry.revision for entry in self._entries), default=0)
 
     async def run_transaction(self, transaction: Transaction) -> Reply:
@@ -63,10 +82,27 @@ class DatabaseFile(MetadataStore):
             entries += (item for item in self._entries[first:stop] if item.revision >= min_revision)
         return Reply(entries, self._revision, True)
 
+    def list_revisions(self, key: str) -> list[KeyRevision]:
+        """Return the stored revisions of `key` and of each key one bit away, the newest first."""
+        encoded = self._prefix + key.encode()
+        number, masks = (
+            int.from_bytes(encoded, "big"),
+            (1 << bit for bit in range(8 * len(encoded))),
+        )
+        keys = ((number ^ mask).to_bytes(len(encoded), "big") for mask in (0, *masks))
+        items = (item for other in keys for item in self._histories.get(other, ()))
+        return sorted(items, key=lambda item: -item.revision)
+
+    def _decode_key(self, key: bytes) -> str | None:
+        try:
+            return key.removeprefix(self._prefix).decode() if key.startswith(self._prefix) else None
+        except UnicodeDecodeError:
+            return None
+
     def _read_revisions(self) -> dict[bytes, bytes]:
         """The tree of the previous commit supplies revisions that a damaged one has lost."""
         metas = [meta for offset in (0, *_PAGE_SIZES) if (meta := self._read_meta(offset))]
-        self.is_damaged = len(metas) < 2
+        self.is_damaged, self._page_size = len(metas) < 2, mmap.PAGESIZE
         revisions: dict[bytes, bytes] = {}
         for _, self._page_size, root_id in sorted(metas, reverse=True):
             if (
@@ -76,8 +112,24 @@ class DatabaseFile(MetadataStore):
             else:
                 revisions = dict(self._read_bucket(bucket)) | revisions
             if not self.is_damaged:
-                break
-        return revisions
+                return revisions
+        return dict(self._scan_leaves()) | revisions
+
+    def _scan_leaves(self) -> Iterator[tuple[bytes, bytes]]:
+        """Yield the revisions in every leaf, also below a lost branch, and in free pages."""
+        headers = {}
+        for page_id in range(self._size // self._page_size):
+            with contextlib.suppress(OSError):
+                header = os.pread(self._descriptor, _PAGE_HEADER.size, page_id * self._page_size)
+                stored_id, flags, _, overflow_count = _PAGE_HEADER.unpack(header)
+                if stored_id == page_id:
+                    headers[page_id] = flags, overflow_count
+        for page_id, next_id in itertools.pairwise([*headers, self._size // self._page_size]):
+            flags, overflow_count = headers[page_id]
+            # A later node can overwrite the end of a free one.
+            if flags == _LEAF_FLAG and page_id + overflow_count < next_id:
+                items = self._read_bucket(_BUCKET_HEADER.pack(page_id))
+                yield from (item for item in items if _REVISION_PATTERN.fullmatch(item[0]))
 
     def _read_meta(self, offset: int) -> tuple[int, int, int] | None:
         """Return the transaction ID, page size and root page ID of an intact meta page."""
@@ -121,15 +173,18 @@ class DatabaseFile(MetadataStore):
         return os.pread(self._descriptor, size, offset)
 
 
-def _decode_bytes_fields(content: bytes) -> dict[int, bytes]:
-    """Return the length-delimited fields of a protobuf message, by number."""
+def _decode_fields(content: bytes) -> dict[int, bytes]:
+    """Return the fields of a protobuf message by number. Integers stay encoded."""
     fields, offset = {}, 0
     while offset < len(content):
         number, wire_type = divmod(content[offset], 8)
-        size, offset = _decode_varint(content, offset + 1)
+        start = offset + 1
+        size, offset = _decode_varint(content, start)
         if wire_type == _BYTES_TYPE and offset + size <= len(content):
             fields[number], offset = content[offset : offset + size], offset + size
-        elif wire_type != _VARINT_TYPE or not number:
+        elif wire_type == _VARINT_TYPE and number:
+            fields[number] = content[start:offset]
+        else:
             raise ValueError(f"field {number} is damaged")
     return fields
 

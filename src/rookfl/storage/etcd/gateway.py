@@ -32,6 +32,8 @@ _PROBE_COUNT = 3
 _MIN_GAIN_SECONDS = 0.02
 _MAX_PROBE_INTERVAL_SECONDS = 60.0
 _ABSENT_KEY = "absent"
+# Values that a member has stored for longer are confirmed.
+_MAX_UNCONFIRMED_SECONDS = 1.0
 # Its version counts the failed comparisons. Each member evaluates them on its own copy of the data,
 # so one that has skipped a write has a higher count than the others.
 _FAILURE_COUNT_KEY = "failed-comparisons"
@@ -96,9 +98,13 @@ class EtcdStore(MetadataStore):
         self._confirmer = ReplyConfirmer(timeout_seconds)
         # The origin of the last accepted reply, and its entry of `_FAILURE_COUNT_KEY`.
         self._last_failure_count: tuple[str, list[_KeyValue]] = "", []
+        # The start of the last successful read of new revisions.
+        self._changes_read_at = -math.inf
 
     async def run_transaction(self, transaction: Transaction) -> Reply:
         ranges = [*transaction.read_ranges, _FAILURE_COUNT_RANGE]
+        loop = asyncio.get_running_loop()
+        started_at = loop.time()
         for _ in range(len(self._endpoints)):
             index, response = await self._send_transaction(transaction)
             header, results = response.header, []
@@ -107,7 +113,10 @@ class EtcdStore(MetadataStore):
                 results.append((key_range, items))
             origin = f"{header.cluster_id}/{header.member_id}"
             failure_count = origin, results[-1][1]
-            unconfirmed = [result for result in results[:-1] if _may_be_damaged(*result, header)]
+            is_late = loop.time() > self._changes_read_at + _MAX_UNCONFIRMED_SECONDS
+            unconfirmed = [
+                result for result in results[:-1] if is_late or _may_be_damaged(*result, header)
+            ]
             if failure_count != self._last_failure_count:
                 unconfirmed.append(results[-1])
             others = [other for other in range(len(self._endpoints)) if other != index]
@@ -117,6 +126,8 @@ class EtcdStore(MetadataStore):
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
             self._last_failure_count, self._has_oversized_values = failure_count, False
+            if any(key_range.min_revision for key_range in ranges):
+                self._changes_read_at = started_at
             entries = [
                 Entry(self._decode_key(item.key), item.value, int(item.mod_revision))
                 for _, items in results[:-1]
