@@ -14,7 +14,8 @@ agrees, it repeats the transaction on the next member. So heartbeats and shard c
 A second tester (a model) showed that a paused node's new revisions can be old enough to be damaged. They are now confirmed too, if the node last read changes over 1 s ago.
 
 **Cost.** A confirmed read took 10 ms instead of 6 to 7 ms, with three members on one host. One more round trip for each scan of the state, each read of a record outside it, and on each node after a failed comparison. While one member is damaged and
-another is down, the affected reads fail, and all do once it has skipped a write.
+another is down, the affected reads fail, and all do once it has skipped a write or the damage is in a key of the state. A cluster of two coordinators cannot tell which member is right, so one flipped bit
+can stop it until it is salvaged, as the loss of one disk does.
 
 **Limits.** A node that gets no answer from a second member accepts the reply, because it must survive a partition. After a silence of a quarter of the node timeout,
 it asks nobody for one node timeout. Damage can then still be read, as can that of a cluster with one member. Writes by nodes of 0.5.0 are not counted.

@@ -135,7 +135,8 @@ class EtcdStore(MetadataStore):
             ]
             return Reply(entries, int(header.revision), response.succeeded, origin)
         raise UnavailableError(
-            "etcd's members have different data, and no two agree; start every coordinator"
+            "etcd's members have different data, and no two agree; start every coordinator, or "
+            "if all run, recover with `rookfl backup salvage` (docs/runbook.md)"
         )
 
     async def _send_transaction(self, transaction: Transaction) -> tuple[int, _TransactionResponse]:
