@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec import structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.records.evaluation import MetricSummary
@@ -50,6 +51,8 @@ class RegressionJob:
             record, blobs = self._latest.record, self._latest.blobs
             if event == "upgrade":
                 self._config = upgrade_config(self._config)
+            elif event == "downgrade":
+                self._config = structs.replace(self._config, format_version=4)
             else:
                 manifest = decode_manifest(blobs[record.manifest_digest])
                 self._latest = derive_rollback(
@@ -79,4 +82,37 @@ def test_pretrained_job_has_the_bounds(events, round_count):
     if round_count:
         job.train_rounds(round_count, TRAINED_METRICS)
     job.apply_events(events)
+    assert job.measure_error_ratio() > 0.8
+
+
+@pytest.mark.parametrize("has_rollback", [False, True])
+def test_unfrozen_tensor_has_the_bounds(has_rollback):
+    generator = np.random.default_rng(0)
+    model = {"encoder": generator.normal(0, 0.001, SHAPE), "head": generator.normal(0, 0.3, SHAPE)}
+    config = JobConfig(cohort_size=DEVICE_COUNT, frozen_tensors=["encoder"])
+    latest = create_initial_version("job", config, {n: np.float32(t) for n, t in model.items()})
+
+    def publish_round(metrics):
+        summaries = {key: MetricSummary(mean, DEVICE_COUNT, {}) for key, mean in metrics.items()}
+        deltas = generator.normal(1e-7, 1e-8, (DEVICE_COUNT, 2 * np.prod(SHAPE)))
+        return publish_updates(latest, [(delta, 8) for delta in deltas], config, summaries)
+
+    latest = publish_round(CHANCE_METRICS)
+    record, blobs = latest.record, latest.blobs
+    manifest = decode_manifest(blobs[record.manifest_digest])
+    assert manifest.starts_untrained
+    config = structs.replace(config, frozen_tensors=[])
+    if has_rollback:
+        latest = derive_rollback(record, manifest, config, 1, blobs[record.model_digest])
+    for _ in range(20):
+        latest = publish_round(TRAINED_METRICS)
+    assert not decode_manifest(latest.blobs[latest.record.manifest_digest]).starts_untrained
+
+
+def test_pretrained_job_of_format_3_has_the_bounds_after_two_upgrades():
+    job = RegressionJob(3)
+    job.train_rounds(2, TRAINED_METRICS)
+    job.apply_events(["upgrade", "downgrade"])
+    job.train_rounds(1, TRAINED_METRICS)
+    job.apply_events(["upgrade"])
     assert job.measure_error_ratio() > 0.8

@@ -10,6 +10,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.optimizers.rate_control import RateState, is_chance_level
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.settings.optimizer import AdaptiveConfig
+from rookfl.core.tensor_roles import ROLE_SETTINGS
 from rookfl.core.versions.model_step import get_effective_optimizer
 from rookfl.tensors import Tensors
 
@@ -21,7 +22,7 @@ def advance_untrained_start(
     if not config.rules.bounds_adaptive_steps:
         return UNSET
     is_detected = _has_step_bounds(config) and bool(np.any(state.get("is_untrained", 0)))
-    return is_detected or _starts_untrained(parent)
+    return is_detected or _inherits_exemption(config, parent)
 
 
 def restore_untrained_start(config: JobConfig, parent: Manifest, state: Tensors) -> Tensors:
@@ -31,15 +32,18 @@ def restore_untrained_start(config: JobConfig, parent: Manifest, state: Tensors)
     # A state of format 4 has the first accuracy and the highest loss.
     rates = RateState(*map(float, state.get("rate", ())))
     metrics = {"loss": rates.max_loss, "accuracy": rates.reference_accuracy}
-    is_untrained = _starts_untrained(parent) or is_chance_level(metrics)
+    is_untrained = _inherits_exemption(config, parent) or is_chance_level(metrics)
     return state | {"is_untrained": np.array([is_untrained], np.float32)}
 
 
-def _starts_untrained(manifest: Manifest) -> bool:
-    if manifest.starts_untrained is UNSET:
-        # Only a model whose first step was large beside it has an age.
-        return bool(manifest.model_age)
-    return manifest.starts_untrained
+def _inherits_exemption(config: JobConfig, parent: Manifest) -> bool:
+    if any(set(getattr(config, key)) != set(getattr(parent.config, key)) for key in ROLE_SETTINGS):
+        # A tensor that was frozen may be pretrained.
+        return False
+    if parent.starts_untrained is UNSET:
+        # Only a model whose first step was large beside it has an age, or a job before format 4.
+        return bool(parent.model_age) and config.initial_rules.tracks_model_age
+    return parent.starts_untrained
 
 
 def _has_step_bounds(config: JobConfig) -> bool:
