@@ -19,11 +19,12 @@ def compute_reference_step(
     norm=1.0,
     metrics=None,
     format_version=FORMAT_VERSION,
+    coarse_copy=None,
 ):
     """Return the change to the flat model `parent`, and the next moments.
 
     `count` is the effective number of updates, `norm` their mean norm, and `metrics` the means that
-    the devices reported.
+    the devices reported. `coarse_copy` is `parent` as devices download it in int4 or int2.
     """
     if isinstance(optimizer, AverageConfig):
         velocity = optimizer.momentum * moments.get("velocity", 0) + mean
@@ -32,7 +33,7 @@ def compute_reference_step(
         reference = _AdaptiveReference(
             optimizer, moments, step_number, metrics or {}, format_version
         )
-        step = reference.compute_step(shapes, parent, mean, count, norm)
+        step = reference.compute_step(shapes, parent, mean, count, norm, coarse_copy)
         return step, reference.state
     next_moments = {}
     update_moment = functools.partial(_update_moment, moments, next_moments, step_number)
@@ -129,7 +130,7 @@ class _AdaptiveReference:
         self._config, self._previous, self._step_number = config, previous, step_number
         self.state = {}
 
-    def compute_step(self, shapes, parent, mean, count, norm):
+    def compute_step(self, shapes, parent, mean, count, norm, coarse_copy):
         config, step = self._config, np.zeros(mean.size)
         tensors, deltas, steps = (_split_tall(shapes, values) for values in (parent, mean, step))
         mean_norm = np.linalg.norm(mean) + 1e-100
@@ -139,10 +140,12 @@ class _AdaptiveReference:
         has_bounds, amplification = self._format_version >= 5, 10 * min(count, 1e12) ** 0.5
         self.state["is_untrained"] = self._is_untrained(tensors)
         is_bounded = has_bounds and not self.state["is_untrained"]
-        device_decays = {
-            name: has_bounds * _estimate_device_decay(delta, tensors[name], len(shapes[name]))
-            for name, delta in deltas.items()
-        }
+        copies = [tensors] if coarse_copy is None else [tensors, _split_tall(shapes, coarse_copy)]
+        device_decays = {}
+        for name, delta in deltas.items():
+            fits = [_estimate_device_decay(delta, copy[name], len(shapes[name])) for copy in copies]
+            errors = [np.linalg.norm(delta - fit) for fit in fits]
+            device_decays[name] = has_bounds * fits[np.argmin(errors)]
         deltas = {name: delta - device_decays[name] for name, delta in deltas.items()}
         agreement, gains = self._measure_agreement(deltas)
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
@@ -190,6 +193,11 @@ class _AdaptiveReference:
             limits = math.inf
             if is_bounded:
                 squares, amplified = tensors[name] ** 2, amplification * np.abs(deltas[name])
+                if (is_decayed := device_decays[name] != 0).any():
+                    amounts = np.abs(device_decays[name][is_decayed])
+                    amounts = np.maximum(amounts, _compute_rms(amounts))
+                    bounds = 3000 * deltas[name][is_decayed] ** 2 / amounts
+                    amplified[is_decayed] = np.minimum(amplified[is_decayed], bounds)
                 sizes = np.minimum.outer(squares.mean(axis=1), squares.mean(axis=0)) ** 0.5
                 limits = np.minimum(amplified, rate * gains[name] * (3 * sizes + amplified))
                 decays[name] *= np.minimum(1, limits / (rate * scales[name] + 1e-100)) ** 2
@@ -345,18 +353,20 @@ def _fit_noisy_factors(ratios, spread):
 
 
 def _fit_device_decay(delta, basis, axis_count, is_proportional):
-    """Fit by rows, then by columns, then by a common factor."""
+    """Fit by the row or column with less noise, then by a common factor."""
     result, ratios, is_narrow = np.zeros(delta.shape), -delta / basis, min(delta.shape) < 8
     if is_narrow and is_proportional:
         factor = _find_common_factor(ratios, 1.1)
         result = np.where(np.abs(np.log(ratios / factor)) < math.log(1.1), factor, 0)
     max_factor = min(0.05, 2 * np.linalg.norm(delta) / np.linalg.norm(basis))
+    least_noise = np.inf
     for axis, length in () if is_narrow else enumerate(delta.shape):
         sum_lines = functools.partial(np.sum, axis=axis, keepdims=True)
         factors = -sum_lines(delta * basis) / sum_lines(basis**2)
         noise = sum_lines((delta + factors * basis) ** 2) / sum_lines(delta**2)
         is_decayed = (factors > 0) & (factors < max_factor) & (noise < min(0.2, length / 160))
-        result = np.where(is_decayed, factors, result)
+        result = np.where(is_decayed & (noise <= least_noise), factors, result)
+        least_noise = np.where(is_decayed, noise, np.inf)
     if axis_count > 2 or (axis_count == 2 and is_narrow):
         result = np.where(result > 0, result, _fit_noisy_factors(ratios, 3))
         result = np.where((precise := _fit_noisy_factors(ratios, 1.1)) > 0, precise, result)
@@ -373,7 +383,7 @@ def _estimate_device_decay(delta, tensor, axis_count):
     if axis_count > 1 and factors.any():
         is_small = np.abs(delta) < 1.1 * rms * factors.max()
         decays.append(np.where((signs == 0) & is_small, delta, -factors * signs))
-    return min(decays, key=lambda decay: np.linalg.norm(delta - decay))
+    return min(decays, key=lambda decay: np.linalg.norm((delta - decay)[signs != 0]))
 
 
 def _list_blocks(column_count):

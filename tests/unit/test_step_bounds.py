@@ -18,24 +18,27 @@ LAYOUTS = [((200, 32), 0), ((48, 64), 0), ((32, 200), 1), ((400,), 0)]
 LAYOUTS += [((300, 4), 0), ((6, 12, 20), 1), ((10, 12, 9), 1)]
 
 
-def train_rounds(model, compute_delta, round_count, metrics=None):
+def train_rounds(model, compute_delta, round_count, metrics=None, download_encoding="float32"):
     """Return each version. Uploads are int8, and each step must equal that of the reference."""
     generator, state, moments, schema = np.random.default_rng(1), {}, {}, get_schema(model)
     versions = []
     for number in range(1, round_count + 1):
-        deltas = []
+        deltas, copy = [], decode_quantized(encode_quantized(model, download_encoding))
         for _ in range(DEVICE_COUNT):
             delta = {
-                name: np.float32(item) for name, item in compute_delta(model, generator).items()
+                name: np.float32(item) for name, item in compute_delta(copy, generator).items()
             }
             upload = encode_quantized(delta, "int8", (), generator)
             deltas.append(flatten_tensors(decode_quantized(upload)))
         mean, norm = np.mean(deltas, 0, float), float(np.linalg.norm(deltas, axis=1).mean())
         arguments = number, float(DEVICE_COUNT), norm, metrics or {}
         inputs = StepInput(model, mean, state, *arguments)
-        step, state = create_optimizer(AdaptiveConfig()).compute_step(inputs)
+        optimizer = create_optimizer(AdaptiveConfig(), download_encoding=download_encoding)
+        step, state = optimizer.compute_step(inputs)
+        parent, flat_copy = (np.float64(flatten_tensors(item)) for item in (model, copy))
+        coarse_copy = flat_copy if download_encoding in ("int4", "int2") else None
         expected, moments = compute_reference_step(
-            AdaptiveConfig(), schema, np.float64(flatten_tensors(model)), moments, mean, *arguments
+            AdaptiveConfig(), schema, parent, moments, mean, *arguments, coarse_copy=coarse_copy
         )
         np.testing.assert_allclose(step, expected, atol=1e-4 * np.abs(expected).max())
         steps = split_vector(step, schema)
@@ -161,3 +164,35 @@ def test_rows_whose_gradient_is_below_their_decay_are_learned(width):
 
     trained = train_rounds({"table": table}, compute_delta, 20, CHANCE_METRICS)[-1]["table"]
     assert np.corrcoef(trained.ravel(), target.ravel())[0, 1] > 0.7
+
+
+@pytest.mark.parametrize(
+    ("download_encoding", "compute_decay"),
+    [
+        ("float32", lambda table: 4e-4 * table),
+        ("int8", lambda table: 4e-4 * table),
+        ("int4", lambda table: 4e-4 * table),
+        ("int2", lambda table: 4e-4 * table),
+        ("int8", lambda table: 1e-3 * table / (np.abs(table) + 1e-3)),
+        ("float32", lambda table: 4e-4 * (table + 0.01 * np.cos(np.arange(table.shape[1])))),
+    ],
+    ids=["float32", "int8", "int4", "int2", "adam_l2", "constant_error"],
+)
+@pytest.mark.parametrize("width", [48, 96], ids=["tall", "wide"])
+def test_error_of_the_decay_fit_is_not_amplified(width, download_encoding, compute_decay):
+    """Once the used rows have converged, the updates are nearly equal and the error dominates."""
+    table, target = np.random.default_rng(0).normal(size=(2, 64, width)).astype(np.float32)
+    is_used = np.arange(len(table))[:, None] < 8
+
+    def compute_delta(model, generator):
+        gradient = is_used * np.maximum(0, 0.1 + np.sign(target) * (table - model["table"]))
+        return {"table": 0.01 * np.sign(target) * gradient - compute_decay(model["table"])}
+
+    model = {"table": table}
+    trained = train_rounds(model, compute_delta, 40, None, download_encoding)[-1]["table"]
+    for _ in range(40):
+        copy = decode_quantized(encode_quantized(model, download_encoding))
+        model = {"table": np.float32(model["table"] - compute_decay(copy["table"]))}
+    error, expected_change = (np.linalg.norm((x - model["table"])[8:]) for x in (trained, table))
+    assert error < 0.3 * expected_change
+    assert np.mean((np.sign(target) * (trained - table))[:8]) > 0.08

@@ -27,6 +27,7 @@ from rookfl.core.optimizers.rate_control import Measurements, RateState
 from rookfl.core.optimizers.whitening import Matrix, compute_inner_product, compute_row_powers
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.tensors import Tensors, get_schema, split_vector
+from rookfl.tensors.quantization import dequantize_values, quantize_values
 
 # A row is normalized only above this fraction of a typical update's RMS. Below it the step is
 # proportional to the mean delta, and so to the weight of the few devices that changed the row.
@@ -65,9 +66,10 @@ _MAX_UPDATE_COUNT = 1e12
 class AdaptiveOptimizer:
     config: AdaptiveConfig
     rules: FormatRules
+    download_encoding: str = "float32"
 
     def compute_step(self, inputs: StepInput) -> tuple[Vector, Tensors]:
-        computation = _StepComputation(self.config, self.rules, inputs)
+        computation = _StepComputation(self.config, self.rules, inputs, self.download_encoding)
         return computation.compute_step(), computation.next_state
 
 
@@ -85,7 +87,9 @@ class _Direction:
 
 
 class _StepComputation:
-    def __init__(self, config: AdaptiveConfig, rules: FormatRules, inputs: StepInput) -> None:
+    def __init__(
+        self, config: AdaptiveConfig, rules: FormatRules, inputs: StepInput, download_encoding: str
+    ) -> None:
         self._config, self._rules, self._inputs = config, rules, inputs
         self._deltas = {
             name: np.ascontiguousarray(delta)
@@ -103,7 +107,7 @@ class _StepComputation:
         self._device_decays: dict[str, Matrix] = {}
         if rules.bounds_adaptive_steps:
             self.next_state["is_untrained"] = np.array([self._is_untrained], np.float32)
-            self._separate_device_decays()
+            self._separate_device_decays(download_encoding)
 
     def compute_step(self) -> Vector:
         inputs = self._inputs
@@ -145,11 +149,17 @@ class _StepComputation:
             whitening.has_correlated_columns(self._copy_parameters(name)) for name in self._deltas
         )
 
-    def _separate_device_decays(self) -> None:
+    def _separate_device_decays(self, download_encoding: str) -> None:
         """Weight decay is all that changes an unused row, and normalized it would erase the row."""
         for name, delta in self._deltas.items():
             parameters, axis_count = self._copy_parameters(name), self._inputs.model[name].ndim
             decay = step_bounds.estimate_device_decay(delta, parameters, axis_count)
+            if download_encoding in step_bounds.COARSE_ENCODINGS:
+                # Devices decay their quantized copy, unless they accept only float32.
+                parameters = self._quantize_parameters(name, download_encoding)
+                coarse_decay = step_bounds.estimate_device_decay(delta, parameters, axis_count)
+                if _compute_norm(delta - coarse_decay) < _compute_norm(delta - decay):
+                    decay = coarse_decay
             if decay.any():
                 self._device_decays[name], self._deltas[name] = decay, delta - decay
 
@@ -159,6 +169,12 @@ class _StepComputation:
     def _copy_parameters(self, name: str) -> Matrix:
         tensor = self._inputs.model[name]
         return np.array(whitening.view_as_tall_matrix(tensor, tensor.shape), float, order="C")
+
+    def _quantize_parameters(self, name: str, encoding: str) -> Matrix:
+        tensor = self._inputs.model[name]
+        blocks = quantize_values(tensor.ravel(), encoding, None)
+        values = dequantize_values(blocks, encoding, tensor.size)
+        return np.array(whitening.view_as_tall_matrix(values, tensor.shape), float, order="C")
 
     def _measure_agreement(self, rate_state: RateState) -> tuple[float, dict[str, float]]:
         """Return the agreement of the previous step, and each tensor's next gain."""
@@ -262,8 +278,13 @@ class _StepComputation:
         decays = min(decay, 1.0) * direction.decay_factors
         parameters = self._copy_parameters(name)
         if self._is_bounded:
+            amplification: float | Matrix = self._max_amplification
+            if name in self._device_decays:
+                amplification = step_bounds.limit_remainder_amplification(
+                    delta, self._device_decays[name], self._max_amplification
+                )
             limits = step_bounds.compute_step_limits(
-                delta, parameters, self._max_amplification, rate * direction.gain
+                delta, parameters, amplification, rate * direction.gain
             )
             parameters *= step_bounds.compute_decay_factors(limits, size)
         elif self._rules.bounds_adaptive_steps:

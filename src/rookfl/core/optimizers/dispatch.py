@@ -65,12 +65,14 @@ class YogiOptimizer(AdamOptimizer):
 
 
 def create_optimizer(
-    config: OptimizerConfig, format_version: int = FORMAT_VERSION
+    config: OptimizerConfig,
+    format_version: int = FORMAT_VERSION,
+    download_encoding: str = "float32",
 ) -> ServerOptimizer:
     """Raises `OptimizerError`, and so does the `compute_step` of a plugin."""
     match config:
         case AdaptiveConfig():
-            return AdaptiveOptimizer(config, get_format_rules(format_version))
+            return AdaptiveOptimizer(config, get_format_rules(format_version), download_encoding)
         case WhitenedConfig():
             return WhitenedOptimizer(resolve_whitened_config(config))
         case YogiConfig():

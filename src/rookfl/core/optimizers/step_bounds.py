@@ -41,6 +41,11 @@ _COMMON_DECAY_RATIO = 1.1
 _NOISY_DECAY_RATIO = 3.0
 _MAX_GROWING_SHARE = 0.1
 _MAX_NOISY_SAMPLE_SIZE = 2**16
+# The remainder of a fitted decay is amplified by at most this multiple of its ratio to the decay.
+# The error of an int8 copy, 0.7%, then adds at most 15% to the decay.
+_MAX_REMAINDER_AMPLIFICATION = 3000.0
+# The error of a copy in these encodings is as large as the gradient of a rarely used row.
+COARSE_ENCODINGS = ("int4", "int2")
 
 
 def compute_max_amplification(update_count: float) -> float:
@@ -66,7 +71,9 @@ def estimate_device_decay(delta: Matrix, parameters: Matrix, axis_count: int) ->
         return proportional
     is_small = np.abs(delta) < _COMMON_DECAY_RATIO * rms * factors.max()
     constant: Matrix = np.where(is_fitted, -factors * signs, delta * is_small)
-    return min(proportional, constant, key=lambda x: compute_squared_norm((delta - x).ravel()))
+    # The values that `constant` copies from `delta` are no evidence for it.
+    fits = proportional, constant
+    return min(fits, key=lambda fit: compute_squared_norm((delta - fit)[is_fitted]))
 
 
 def _fit_decays(
@@ -75,8 +82,7 @@ def _fit_decays(
     """Return the factors with which `-basis` explains most of `delta`, or 0 where it does not."""
     is_narrow, factors = delta.shape[1] < _MIN_DECAY_VALUE_COUNT, np.zeros(delta.shape)
     if not is_narrow:
-        rows, columns = _fit_line_decays(delta, basis)
-        factors = np.where(rows[:, None] > 0, rows[:, None], columns)
+        factors = _fit_line_decays(delta, basis)
     elif is_proportional:
         factors = _fit_common_decay(_compute_decays(delta, basis))
     # From 3 axes on, an unused slice may be neither a row nor a column.
@@ -119,18 +125,19 @@ def _is_near(decays: Matrix, median: float, ratio: float) -> NDArray[np.bool_]:
     return (decays > median / ratio) & (decays < median * ratio)
 
 
-def _fit_line_decays(delta: Matrix, parameters: Matrix) -> list[Matrix]:
-    """Return a decay for each row and one for each column, which is 0 if gradients dominate."""
+def _fit_line_decays(delta: Matrix, parameters: Matrix) -> Matrix:
+    """Return the decay of each value's row or column, whichever fits better, or 0 if neither."""
     products, delta_squares, squares = _sum_line_products(delta, parameters)
     relative_change = math.sqrt(math.fsum(delta_squares) / (math.fsum(squares) + TINY))
     max_decay = min(_MAX_DEVICE_DECAY, _MAX_DECAY_RATIO * relative_change)
     is_small = (products < 0) & (-products < max_decay * squares)
     value_counts = np.repeat(delta.shape[::-1], delta.shape)
     noise_shares = _MAX_NOISE_SHARE * np.minimum(1.0, value_counts / _FULL_NOISE_VALUE_COUNT)
-    is_parallel = products * products > (1 - noise_shares) * delta_squares * squares
-    return np.split(
-        np.where(is_small & is_parallel, -products / (squares + TINY), 0.0), [len(delta)]
-    )
+    explained_shares = products * products / (delta_squares * squares + TINY)
+    is_decay = is_small & (explained_shares > 1 - noise_shares)
+    rows, columns = np.split(np.where(is_decay, -products / (squares + TINY), 0.0), [len(delta)])
+    row_shares, column_shares = np.split(is_decay * explained_shares, [len(delta)])
+    return np.where(row_shares[:, None] >= column_shares, rows[:, None], columns)
 
 
 @numba.njit(nogil=True, cache=True)
@@ -159,8 +166,22 @@ def compute_max_scale(delta_rms: float, parameter_rms: float, max_amplification:
     return _MAX_RELATIVE_STEP * parameter_rms + max_amplification * delta_rms
 
 
+def limit_remainder_amplification(
+    remainder: Matrix, decay: Matrix, max_amplification: float
+) -> Matrix:
+    """Return each value's largest amplification, where `remainder` is its delta less `decay`.
+
+    A remainder far below its decay may be the fit's error, which no number of devices averages out.
+    """
+    # A value near 0 has a small decay, but the same rounding error as the others.
+    rms = math.sqrt(compute_squared_norm(decay.ravel()) / np.count_nonzero(decay))
+    ratios = np.abs(remainder) / np.maximum(np.abs(decay), rms + TINY)
+    limits = np.minimum(max_amplification, _MAX_REMAINDER_AMPLIFICATION * ratios)
+    return np.where(decay != 0, limits, max_amplification)
+
+
 def compute_step_limits(
-    delta: Matrix, parameters: Matrix, max_amplification: float, rate: float
+    delta: Matrix, parameters: Matrix, max_amplification: float | Matrix, rate: float
 ) -> Matrix:
     """Return the largest step of each value. `rate` includes the tensor's gain."""
     row_rms = np.sqrt(compute_row_powers(parameters))

@@ -49,7 +49,7 @@ def _create_job_optimizer(config: JobConfig) -> ServerOptimizer:
     is_private = config.privacy and config.rules.replaces_whitened_optimizer
     if is_private and isinstance(optimizer, WhitenedConfig):
         return PrivateOptimizer(optimizer)
-    return dispatch.create_optimizer(optimizer, config.format_version)
+    return dispatch.create_optimizer(optimizer, config.format_version, config.download_encoding)
 
 
 def get_optimized_schema(config: JobConfig, model: Tensors, roles: Roles) -> Schema:
