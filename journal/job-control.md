@@ -65,6 +65,7 @@ Detecting ties at job creation by equal content does not work: a transformer who
 copies has equal tensors that are not tied. Nothing needs to be detected, because equal bases and
 equal deltas give equal sums and equal steps. Only stochastic rounding broke that, by drawing other
 random numbers for each tensor. The encoder now rounds equal tensors once.
+That does not hold [in private and secure jobs](bugs/tied-embeddings-diverge.md).
 
 ## Metrics
 

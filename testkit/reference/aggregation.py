@@ -323,6 +323,18 @@ class ReferenceModel:
         step = np.where(self._is_float, mean, 0)
         optimizer = get_effective_optimizer(self._config)
         is_private = isinstance(optimizer, WhitenedConfig) and self._config.privacy
+        # No checked model has another tie.
+        is_tied = self._config.privacy and self._config.format_version >= 5
+        is_tied = is_tied and shapes.keys() >= {"embedding", "output"}
+        is_tied = is_tied and np.array_equal(self._tensors["embedding"], self._tensors["output"])
+        if is_tied:
+            mean, first, second = mean.copy(), self._spans["embedding"], self._spans["output"]
+            mean[first] = mean[second] = (mean[first] + mean[second]) / (
+                2**0.5 if is_private else 2
+            )
+            if is_private:
+                is_optimized[second] = False
+                del shapes["output"]
         step[is_optimized], moments = (
             compute_private_step if is_private else compute_reference_step
         )(
@@ -334,6 +346,8 @@ class ReferenceModel:
             self._step_count + 1,
             *statistics,
         )
+        if is_tied:
+            step[second] = step[first]
         return np.where(self._get_trainable_mask(), step, 0), moments
 
 

@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 from rookfl.client import (
@@ -14,11 +15,14 @@ from rookfl.client import (
     issue_enrolled_token,
     open_secure_device,
 )
-from rookfl.core.config import JobConfig, SecureAggregationConfig
+from rookfl.core.config import AdaptiveConfig, JobConfig, SecureAggregationConfig
+from rookfl.core.settings.optimizer import WhitenedConfig
+from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.simulator.model import create_model
 from rookfl.tensors import encode_tensors
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import Job
+from tests.integration.test_models import run_rounds
 
 SECURE = SecureAggregationConfig()
 SCENARIO = """
@@ -89,3 +93,27 @@ async def test_simulated_phones_publish_verified_versions(cluster, transport, tm
     assert all(result.is_rederived for result in results)
     assert counters["accepted_count"] == sum(result.update_count for result in results)
     assert counters["duplicate_upload_count"] > counters["receipt_mismatch_count"] == 0
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"secure_aggregation": SECURE, "optimizer": AdaptiveConfig()},
+        {
+            "privacy": PrivacyConfig(1000, 1e-3, round_count=1),
+            "optimizer": WhitenedConfig(fine_tune=False),
+        },
+    ],
+    ids=["secure", "private"],
+)
+async def test_copies_of_a_tied_embedding_stay_equal(create_job, settings):
+    table, delta = np.random.default_rng(0).normal(0, 0.1, (2, 16, 8)).astype(np.float32)
+
+    def train(model, settings):
+        return TrainingResult(dict.fromkeys(model, delta), 1, is_delta=True)
+
+    model = encode_tensors({"embedding.weight": table, "output.weight": table})
+    job = await create_job(1, 1, model, clip_norm=1.0, max_example_count=1, **settings)
+    trained = await run_rounds(job, train, 1)
+    np.testing.assert_array_equal(trained["embedding.weight"], trained["output.weight"])
+    assert np.corrcoef((trained["output.weight"] - table).ravel(), delta.ravel())[0, 1] > 0.5

@@ -256,3 +256,16 @@ def test_tensor_that_is_lost_after_loading_is_refused():
     nn.utils.parametrize.register_parametrization(module, "weight", nn.Identity())
     with pytest.raises(ValueError, match=r"lacks the tensors \['weight'\]"):
         create_result(module, model, 1)
+
+
+@pytest.mark.parametrize("names", [["w", "tied"], ["tied", "w"]])
+def test_difference_between_copies_of_a_tied_weight_is_no_part_of_a_delta(names):
+    module, values = nn.Module(), {"w": 1, "tied": 5}
+    module.w = module.tied = nn.Parameter(torch.tensor(0.0))
+    model = {name: np.array(values[name], np.float32) for name in names}
+    load_module(module, model)
+    module.w.data += 2
+    add_proximal_gradient(module, model, 0.5)
+
+    assert (module.w.item(), module.w.grad.item()) == (7, 1)
+    assert create_result(module, model, 1).tensors == {"w": 2, "tied": 2}

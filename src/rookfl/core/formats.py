@@ -80,6 +80,8 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     # Distinct attribute values have distinct strata, and a known share can be that of a script.
     has_distinct_strata: bool
     rejects_nan_state: bool
+    # The copies of a tied embedding take one step in a private or secure job.
+    ties_embeddings: bool
     # A plain round measures controls and statistics apart from the trained tensors.
     separates_norms: bool
     # A change between `adaptive` and `whitened` restarts the optimizer, also without privacy.
@@ -130,6 +132,7 @@ _FORMAT_2_RULES = FormatRules(
     lists_secure_app_versions=False,
     has_distinct_strata=False,
     rejects_nan_state=False,
+    ties_embeddings=False,
     separates_norms=False,
     restarts_on_kind_change=False,
 )
@@ -180,6 +183,7 @@ _FORMAT_5_RULES = structs.replace(
     lists_secure_app_versions=True,
     has_distinct_strata=True,
     rejects_nan_state=True,
+    ties_embeddings=True,
     separates_norms=True,
     restarts_on_kind_change=True,
 )

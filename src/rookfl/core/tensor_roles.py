@@ -10,6 +10,7 @@ from fnmatch import fnmatchcase
 import numpy as np
 
 from rookfl.core.config import JobConfig
+from rookfl.core.tensor_ties import find_tied_groups
 from rookfl.tensors import (
     InvalidModelError,
     Metadata,
@@ -133,7 +134,7 @@ def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -
 
 
 def list_role_warnings(config: JobConfig, model: Tensors, metadata: Metadata) -> list[str]:
-    """Describe guessed roles, patterns that have no effect, and costly frozen tensors."""
+    """Describe guessed roles and ties, patterns that have no effect, and costly frozen tensors."""
     warnings = [
         f"no tensor matches {pattern!r} of averaged_tensors"
         for pattern in _find_unused_patterns(config.averaged_tensors, model)
@@ -146,7 +147,13 @@ def list_role_warnings(config: JobConfig, model: Tensors, metadata: Metadata) ->
             f"{_format_names(names)}: possibly {hint}, and will be {role}; "
             f"set the role with one of {', '.join(ROLE_SETTINGS)}"
         )
-    frozen_tensors = select_tensors(resolve_roles(config, model, metadata), "frozen")
+    roles = resolve_roles(config, model, metadata)
+    for group in find_tied_groups(config, model, metadata, roles):
+        warnings.append(
+            f"{_format_names(list(group))}: equal, and will be trained as one tied weight; "
+            "if they are separate weights, change a value of one"
+        )
+    frozen_tensors = select_tensors(roles, "frozen")
     if (size := sum(model[name].nbytes for name in frozen_tensors)) > _FROZEN_WARNING_SIZE:
         warnings.append(
             f"every download has {size / 1e6:.0f} MB of frozen tensors, which are not quantized; "

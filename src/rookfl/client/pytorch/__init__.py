@@ -107,14 +107,15 @@ def load_module(
                 f"tensor {name!r} has shape {model[name].shape} in the job's model "
                 f"and {tuple(target.shape)} in the module"
             )
-        target.detach().copy_(torch.tensor(model[name]))
+    for name in _select_loaded_names(targets).values():
+        targets[name].detach().copy_(torch.tensor(model[name]))
 
 
 def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: float) -> None:
     """Add the gradient of `proximal_mu / 2 * |module - model|^2`. Call it after `backward`."""
     targets = _match_tensors(module, model)
     # A file that stores both names of a tied weight must not double its term.
-    for name in {id(target): name for name, target in targets.items()}.values():
+    for name in _select_loaded_names(targets).values():
         parameter = targets[name]
         if parameter.requires_grad:
             difference = parameter.detach() - torch.tensor(model[name]).to(parameter)
@@ -132,11 +133,13 @@ def create_result(
             f"the module lacks the tensors {_formatter.repr(lost_names)}, whose change would be "
             "lost; pass the module that load_module has loaded, with the same tensor names"
         )
+    loaded_names = _select_loaded_names(targets)
+    bases = {name: model[loaded_names[id(target)]] for name, target in targets.items()}
     # The base is rounded to the module's dtype here, because NumPy has no bfloat16.
     delta = {
         name: subtract_tensor(
             _convert_to_array(targets[name]),
-            _convert_to_array(torch.tensor(array).to(targets[name].dtype)),
+            _convert_to_array(torch.tensor(bases[name]).to(targets[name].dtype)),
         )
         if name in targets
         else np.zeros(array.shape, np.float32)
@@ -146,11 +149,21 @@ def create_result(
 
 
 def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.Tensor]:
-    """Return the module's tensors under the names that they have in `model`."""
+    """Return the module's tensors in its order, under the names that they have in `model`."""
     state, renamings = _get_state(module), _get_load_options(module).get("names", {})
     model_names = {renamings.get(name, name): name for name in model}
     matches = match_names(model_names, state, _get_adapter_name(module))
-    return {model_names[name]: state[module_name] for name, module_name in matches.items()}
+    indices = {name: index for index, name in enumerate(state)}
+    names = sorted(matches, key=lambda name: indices[matches[name]])
+    return {model_names[name]: state[matches[name]] for name in names}
+
+
+def _select_loaded_names(targets: dict[str, torch.Tensor]) -> dict[int, str]:
+    """Return the name that each tensor is loaded from, by the tensor's `id`.
+
+    The copies of a tied weight can differ. The last one is loaded, as by `load_state_dict`.
+    """
+    return {id(target): name for name, target in targets.items()}
 
 
 def _get_load_options(module: torch.nn.Module) -> dict[str, Any]:

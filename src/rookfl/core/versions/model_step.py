@@ -1,5 +1,6 @@
 """Applies a round's mean delta to each tensor according to its role."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,7 @@ from rookfl.core.settings.optimizer import (
     OptimizerConfig,
     WhitenedConfig,
 )
+from rookfl.core.tensor_ties import TiedGroups
 from rookfl.tensors import Schema, Tensors, role_inference_format_3
 from rookfl.tensors.control_variates import is_control
 from rookfl.tensors.role_inference import Roles, get_lower_bound
@@ -93,12 +95,22 @@ def apply_mean_delta(
     update_norm: float,
     evaluation: Evaluation | None = None,
     release: ReleaseInfo | None = None,
+    tied_groups: TiedGroups = (),
 ) -> tuple[Tensors, Tensors]:
     """Return the next model and optimizer state. Raises `OptimizerError`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
     if schema := get_optimized_schema(config, model, roles):
+        optimizer = _create_job_optimizer(config)
+        for names in tied_groups:
+            total = sum((steps[name] for name in names[1:]), steps[names[0]])
+            if isinstance(optimizer, PrivateOptimizer):
+                # It normalizes its input, and assumes independent noise of `noise_deviation`.
+                steps[names[0]] = total / math.sqrt(len(names))
+                schema = {name: shape for name, shape in schema.items() if name not in names[1:]}
+            else:
+                steps |= dict.fromkeys(names, total / len(names))
         delta, optimized = mean_delta, {name: model[name] for name in schema}
-        if len(schema) < len(steps):
+        if tied_groups or len(schema) < len(steps):
             delta = np.concatenate([steps[name].ravel() for name in schema])
         # The reported metrics have no noise.
         reported = {} if config.privacy else evaluation or {}
@@ -113,10 +125,12 @@ def apply_mean_delta(
             metrics,
             release=release or ReleaseInfo(),
         )
-        step, state = _create_job_optimizer(config).compute_step(inputs)
+        step, state = optimizer.compute_step(inputs)
         for name, tensor in tensors.split_vector(step, schema).items():
             if roles[name] == "trained":
                 steps[name] = tensor
+        for names in tied_groups:
+            steps |= dict.fromkeys(names, steps[names[0]])
     next_model = dict(model)
     for name, tensor in model.items():
         if roles[name] != "frozen":

@@ -57,6 +57,7 @@ from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.settings.optimizer import WhitenedConfig
 from rookfl.core.tensor_roles import check_roles, preserve_roles, resolve_roles, select_tensors
+from rookfl.core.tensor_ties import find_tied_groups
 from rookfl.core.versions.model_step import (
     apply_mean_delta,
     convert_state,
@@ -288,6 +289,7 @@ def derive_version(
                 norm,
                 evaluation,
                 release_info,
+                tied_groups=find_tied_groups(config, model, metadata, roles),
             )
         except OptimizerError as error:
             raise InvalidRoundError(str(error)) from error
