@@ -111,6 +111,7 @@ class ReferenceModel:
         for name, tensor in sorted(safetensors.numpy.load(initial_model).items()):
             self._spans[name] = slice(stop, stop := stop + tensor.size)
         self._initial_model, self._groups = initial_model, GroupStatistics()
+        self._starts_untrained = False
         self.restore_model(initial_model)
 
     def restore_model(self, model: bytes) -> None:
@@ -120,7 +121,10 @@ class ReferenceModel:
         self._moments, self._step_count = {}, 0
 
     def set_config(self, config: JobConfig) -> None:
-        if type(get_effective_optimizer(config)) is not type(get_effective_optimizer(self._config)):
+        pairs = [(get_effective_optimizer(config), get_effective_optimizer(self._config))]
+        if config.format_version >= 5:
+            pairs.append((config.optimizer, self._config.optimizer))
+        if any(type(current) is not type(previous) for current, previous in pairs):
             self._moments, self._step_count = {}, 0
         self._config = config
 
@@ -193,6 +197,8 @@ class ReferenceModel:
 
         self._set_parent(model)
         self._moments = moments
+        if self._config.format_version >= 5 and moments.get("is_untrained"):
+            self._starts_untrained = True
         self._step_count += 1
         return Comparison(
             error_ratio=error_ratio,
@@ -341,7 +347,7 @@ class ReferenceModel:
             optimizer,
             shapes,
             self._parent[is_optimized],
-            self._moments,
+            self._moments | ({"is_untrained": True} if self._starts_untrained else {}),
             mean[is_optimized],
             self._step_count + 1,
             *statistics,

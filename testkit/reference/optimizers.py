@@ -212,14 +212,17 @@ class _AdaptiveReference:
         return step
 
     def _is_untrained(self, tensors):
+        if self._previous.get("is_untrained"):
+            return True
+        if self._step_number > 1 or not self._is_chance_level():
+            return False
+        return self._format_version < 5 or not any(map(_is_trained, tensors.values()))
+
+    def _is_chance_level(self):
         accuracy, loss = self._metrics.get("accuracy", math.nan), self._metrics.get("loss", 0)
-        if self._step_number > 1 or not 0 <= accuracy < 0.02:
-            return self._previous.get("is_untrained", False)
-        is_chance = loss > 3.9
-        if accuracy:
-            is_chance = abs(math.floor(math.log2(accuracy)) + 0.5 + 1.4427 * loss) < 3
-        is_trained = self._format_version >= 5 and any(map(_is_trained, tensors.values()))
-        return is_chance and not is_trained
+        if 0 < accuracy < 0.02:
+            return abs(math.floor(math.log2(accuracy)) + 0.5 + 1.4427 * loss) < 3
+        return accuracy == 0 and loss > 3.9
 
     def _advance_rate(self, agreement, count, safe_rate, max_rate, bounded_rate):
         config, accuracy = self._config, self._metrics.get("accuracy", math.nan)
@@ -241,7 +244,7 @@ class _AdaptiveReference:
         scheduled = config.learning_rate * fraction / (1 + 250 / count) ** 0.5
         if self._step_number == 1 and 0 < accuracy < 0.02:
             is_fast = self._format_version >= 4 and self.state["is_untrained"]
-            rate = (0.4 if is_fast else 0.03) * scheduled
+            rate = (0.4 if is_fast and self._is_chance_level() else 0.03) * scheduled
         limit = min(scheduled, bounded_rate)
         rate = min(max(rate, min(safe_rate, 0.15 * scheduled)), limit, max_rate)
         speed = rate / (scheduled + 1e-100) * (1 + 2.5 * np.clip(-agreement, 0, 1))
@@ -268,7 +271,7 @@ class _AdaptiveReference:
         return 0 < loss < start * (0.97 - count**-0.5), has_risen
 
     def _measure_agreement(self, deltas):
-        if not self._previous:
+        if "rate" not in self._previous:
             return 0, dict.fromkeys(deltas, 1)
         gains, scales, before = np.array([self._previous[name, "gain"] for name in deltas]).T
         after = np.array([np.sum(d * self._previous[name, "first"]) for name, d in deltas.items()])
