@@ -10,7 +10,7 @@ host's boot, and has equal modification and change times. That catches a reboot,
 reboot or a `chown -R` needs all three coordinators.
 
 **What remains.** A volume that is reverted below the file system, with no reboot and as the same device. A disk of 0.5.0 that is put back with new
-modification times, or on another device without a reboot. A running member's disk that lost less than the 0.5 s between two reports of its counter.
+modification times, or on another device without a reboot, or under a clock that was set back. A running member's disk that lost less than the 0.5 s between two reports of its counter.
 
 **Why no rule can catch a reverted volume.** Take members A, B and C, with C down from time t. In the first history, A and B crash at t. In the second, A and B publish a version, crash,
 and B's volume returns to its state at t. Then B and C start. They have equal disks in both histories, and get no message from A, so they decide the

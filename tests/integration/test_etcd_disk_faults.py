@@ -432,3 +432,37 @@ async def test_damaged_record_is_read_from_another_member(
     with pytest.raises(UnavailableError, match="members have different data"):
         await create_store(group, 0).read_value("original")
     assert await create_store(group, 0).read_value("other") is None
+
+
+@pytest.fixture
+async def damaged_pair(create_group):
+    """Two members. Member 0 has damaged the value of `state/original`, and the key `page/first`."""
+    group = await create_group(2)
+    database = group.get_directory(0).etcd_data_directory / "member/snap/db"
+    async with aiohttp.ClientSession() as group.store_session:
+        for puts in {"state/original": b"A" * 48}, {"page/first": b""}, {"page/second": b""}:
+            await create_store(group, 0).transact(Transaction((), puts=puts))
+            await wait_until(lambda puts=puts: min(puts).encode() in database.read_bytes())
+        change_stored_value(group, 0, b"A" * 48)
+        change_stored_value(group, 0, b"test/page/first")
+        yield group
+
+
+async def test_damaged_one_of_two_members_does_not_stop_the_other(damaged_pair):
+    assert await create_store(damaged_pair, 1).read_value("state/original") == b"A" * 48
+    write = Transaction("state/", {"state/original": b"A" * 48}, {"state/new": b"1"})
+    assert (await create_store(damaged_pair, 1).run_transaction(write)).is_applied
+    assert await create_store(damaged_pair, 0).read_value("state/new") == b"1"
+
+
+async def test_read_does_not_continue_from_a_damaged_key(damaged_pair):
+    single_key_pages = KeyRange("page/", "page0", max_value_size=2**22)
+    with pytest.raises(UnavailableError, match="damaged key"):
+        await create_store(damaged_pair, 0).transact(Transaction([single_key_pages]))
+
+
+@mark_known_bug("two-members-cannot-outvote-damage", is_deterministic=False)
+async def test_damaged_one_of_two_members_is_not_read(damaged_pair):
+    value = await create_store(damaged_pair, 0).read_value("state/original")
+    with expect_bug():
+        assert value == b"A" * 48

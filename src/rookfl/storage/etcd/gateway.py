@@ -24,7 +24,7 @@ from rookfl.storage.etcd.transactions import (
     get_prefix_end,
 )
 from rookfl.storage.hedging import call_all, call_hedged
-from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
+from rookfl.storage.state.records import CHANGE_PREFIX, MAX_TRANSACTION_SIZE, STATE_PREFIX
 from rookfl.system.notifications import wait_for_event
 
 _ATTEMPT_COUNT = 6
@@ -117,6 +117,12 @@ class EtcdStore(MetadataStore):
             unconfirmed = [
                 result for result in results[:-1] if is_late or _may_be_damaged(*result, header)
             ]
+            if len(self._endpoints) == 2:
+                # No majority could settle a difference, and every job needs these ranges.
+                prefixes = STATE_PREFIX, CHANGE_PREFIX
+                unconfirmed = [
+                    item for item in unconfirmed if not item[0].start.startswith(prefixes)
+                ]
             if failure_count != self._last_failure_count:
                 unconfirmed.append(results[-1])
             others = [other for other in range(len(self._endpoints)) if other != index]
@@ -167,8 +173,12 @@ class EtcdStore(MetadataStore):
         page = page or await self._read_page(index, key_range, header.revision)
         items = list(page.kvs)
         while page.more:
-            remainder = key_range._replace(start=self._decode_key(page.kvs[-1].key) + "\0")
-            page = await self._read_page(index, remainder, header.revision)
+            key = page.kvs[-1].key.decode(errors="replace")
+            if not self._prefix + key_range.start <= key < self._prefix + key_range.end:
+                self._preferred_index = (index + 1) % len(self._endpoints)
+                raise UnavailableError(f"etcd has sent the damaged key {key!r}")
+            key_range = key_range._replace(start=key.removeprefix(self._prefix) + "\0")
+            page = await self._read_page(index, key_range, header.revision)
             items += page.kvs
         return items
 
@@ -177,7 +187,13 @@ class EtcdStore(MetadataStore):
     ) -> bool:
         async def compare_range(result: tuple[KeyRange, list[_KeyValue]]) -> bool:
             key_range, items = result
-            return await self._read_range(index, key_range, header) == items
+            other_items = await self._read_range(index, key_range, header)
+            if key_range is _FAILURE_COUNT_RANGE and len(self._endpoints) == 2:
+                counts = [
+                    sum(int(item.version) for item in found) for found in (items, other_items)
+                ]
+                return counts[0] <= counts[1]
+            return other_items == items
 
         return all(await call_all(compare_range, results))
 
