@@ -14,10 +14,11 @@ An independent tester (a model) released a harmful model through a gate in the f
 
 The selection derived its wait from the current jobs and settings, and not from what devices had been told.
 An aggregator now keeps the end of each job's latest retry window. Each such change passes it, and the end of the abandoned work, to the jobs that get the devices.
-The selection also waits for every round that opens during its two periods.
+The selection also waits for every round that opens during its periods.
 
 The earlier wait could also exceed two minutes in a fleet of 60. Waiting candidates raised the steered period from 1.6 s to 82 s, and the selection awaited a round whose members it had taken.
 Periods now stay fixed during such an evaluation, up to 1,000 slots per second, and that round counts for twice its job's longest recent one. Members of other rounds return as soon as they finish.
+With routes it lasts 1.5 periods instead of 2, by which about 98% of the devices have had a slot.
 
 Cost: an evaluation after such a change waits up to 150 s, or fails and names the time. The end of an arm without other conditions causes no wait.
 

@@ -74,7 +74,7 @@ class PaceSteering:
                 (controller, slots), driver = self._states[job_id], self._get_driver(job_id)
                 count = slots.add_tags(tags[job_id], now)
                 pacing = controller.update_pacing(job, count, driver.eligible_fraction, now)
-                # Such an evaluation distorts the supply, and its selection lasts two periods.
+                # Such an evaluation distorts the supply, and its selection grows with the period.
                 is_deferred = (
                     count < _MAX_DEFERRED_SLOTS_PER_SECOND * _POLL_SECONDS
                     and has_shared_evaluation(snapshot.jobs, job, now)

@@ -20,6 +20,8 @@ _MIN_FINISHED_PERIOD_SECONDS, _MAX_FINISHED_PERIOD_SECONDS = 60.0, 86_400.0
 # A selection waits at most this long for every device to check in. With a longer period, cohorts
 # are a small part of the fleet, and the slots alone give equal chances.
 MAX_RETURN_SECONDS = 150.0
+# Within this many periods, about 98% of the devices of an entry job and its routes have a slot.
+_ROUTED_PERIOD_COUNT = 1.5
 
 
 class Absences(Struct, frozen=True):
@@ -135,11 +137,16 @@ def are_devices_pending(
     age_seconds = now - selecting.phase_started_at
     routed_jobs = list_routed_jobs(sharing_jobs, entry.job_id)
     idle_seconds = min(get_return_seconds(entry, routed_jobs), MAX_RETURN_SECONDS)
+    if routed_jobs:
+        idle_seconds = min(
+            idle_seconds, _ROUTED_PERIOD_COUNT * get_max_period([entry, *routed_jobs])
+        )
     if age_seconds < idle_seconds:
         return True
     for job in [entry, *sharing_jobs]:
-        config = job.config
-        return_seconds = min(2 * job.max_period_seconds, MAX_RETURN_SECONDS)
+        config, has_route = job.config, bool(routed_jobs) and job in (entry, *routed_jobs)
+        max_seconds = idle_seconds if has_route else MAX_RETURN_SECONDS
+        return_seconds = min(2 * job.max_period_seconds, max_seconds)
         if config.check_in_period_seconds == 0:
             window_count = 1 + MAX_IDLE_WINDOW_COUNT * bool(config.round_interval_seconds)
             return_seconds = hold_seconds + window_count * config.selection_window_seconds
@@ -149,7 +156,7 @@ def are_devices_pending(
         last_opening_time = selecting.phase_started_at + max(
             return_seconds, idle_seconds, hold_seconds
         )
-        if routed_jobs and job in (entry, *routed_jobs):
+        if has_route:
             # A member returns at once if it has had a slot since the selection began.
             return_seconds = hold_seconds
         for round_ in filter(None, [job.active_round, *job.ended_rounds]):
