@@ -12,6 +12,9 @@ This sample depends on neither slots nor selection. The leader merges the sample
 A group with `min_locale_share` of the fleet is tested even if it is small in the cohort. With under half of its expected invitations, such a group refuses the candidate.
 The devices that cannot be invited form one group. An evaluation from before format 5 has no sample, and is refused if the job has a secure routed job.
 
+An independent tester (a model) found three faults in the first version. The sample lacked the devices outside the job's own arm, which inflated all other shares.
+It read a secure routed job's model, whose loss then blocked the entry job. A viewer could read the locales of a private job's devices, and now gets only the `omitted` group.
+
 Cost: a gate that passed in 0.5.0 now refuses while 5% of the fleet cannot be invited, also if a secure job has only a random arm. Each check-in computes one more hash,
 and an aggregator holds up to 2,048 check-ins per job.
 

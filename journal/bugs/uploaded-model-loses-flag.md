@@ -9,6 +9,7 @@ A release searched only the existing jobs for a flagged version with the same di
 
 A deletion now writes its flagged versions' digests, with and without control variates, under `deleted-flags/` in etcd. A release, a job's creation and a restore read them.
 Each copy also gets the flag in its own record, so that its backup has it.
+An independent tester (a model) then deleted an extended copy, which unflagged that copy's copies. A deletion now also stores a flag that its job has only through `[source]`.
 
 Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. With control variates, the deletion reads each retained flagged model.
 A regression that is accepted after a restore is flagged again by the job's next deletion.

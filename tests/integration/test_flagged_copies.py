@@ -67,6 +67,21 @@ async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(
     await operator.release_version(f"{job_id}-good", 0)
 
 
+async def test_deleted_extension_passes_its_flag_to_its_copies(create_job):
+    job = await create_flagged_job(create_job)
+    operator, job_id, extended_id = job.operator, job.job_id, f"{job.job_id}-extended"
+    source = SourceConfig(job_id, 3, old_vocabulary_size=1, new_vocabulary_size=2)
+    await operator.create_job(extended_id, create_config(2, 2, source=source))
+    await operator.create_job(
+        f"{job_id}-arm", create_config(2, 2, source=SourceConfig(extended_id, 0))
+    )
+    await run_rounds(job, [9])
+    await operator.stop_job(extended_id)
+    await operator.delete_job(extended_id)
+    with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+        await operator.release_version(f"{job_id}-arm", 0)
+
+
 async def test_backup_from_before_the_regression_removes_no_flag(create_job, tmp_path):
     job = await create_flagged_job(create_job)
     operator, job_id = job.operator, job.job_id

@@ -59,6 +59,8 @@ async def test_gate_refuses_a_cohort_that_omits_half_of_the_fleet(create_job, ca
     evaluation = await operator.get_evaluation(job_id, 1)
     print_evaluation(evaluation, as_json=False)
     assert f"Warning: {message}" in capsys.readouterr().out
+    [group] = redact_evaluation(evaluation, "viewer").underrepresented_groups
+    assert group.name == f"omitted={cause}"
     private_evaluation = structs.replace(evaluation, is_private=True)
     assert redact_evaluation(private_evaluation, "viewer").underrepresented_groups is UNSET
     gate = Gate(min_locale_share=0.6)

@@ -5,14 +5,17 @@ import contextlib
 import math
 import random
 from collections import Counter, defaultdict
+from unittest import mock
 
 import pytest
 from msgspec import UNSET, structs
 
-from rookfl.core.config import TargetingConfig
+from rookfl.aggregator.caches import JobCaches
+from rookfl.core.config import SecureAggregationConfig, TargetingConfig
+from rookfl.core.quality.census import merge_samples
 from rookfl.core.quality.groups import decode_dimensions
-from rookfl.protocol.device import Assignment, CheckIn, Pending
-from rookfl.protocol.errors import JobFinishedError, ProtocolError
+from rookfl.protocol.device import MASKED_ENCODING, Assignment, CheckIn, Pending
+from rookfl.protocol.errors import JobFinishedError, ProtocolError, UnavailableError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
 from rookfl.storage.state.rounds import read_cohort
@@ -225,6 +228,28 @@ def test_evaluation_of_a_finished_arm_does_not_delay_itself():
         await fleet.start_evaluation("trial", "evaluate")
         async with asyncio.timeout(40):
             await wait_until(lambda: fleet.evaluator_counts)
+
+    run_fleet(check_fleet)
+
+
+def test_census_has_the_devices_outside_the_arm_and_reads_no_model():
+    async def check_fleet(fleet):
+        await fleet.create_job(ENTRY_ID, 10, targeting=TargetingConfig(experiment="a", arm=(0, 2)))
+        await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
+        fleet.add_group(20, "en")
+        fleet.add_group(20, "es", encodings=(MASKED_ENCODING,))
+        coordinators = fleet.environment.get_hosts("coordinator")
+        coordinators[0].view.status.has_key_holders = True
+        await asyncio.sleep(5)
+        for task in fleet.tasks.values():
+            task.cancel()
+        settings = {"secure_aggregation": SecureAggregationConfig(), "max_example_count": 8}
+        with mock.patch.object(JobCaches, "load_model", side_effect=UnavailableError("lost")):
+            await fleet.create_job(OTHER_ID, 200, targeting=SPANISH_TARGETING, **settings)
+            hosts = fleet.environment.get_hosts("aggregator")
+            samples = [await host.service.check_ins.report_census(ENTRY_ID) for host in hosts]
+        causes = Counter(device.omission_cause for device in merge_samples(samples))
+        assert causes == {None: 20, "secure_job": 20}
 
     run_fleet(check_fleet)
 

@@ -6,7 +6,7 @@ from msgspec import UNSET, structs
 
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.outliers import POOLED_APP_VERSION, merge_outlier_counts
-from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.quality import OMITTED_DIMENSION, FleetEvaluation
 from rookfl.core.records.rounds import Progress, Round
 from rookfl.protocol.access import OperatorRole
 
@@ -68,6 +68,11 @@ def redact_counts(record: CountedRecord, audience: Audience, is_private: bool) -
 
 def redact_evaluation(evaluation: FleetEvaluation, audience: Audience) -> FleetEvaluation:
     """The devices of a plain job's evaluation may be routed to a private job."""
+    groups = evaluation.underrepresented_groups
+    if groups and not can_disclose("group_counts", audience, is_private=True):
+        # They also count devices outside the cohort, which `is_private` does not describe.
+        groups = [group for group in groups if group.name.startswith(f"{OMITTED_DIMENSION}=")]
+        evaluation = structs.replace(evaluation, underrepresented_groups=groups)
     if can_disclose("metric_values", audience, evaluation.is_private):
         return evaluation
     return structs.replace(evaluation, metrics={}, underrepresented_groups=UNSET)

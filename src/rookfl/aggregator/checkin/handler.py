@@ -103,17 +103,19 @@ class CheckInService:
             routed = self._view.snapshot.jobs.get(
                 self._router.route_check_in(job_id, device_id, request)[0], job
             )
-            if entry_id != job_id or await self.masking_support.is_outdated(routed, request):
+            if entry_id != job_id or self.masking_support.is_known_outdated(routed, request):
                 routed = job
             cause = None if request.can_evaluate else census.OLD_APP_CAUSE
             if routed.is_secure:
                 cause = census.SECURE_JOB_CAUSE
             elif routed.targeting and not matches_check_in(routed.targeting, device_id, request):
-                # An arm is a random sample. A device gets the releases only of a job that it names.
-                conditions = structs.replace(routed.targeting, experiment=None, arm=None)
-                if entry_id != job_id or matches_check_in(conditions, device_id, request):
+                if entry_id != job_id:
+                    # A device gets the releases only of a job that it names.
                     continue
-                cause = census.TARGETING_CAUSE
+                # An arm is a random sample, so it represents the devices outside it.
+                conditions = structs.replace(routed.targeting, experiment=None, arm=None)
+                if not matches_check_in(conditions, device_id, request):
+                    cause = census.TARGETING_CAUSE
             values = map((request.attributes or {}).get, job.config.stratum_attributes)
             is_ascii = not job.config.rules.has_distinct_strata
             stratum = format_stratum(request.locale, request.link_class, values, is_ascii)

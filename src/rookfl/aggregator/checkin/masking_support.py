@@ -18,6 +18,8 @@ class MaskingSupport:
     def __init__(self, view: ClusterView, caches: JobCaches) -> None:
         self._view = view
         self._caches = caches
+        # By job ID: the last result of `_inspect_model`.
+        self._inspections: dict[str, bool] = {}
         self._has_exact_values = alru_cache(None, ttl=CACHE_TTL_SECONDS)(self._inspect_model)
 
     async def check_device(self, job: Job, request: CheckIn) -> None:
@@ -30,14 +32,24 @@ class MaskingSupport:
             )
 
     async def is_outdated(self, job: Job, request: CheckIn) -> bool:
-        encodings = request.encodings
-        lacks_exact = MASKED_ENCODING in encodings and MASKED_EXACT_ENCODING not in encodings
-        if job.is_finished or not (job.is_secure and lacks_exact):
+        if not _lacks_exact_encoding(job, request):
             return False
-        return await self._has_exact_values(job.job_id, job.salt, get_copy_settings(job.config))
+        result = await self._has_exact_values(job.job_id, job.salt, get_copy_settings(job.config))
+        self._inspections[job.job_id] = result
+        return result
+
+    def is_known_outdated(self, job: Job, request: CheckIn) -> bool:
+        """Like `is_outdated`, but reads no model. It is false until a check-in has read one."""
+        return _lacks_exact_encoding(job, request) and self._inspections.get(job.job_id, False)
 
     async def _inspect_model(self, job_id: str, salt: str, settings: CopySettings) -> bool:
         """`salt` is a part of the cache key. The version is not, because it changes no role."""
         content = await self._caches.load_model(job_id, self._view.snapshot.get_job(job_id).latest)
         model, roles = await asyncio.to_thread(decode_model, settings.config, content)
         return bool(add_tensor_rules(RoundPlan(1.0, 1.0, {}), settings.config, model, roles).exact)
+
+
+def _lacks_exact_encoding(job: Job, request: CheckIn) -> bool:
+    encodings = request.encodings
+    lacks_exact = MASKED_ENCODING in encodings and MASKED_EXACT_ENCODING not in encodings
+    return job.is_secure and lacks_exact and not job.is_finished

@@ -19,7 +19,7 @@ from rookfl.core.settings.targeting import JOB_ID_PATTERN
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
-from rookfl.storage.state.deleted_flags import write_deleted_flags
+from rookfl.storage.state.deleted_flags import read_deleted_flags, write_deleted_flags
 from rookfl.storage.state.evaluations import format_evaluation_prefixes
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import (
@@ -151,7 +151,10 @@ class RetentionCommands:
                 last_release=get_last_release(job.releases).number,
                 earlier_deletions=(*previous.last_versions.items(),)[-_EARLIER_DELETION_COUNT:],
             )
-            flags = await list_flags_for_deletion(self._replicator, job)
+            earlier_flags = await read_deleted_flags(self._view.store)
+            flags = await list_flags_for_deletion(
+                self._replicator, snapshot.jobs, earlier_flags, job
+            )
             copy_ids = await list_copy_ids(self._replicator, snapshot.jobs.values(), flags)
             related, remaining_count = prepare_job_deletion(snapshot, fence, job_id, copy_ids)
             expected = expected | snapshot.get_expected(job_key) | related.expected

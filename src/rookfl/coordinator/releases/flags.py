@@ -99,8 +99,18 @@ async def find_deleted_original(
     return None
 
 
-async def list_flags_for_deletion(replicator: BlobReplicator, job: Job) -> list[DeletedFlag]:
+async def list_flags_for_deletion(
+    replicator: BlobReplicator,
+    jobs: Mapping[str, Job],
+    deleted_flags: Sequence[DeletedFlag],
+    job: Job,
+) -> list[DeletedFlag]:
     try:
+        # The copies of a changed copy lead to the original only through the job of that copy.
+        if job.config.source and await find_flagged_original(
+            replicator.versions, jobs, deleted_flags, job, 0
+        ):
+            job = flag_versions(job, 0, 0)
         flagged = await _read_flagged_versions(replicator.versions, job)
         initial = await replicator.versions.read_version(job, 0) if flagged else None
     except UnavailableError:
@@ -127,6 +137,8 @@ async def list_copy_ids(
     """Return the IDs of the `jobs` whose version 0 has the model of one of `flags`."""
     digests, job_ids = {digest for flag in flags for digest in flag.digests}, set()
     for job in jobs if flags else ():
+        if job.config.source and job.config.source.model_digest in digests:
+            job_ids.add(job.job_id)
         # A release still compares an unreadable copy with the stored `flags`.
         with contextlib.suppress(UnavailableError):
             record = await replicator.versions.read_version(job, 0)

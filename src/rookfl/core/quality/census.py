@@ -13,12 +13,10 @@ from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.quality.groups import create_columns
 from rookfl.core.records.evaluation import POOLED_STRATUM
-from rookfl.core.records.quality import FleetGroup, format_group
+from rookfl.core.records.quality import OMITTED_DIMENSION, FleetGroup, format_group
 
 # The standard error of a 5% share is then 0.7 percentage points.
 CENSUS_SAMPLE_SIZE = 1024
-# The group of the devices that no evaluation can invite. Its value lists their `omission_cause`.
-OMITTED_DIMENSION = "omitted"
 SECURE_JOB_CAUSE, TARGETING_CAUSE, OLD_APP_CAUSE = "secure_job", "not_targeted", "cannot_evaluate"
 
 # An evaluation's result is one etcd value.

@@ -15,6 +15,8 @@ ALL_DEVICES = "all"
 LOCALE_DIMENSION = "locale"
 # The job that a device trains, which differs from the evaluating job if the device is routed.
 JOB_DIMENSION = "job"
+# The group of the devices that no evaluation can invite. Its value lists their `omission_cause`.
+OMITTED_DIMENSION = "omitted"
 
 
 class EvaluatedModel(Struct, frozen=True):
