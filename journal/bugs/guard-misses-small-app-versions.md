@@ -7,8 +7,13 @@ An independent tester (a model) gave 24 of 300 reports ten times their loss for 
 | Group | Cause | Fix |
 |---|---|---|
 | One app version, in six locales | Its reports were pooled over locales, and no app version's test read a pool | It is tested as a whole, like [a spread attribute value](guard-misses-spread-attribute.md) |
-| An attribute value, in four small app versions | Units came from the current round, so the harm made a new unit without a past | A known app version has its earlier unit. Units change only after a round that is not worse |
+| An attribute value, in four small app versions | Units came from the current round, so the harm made a new unit without a past | A known app version has its earlier unit. Units change only after a round in which every group is steady |
+
+A second tester found three gaps in the first fix. Units changed after any round that was not worse, so a mild step hid a later jump. A version that was pooled only to keep 32 groups had no test.
+A group that dominated its small locales moved their means with its own, so its ratio is now to the other devices of each locale.
+
+Limit: a spread group without any other device in its small locales has no ratio, so its harm cannot be told from a shift between them.
 
 Cost: a spread app version uses two of the 48 references for attributes.
 
-`tests/unit/test_guard_attributes.py` shows both.
+`tests/unit/test_guard_attributes.py` shows each case.

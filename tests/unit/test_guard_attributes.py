@@ -131,6 +131,34 @@ def test_harm_to_small_app_versions_is_not_taken_for_another_unit():
     assert find_regression([create_round(2, 1)] * 4 + [create_round(20, 3)] * 4, CONFIG) is None
 
 
+def test_harm_in_two_steps_is_not_taken_for_another_unit():
+    rounds = [
+        [("en/0/high", 2, 1, "2.0")] * 276
+        + [("en/0/low", loss, 1, f"1.{index % 4}") for index in range(24)]
+        for loss in [2] * 4 + [2.8] + [20] * 4
+    ]
+    regression = find_regression(rounds, CONFIG)
+    assert (regression.locale, regression.last_good_version) == ("attributes.tier=low", 3)
+
+
+@pytest.mark.parametrize(
+    ("locale_count", "counts", "majority_count"), [(11, (10, 20, 20), 0), (6, (4, 1), 270)]
+)
+def test_harm_to_an_app_version_that_is_pooled_or_dominates_its_locales_is_found(
+    locale_count, counts, majority_count
+):
+    def create_round(loss):
+        return [("en", 2, 1, "1")] * majority_count + [
+            (f"l{index}", 2 if app_version else loss, 1, str(app_version))
+            for index in range(locale_count)
+            for app_version, count in enumerate(counts)
+            for _ in range(count)
+        ]
+
+    regression = find_regression(map(create_round, [2] * 4 + [4.5] * 4))
+    assert (regression.locale, regression.last_good_version) == ("app_version=0", 3)
+
+
 def test_app_version_that_returns_with_another_unit_is_no_regression():
     rounds = [
         [

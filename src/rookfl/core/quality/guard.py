@@ -143,14 +143,14 @@ def advance_trends(
             advanced[name] = trends[name]
         histogram = histograms.get(name, {})
         members = advanced[name].unit_members if name in advanced else {}
-        units, members = identify_units(config, sign, histogram, members)
+        units, members, measured_members = identify_units(config, sign, histogram, members)
         if means := compute_group_means(config, sign, histogram, _MAX_GROUP_COUNT, units):
             fraction = compute_trimmed_mean(config, sign, histograms[name].values()).fraction
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
             trend, found = _advance_trend(config, trend, name, means, histogram, units, current)
-            is_worse = trend.worse_round_count > 0
-            advanced[name] = trend if is_worse else structs.replace(trend, unit_members=members)
+            members = measured_members if trend.last_steady == current else members
+            advanced[name] = structs.replace(trend, unit_members=members)
             regressions += filter(None, [found])
     for item in [item for item in regressions if _is_chance_variation(item, advanced)]:
         regressions.remove(item)
@@ -211,7 +211,7 @@ def _advance_trend(
     }
     means, ratios = dict(means), {}
     for group, attribute_means in compute_attribute_means(
-        config, sign, histogram, attribute_group_count, offset, units
+        config, sign, histogram, attribute_group_count, offset, units, means
     ).items():
         # The names of an attribute and its value would lengthen each key by up to 70 bytes.
         prefix = f"{zlib.crc32(group.encode()):x}|"

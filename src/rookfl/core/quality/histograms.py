@@ -5,6 +5,7 @@ A few false reports can move an ordinary mean by any factor. Histograms exist on
 
 import itertools
 import math
+import operator
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -54,7 +55,7 @@ class AttributeMeans(NamedTuple):
     """The means of one link class or attribute value, by group."""
 
     by_locale: dict[str, TrimmedMean]
-    # The mean over all locales, and that of each value's ratio to the mean of its locale.
+    # The mean over all locales, and that of each value's ratio to the rest of its locale.
     pooled: dict[str, tuple[TrimmedMean, TrimmedMean]]
 
 
@@ -104,8 +105,8 @@ def scale_histograms(histograms: MetricSums, factors: Mapping[str, int]) -> Metr
 
 def identify_units(
     config: JobConfig, sign: int, histogram: Histogram, members: UnitMembers
-) -> tuple[Units, UnitMembers]:
-    """Return this round's units, and the `members` for the next round.
+) -> tuple[Units, UnitMembers, UnitMembers]:
+    """Return this round's units, their members, and the members that its means imply.
 
     A known app version has its earlier unit in this round, so that harm is not taken for another
     unit. A unit keeps the name under which its largest app version was last measured.
@@ -127,11 +128,16 @@ def identify_units(
         names.setdefault(unit, next(name for name in options if name not in names.values()))
     named = {checksum: names[unit] for checksum, unit in current.items()}
     named |= {checksum: name for checksum, name in previous.items() if checksum not in named}
-    next_members: UnitMembers = {}
-    for checksum, name in itertools.islice(named.items(), _MAX_UNIT_MEMBER_COUNT):
-        next_members.setdefault(name, []).append(checksum)
-    named |= previous
-    return {key: (name, named[checksums[key]]) for key, (name, _) in units.items()}, next_members
+    retained = named | previous
+    units = {key: (name, retained[checksums[key]]) for key, (name, _) in units.items()}
+    return units, _create_members(retained), _create_members(named)
+
+
+def _create_members(unit_names: Mapping[int, str]) -> UnitMembers:
+    members: UnitMembers = {}
+    for checksum, name in itertools.islice(unit_names.items(), _MAX_UNIT_MEMBER_COUNT):
+        members.setdefault(name, []).append(checksum)
+    return members
 
 
 def compute_group_means(
@@ -173,6 +179,7 @@ def compute_attribute_means(
     max_group_count: int,
     offset: float,
     units: Units,
+    group_means: Mapping[str, TrimmedMean],
 ) -> dict[str, AttributeMeans]:
     """Return the means of each large link class or attribute value, by its largest locales.
 
@@ -187,7 +194,7 @@ def compute_attribute_means(
     for key, bucket in histogram.items():
         for dimension, value in zip(dimensions, _get_attributes(key), strict=False):
             parts[f"{dimension}={value}"][key] = bucket
-    parts |= _list_spread_versions(config, merged)
+    parts |= _list_spread_versions(config, merged, group_means)
     sizes = {name: _count_devices(parts[name]) for name in sorted(parts)}
     names = [
         n for n, size in sizes.items() if MIN_TESTED_SHARE * device_count <= size < device_count
@@ -206,17 +213,24 @@ def compute_attribute_means(
         for group, part in _list_large_groups(merged, get_name, 1).items()
     }
 
-    def divide_bucket(group: str, bucket: MetricSum) -> MetricSum:
+    def divide_bucket(fraction: float, bucket: MetricSum) -> MetricSum:
         if not bucket.weight:
             return bucket
         total = bucket.total + offset * (bucket.weight << get_fraction_bits(config))
-        total /= locale_fractions[group] + offset
-        return MetricSum(bucket.device_count, bucket.weight, math.ceil(total))
+        return MetricSum(bucket.device_count, bucket.weight, math.ceil(total / (fraction + offset)))
 
     def compute_pool_means(
         pool: Histogram, get_name: Callable[[str], str]
     ) -> tuple[TrimmedMean, TrimmedMean]:
-        ratios = (divide_bucket(get_name(key), bucket) for key, bucket in pool.items())
+        # A pool that dominates a locale would move that locale's mean along with its own.
+        others = dict(merged)
+        for key, bucket in _merge_attributes(pool).items():
+            others[key] = MetricSum(*map(operator.sub, astuple(merged[key]), astuple(bucket)))
+        fractions = locale_fractions | {
+            group: compute_trimmed_mean(config, sign, part.values()).fraction
+            for group, part in _list_large_groups(others, get_name, 1).items()
+        }
+        ratios = (divide_bucket(fractions[get_name(key)], bucket) for key, bucket in pool.items())
         mean = compute_trimmed_mean(config, sign, pool.values())
         return mean, compute_trimmed_mean(config, sign, ratios)
 
@@ -293,13 +307,16 @@ def _find_units(config: JobConfig, sign: int, histogram: Histogram) -> dict[str,
 
 
 def _list_spread_versions(
-    config: JobConfig, histogram: Histogram
+    config: JobConfig, histogram: Histogram, group_means: Mapping[str, TrimmedMean]
 ) -> dict[str, dict[str, MetricSum]]:
-    """Return the app versions that have too few reports for a mean in many of their locales."""
+    """Return the app versions that lack a mean in `group_means` for many of their locales."""
     min_size, versions = config.min_metric_group_size, {}
     for version, part in _list_large_groups(histogram, _get_app_version, min_size).items():
         locales = _list_large_groups(part, get_locale, min_size)
-        if sum(map(_count_devices, locales.values())) < _MIN_COVERED_SHARE * _count_devices(part):
+        covered = (
+            item for key, item in locales.items() if _format_group(key, version) in group_means
+        )
+        if sum(map(_count_devices, covered)) < _MIN_COVERED_SHARE * _count_devices(part):
             versions[_APP_VERSION_PREFIX + version] = part
     return versions
 
