@@ -1,5 +1,7 @@
 """The proximal term under gradient accumulation."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import torch
@@ -69,3 +71,56 @@ def test_different_terms_are_summed(module, is_scaled):
     add_proximal_gradient(module, MODEL, 0.5)
     scaler.step(torch.optim.SGD(module.parameters(), lr=1))
     assert module.weight[0].tolist() == pytest.approx([3 - 1, 3 - 4 - 2])
+
+
+@pytest.mark.filterwarnings("ignore:Using backward.. with create_graph")
+def test_term_counts_once_with_create_graph(module):
+    for _ in range(3):
+        module.weight[0, 0].backward(create_graph=True)
+        add_proximal_gradient(module, MODEL, 1)
+    assert module.weight.grad.tolist() == [[3, 4]]
+
+
+def test_term_is_added_again_to_an_assigned_gradient(module):
+    accumulate_gradient(module, 1)
+    module.weight[0, 0].backward()
+    module.weight.grad = torch.ones(1, 2)
+    add_proximal_gradient(module, MODEL, 1)
+    assert module.weight.grad.tolist() == [[1, 1 + 4]]
+
+
+@pytest.fixture
+def process_group(monkeypatch, tmp_path):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    torch.distributed.init_process_group("gloo", (tmp_path / "s").as_uri(), rank=0, world_size=1)
+    yield
+    torch.distributed.destroy_process_group()
+
+
+@pytest.mark.usefixtures("process_group")
+@pytest.mark.parametrize("is_scaled", [False, True])
+@pytest.mark.parametrize("no_sync_count", [0, 2])
+@pytest.mark.parametrize("call_count", [1, 3])
+def test_term_counts_once_in_ddp_bucket_views(module, is_scaled, no_sync_count, call_count):
+    module.unused = nn.Parameter(torch.tensor([5.0]))
+    model = MODEL | {"unused": np.array([3], np.float32)}
+    wrapper = nn.parallel.DistributedDataParallel(
+        module, gradient_as_bucket_view=True, find_unused_parameters=True
+    )
+    scaler = torch.amp.GradScaler("cpu", enabled=is_scaled)
+    for index in range(3):
+        with wrapper.no_sync() if index < no_sync_count else contextlib.nullcontext():
+            scaler.scale(wrapper(torch.tensor([1.0, 0])).sum()).backward()
+        if index < call_count:
+            add_proximal_gradient(wrapper, model, 1)
+    scaler.step(torch.optim.SGD(module.parameters(), lr=1))
+    assert [*module.weight[0].tolist(), module.unused.item()] == pytest.approx([0, -1, 3])
+
+
+@pytest.mark.usefixtures("process_group")
+def test_term_counts_once_if_ddp_rebuilds_its_buckets(module):
+    wrapper = nn.parallel.DistributedDataParallel(module, gradient_as_bucket_view=True)
+    for _ in range(3):
+        wrapper(torch.tensor([1.0, 0])).sum().backward()
+        add_proximal_gradient(wrapper, MODEL, 1)
+    assert module.weight.grad.tolist() == [[3, 4]]

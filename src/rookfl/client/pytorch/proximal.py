@@ -9,6 +9,7 @@ other scalers, a hook measures the division before the optimizer's step.
 import functools
 import math
 from collections.abc import Iterator
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary, ref
 
@@ -37,6 +38,8 @@ _additions = WeakTensorKeyDictionary()
 _parameters = WeakTensorKeyDictionary()
 # By scaler, since its last `update`.
 _unscaled_optimizers = WeakKeyDictionary[torch.amp.GradScaler, list[torch.optim.Optimizer]]()
+# The `backward` call that last ran a parameter's hook.
+_last_backward = SimpleNamespace(task_id=-1)
 _original_unscale = torch.amp.GradScaler.unscale_
 _original_update = torch.amp.GradScaler.update
 
@@ -45,27 +48,61 @@ def add_gradient_term(parameter: torch.Tensor, term: torch.Tensor) -> None:
     """Add `term`, unless the accumulated gradient contains it from the previous call."""
     if parameter not in _parameters:
         _parameters[parameter] = None
-        hook = functools.partial(_discard_cleared_addition, ref(parameter))
+        hook = functools.partial(_prepare_accumulation, ref(parameter))
         parameter.register_hook(unserializable_hook(hook))  # type: ignore[no-untyped-call]
-    _discard_cleared_addition(ref(parameter))
+    _discard_cleared_addition(parameter)
     previous = _additions.get(parameter)  # type: ignore[no-untyped-call]
     is_repeat = previous is not None and torch.equal(term, previous.last_term)
     increment = torch.zeros_like(term) if is_repeat else term
     total, count = (previous.term + increment, previous.term_count) if previous else (term, 0)
     parameter.grad = gradient = increment + (0 if parameter.grad is None else parameter.grad)
     if gradient.numel():
-        magnitude, version = gradient.abs().max(), gradient._version
+        magnitude, version = gradient.detach().abs().max(), gradient._version
         _additions[parameter] = _Addition(total, term, gradient, magnitude, count + 1, version)
 
 
-def _discard_cleared_addition(reference: ref[torch.Tensor], *_: object) -> None:
-    """Detect a `zero_grad` without a step. As a hook, it runs before `backward` accumulates."""
-    if (parameter := reference()) is None or parameter not in _additions:
+def _prepare_accumulation(reference: ref[torch.Tensor], *_: object) -> None:
+    """The hook that runs before `backward` accumulates a parameter's gradient.
+
+    With `create_graph` or DDP's bucket views, `backward` moves gradients and their terms to other
+    tensors. DDP also moves those of unused parameters, whose hooks do not run.
+    """
+    if (parameter := reference()) is not None:
+        _discard_cleared_addition(parameter)
+    task_id = torch._C._current_graph_task_id() if _additions else -1
+    if task_id not in (-1, _last_backward.task_id):
+        _last_backward.task_id = task_id
+        parameters = list(filter(_has_recorded_gradient, _additions))
+        queue_callback = torch.autograd.Variable._execution_engine.queue_callback
+        # The nested callback runs after those of DDP.
+        queue_callback(lambda: queue_callback(lambda: _rebind_additions(parameters)))
+
+
+def _has_recorded_gradient(parameter: torch.Tensor) -> bool:
+    """A copy also counts, because DDP's `forward` makes one when it rebuilds its buckets."""
+    actual, recorded = parameter.grad, _additions[parameter].gradient
+    if actual is None or (actual.layout, actual.device) != (recorded.layout, recorded.device):
+        return False
+    return actual is recorded or torch.equal(actual, recorded)
+
+
+def _rebind_additions(parameters: list[torch.Tensor]) -> None:
+    """Record that the current gradients of `parameters` contain their terms."""
+    for parameter in parameters:
+        if parameter in _additions and (gradient := parameter.grad) is not None:
+            addition = _additions[parameter]
+            version = addition.gradient_version + gradient._version - addition.gradient._version
+            _additions[parameter] = addition._replace(gradient=gradient, gradient_version=version)
+
+
+def _discard_cleared_addition(parameter: torch.Tensor) -> None:
+    """Detect a `zero_grad` or an assignment to `parameter.grad` without a step."""
+    if parameter not in _additions:
         return
     addition = _additions[parameter]
     # The term may have cancelled the gradient, which was then zero without `zero_grad`.
     may_be_cleared = addition.gradient._version != addition.gradient_version or addition.magnitude
-    is_replaced = addition.gradient is not parameter.grad
+    is_replaced = not _has_recorded_gradient(parameter)
     if is_replaced or (may_be_cleared and not addition.gradient.any()):
         del _additions[parameter]
 
@@ -111,7 +148,7 @@ def _restore_terms(optimizer: torch.optim.Optimizer, *_: object) -> None:
         if pending_scale is not None:
             addition.gradient.add_((pending_scale - 1) * addition.term)
             continue
-        ratio = float(addition.gradient.abs().max() / addition.magnitude)
+        ratio = float(addition.gradient.detach().abs().max() / addition.magnitude)
         tolerance = 2 * torch.finfo(addition.gradient.dtype).eps
         is_batch_mean = math.isclose(ratio * addition.term_count, 1, rel_tol=tolerance)
         # Any other ratio results from clipping, which also applies to the term.
