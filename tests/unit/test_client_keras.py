@@ -181,3 +181,41 @@ def test_torch_parameter_with_the_name_of_a_variable_is_refused(keras, export_we
     network.layers[0].bias._name = "offset"
     with pytest.raises(ValueError, match="'dense/offset'"):
         export_weights(network)
+
+
+@pytest.mark.parametrize("kind", ["list", "nested", "parameter", "wrapped"])
+def test_torch_state_in_a_plain_container_is_refused(keras, export_weights, kind):
+    import torch
+
+    network, module = create_torch_state_network(keras, 1.0), torch.nn.Linear(1, 1)
+    layer = network.layers[0]
+    layer.aliases = [layer.gate, network.scale, torch.nn.ReLU()]
+    names = export_weights(network, include_frozen=False).keys()
+    owner = layer.gate if kind == "wrapped" else layer
+    owner.blocks = {"nested": {"key": (module,)}, "parameter": [module.bias]}.get(kind, [module])
+    with pytest.raises(ValueError, match=f"'blocks' in layer '{layer.name}'"):
+        export_weights(network)
+    module.requires_grad_(False)
+    assert export_weights(network, include_frozen=False).keys() == names
+
+
+def test_unbuilt_sublayer_is_refused(keras, export_weights):
+    import torch
+
+    class Network(keras.Model):
+        def __init__(self):
+            super().__init__()
+            self.attention = keras.layers.MultiHeadAttention(1, 2)
+            self.head, self.stateless = keras.layers.Dense(1, name="head"), keras.Layer()
+            self.blocks = torch.nn.ModuleList([torch.nn.Linear(7, 9)])
+
+        def call(self, inputs):
+            return self.attention(inputs, inputs)
+
+    (network := Network())(INPUTS)
+    with pytest.raises(ValueError, match="layer 'head' is not built"):
+        export_weights(network)
+    network.head(INPUTS)
+    model = export_weights(network)
+    assert "head/kernel" in model
+    assert (9, 7) in {array.shape for array in model.values()}

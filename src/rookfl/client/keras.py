@@ -48,6 +48,9 @@ def save_weights(network: keras.Layer, path: str | Path, *, include_frozen: bool
     Without `include_frozen`, every device must have its own copy of the frozen weights.
     """
     weights = _index_weights(network)
+    _check_sublayers_built(network, "", include_frozen)
+    if keras.backend.backend() == "torch":
+        _check_torch_containers(network, weights, include_frozen)
     roles = {
         n: role for n, role in get_roles(network).items() if include_frozen or role != "frozen"
     }
@@ -92,6 +95,49 @@ def create_result(
             array = _convert_to_array(keras.ops.cast(array, "bfloat16"))
         delta[name] = subtract_tensor(_convert_to_array(variable), array)
     return TrainingResult(delta, example_count, is_delta=True, metrics=metrics or {})
+
+
+def _check_sublayers_built(layer: keras.Layer, prefix: str, include_frozen: bool) -> None:
+    for name, sublayer in _iterate_sublayers(layer):
+        has_build_method = type(sublayer).build is not keras.Layer.build
+        may_add_weights = has_build_method and not sublayer.built and not sublayer.weights
+        if may_add_weights and (include_frozen or sublayer.trainable):
+            raise ValueError(
+                f"layer {prefix + name!r} is not built, so its weights would be omitted; "
+                "call it once, build it or remove it"
+            )
+        _check_sublayers_built(sublayer, f"{prefix}{name}/", include_frozen)
+
+
+def _check_torch_containers(
+    network: keras.Layer, weights: dict[str, _Weight], include_frozen: bool
+) -> None:
+    """Neither Keras nor PyTorch tracks a module or parameter in a list, tuple, set or dict."""
+    addresses = {weight.variable.value.data_ptr() for weight in weights.values()}
+    owners = {module: layer for layer in network._flatten_layers() for module in layer.modules()}
+    for module, layer in owners.items():
+        for name, value in vars(module).items():
+            if name in ("_modules", "_parameters"):
+                continue
+            for tensor in _iterate_contained_tensors(value, set()):
+                if (include_frozen or tensor.requires_grad) and tensor.data_ptr() not in addresses:
+                    raise ValueError(
+                        f"attribute {name!r} in layer {layer.name!r} has untracked PyTorch "
+                        "tensors, which would be omitted; use torch.nn.ModuleList or ParameterList"
+                    )
+
+
+def _iterate_contained_tensors(value: object, visited_ids: set[int]) -> Iterator[Any]:
+    import torch
+
+    if isinstance(value, torch.nn.Parameter):
+        yield value
+    elif isinstance(value, torch.nn.Module) and not isinstance(value, keras.Layer):
+        yield from filter(torch.is_tensor, value.state_dict(keep_vars=True).values())
+    elif isinstance(value, list | tuple | set | dict) and id(value) not in visited_ids:
+        visited_ids.add(id(value))
+        for item in value.values() if isinstance(value, dict) else value:
+            yield from _iterate_contained_tensors(item, visited_ids)
 
 
 def _match_name(name: str, weights: dict[str, _Weight]) -> str:
