@@ -101,13 +101,16 @@ async def test_damaged_release_is_never_returned(create_job, run_device):
     assert await asyncio.to_thread(file.read_bytes) == content
 
 
-async def test_damaged_release_of_0_5_0_keeps_its_number(create_job, run_device):
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_damaged_release_of_0_5_0_keeps_its_number(create_job, run_device, is_deleted):
     job = await create_job(1, 1)
     await run_device(job, fetch="release")
     await run_command(job, "release", "create", job.job_id, "--version=0")
     [release] = await run_device(job, fetch="release")
     file = Path(release["file"])
     await asyncio.to_thread(file.write_bytes, b"damaged")
+    if is_deleted:
+        await asyncio.to_thread(file.unlink)
     release_file = file.parents[1] / "release.json"
     fields = json.loads(release_file.read_text())
     del fields["fetched_release"]
@@ -165,3 +168,21 @@ async def test_stored_update_is_verified(
         events = await run_device(job, proxy, max_rounds=1)
     assert list_names(events) == [outcome, "limit_reached"]
     assert len(proxy.list_exchanges("upload")) == 1 + (change == "format_0_5_0")
+
+
+@pytest.mark.parametrize("end_offset", [1, -1])
+async def test_truncated_update_of_0_5_0_is_aborted(
+    create_job, start_device, run_device, tmp_path, end_offset
+):
+    job = await create_job(1, 1, CONTENT, clip_norm=1000)
+    path = tmp_path / "0" / job.job_id / "update.safetensors"
+    async with FaultProxy(job.cluster, [("upload", "stall_request")]) as proxy:
+        async with start_device(job, proxy):
+            await wait_until(proxy.stalled.is_set)
+        path.write_bytes(path.read_bytes()[:end_offset])
+        state = json.loads((state_path := path.with_name("state.json")).read_text())
+        del state["update_digests"]
+        state_path.write_text(json.dumps(state))
+        events = await run_device(job, proxy, max_rounds=1)
+    assert list_names(events) == ["not_counted", "limit_reached"]
+    assert [abort.reply["status"] for abort in proxy.list_exchanges("abort")] == ["aborted"]

@@ -355,3 +355,23 @@ async def test_stored_update_is_verified(
         assert (await device.run_round(fail_training)).round_result.outcome == outcome
         assert len(proxy.list_exchanges("upload")) == 1 + (change == "format_0_5_0")
         assert (await device.run_round(train_model)).round_result.outcome == "accepted"
+
+
+@pytest.mark.parametrize("end_offset", [1, -1])
+async def test_truncated_update_of_0_5_0_is_aborted(
+    create_job, create_device, tmp_path, end_offset
+):
+    job = await create_job(1, 1, CONTENT, clip_norm=1000)
+    path = tmp_path / job.job_id / "update.body"
+    async with FaultProxy(job.cluster, [("upload", "stall_request")]) as proxy:
+        device = create_device(job, proxy.urls)
+        task = asyncio.create_task(device.run_round(train_model))
+        await wait_until(proxy.stalled.is_set)
+        task.cancel()
+        await asyncio.wait([task])
+        path.write_bytes(path.read_bytes()[:end_offset])
+        state = msgspec.msgpack.decode((state_path := path.with_name("state.msgpack")).read_bytes())
+        del state["update"]["digest"]
+        state_path.write_bytes(msgspec.msgpack.encode(state))
+        assert (await device.run_round(fail_training)).round_result.outcome == "refused"
+    assert [abort.reply["status"] for abort in proxy.list_exchanges("abort")] == ["aborted"]

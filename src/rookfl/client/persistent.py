@@ -203,7 +203,13 @@ class _Session(AsyncDeviceClient):
                 update = self._read_stored_update(record)
             except DeviceRefusalError as refusal:
                 return await self._withdraw_update(assignment, record.update_id, refusal)
-            return await self._send_update(assignment, update, record.update_id, is_repeat=True)
+            result = await self._send_update(assignment, update, record.update_id, is_repeat=True)
+            # Only the server detects the truncation of an update that has no digest.
+            cause = result.error and result.error.__cause__
+            body_codes = ErrorCode.TRUNCATED_BODY, ErrorCode.MALFORMED_UPDATE
+            if isinstance(cause, RefusalError) and cause.code in body_codes:
+                return await self._withdraw_update(assignment, record.update_id, cause)
+            return result
         # The round may have ended meanwhile, and training for it would waste the battery.
         try:
             status = await self.get_update_status(assignment)

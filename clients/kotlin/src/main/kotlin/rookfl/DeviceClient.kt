@@ -229,9 +229,13 @@ constructor(
     /** Version 0.5.0 did not store `fetched_release`, but a file exists only after its download. */
     private fun readCompletedRelease(): Long {
         val fields = readFields(releaseFile)
+        // An incomplete download leaves a partial or previous file. With none, it may have completed.
+        val mayBeDeleted =
+            !fields.has("fetched_release") &&
+                File(directory, RELEASE_DIRECTORY_NAME).list().isNullOrEmpty()
         val completed =
             fields.optJSONObject("release")?.takeIf {
-                it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false
+                mayBeDeleted || it.optJSONObject("model")?.let(::getReleasedFile)?.exists() != false
             } ?: fields.optJSONObject("previous_release")
         return max(fields.optLong("fetched_release"), completed?.getLong("release") ?: 0)
     }

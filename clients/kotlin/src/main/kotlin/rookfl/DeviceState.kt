@@ -130,8 +130,13 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     }
 
     /** Throws if the storage has lost or changed the update since [recordUpdate]. */
-    fun verifyUpdate() {
+    fun verifyUpdate(receivedSize: Long) {
         val actual = computeUpdateDigests(checkNotNull(updateHeaders))
+        val size = updateFile.length()
+        if (size < receivedSize) {
+            val message = "the stored update $updateFile has $size bytes; received_size is $receivedSize"
+            throw RookflException(UPDATE_ABORTED, message, isRetryable = false)
+        }
         val expected = updateDigests ?: return
         if (actual.listKeys().all { actual.get(it) == expected.opt(it) }) return
         val message = "the stored update $updateFile has digests $actual; expected $expected"

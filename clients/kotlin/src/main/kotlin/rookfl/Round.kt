@@ -251,7 +251,7 @@ internal class Round(
                 if (status.opt("update_id") == updateId) offset = status.getLong("received_size")
             }
             needsStatus = true
-            state.verifyUpdate()
+            state.verifyUpdate(offset)
             for (name in headers.listKeys()) request.header(name, headers.getString(name))
             checkStatus(session.uploadFile(request, state.updateFile, offset), setOf("accepted"))
         }
