@@ -11,8 +11,9 @@ An independent tester (a model) gave 24 of 300 reports ten times their loss for 
 
 A second tester found three gaps in the first fix. Units changed after any round that was not worse, so a mild step hid a later jump. A version that was pooled only to keep 32 groups had no test.
 A group that dominated its small locales moved their means with its own, so its ratio is now to the other devices of each locale.
+Keeping every version's unit paused 3 of 80 generated healthy runs, in which a noisy version with five times the unit had joined the others by chance. Only a precisely measured version now keeps its unit.
 
-Limit: a spread group without any other device in its small locales has no ratio, so its harm cannot be told from a shift between them.
+Limits: harm to small app versions with noisy values can still pass for another unit. A spread group without any other device in its small locales has no ratio, so its harm cannot be told from a shift between them.
 
 Cost: a spread app version uses two of the 48 references for attributes.
 

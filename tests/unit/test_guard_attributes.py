@@ -159,6 +159,17 @@ def test_harm_to_an_app_version_that_is_pooled_or_dominates_its_locales_is_found
     assert (regression.locale, regression.last_good_version) == ("app_version=0", 3)
 
 
+def test_noisy_app_version_does_not_keep_a_unit_that_it_joined_by_chance():
+    def create_round(new_losses):
+        reports = [(1, "1.0")] * 100 + [(loss, "2.0") for loss in new_losses]
+        return [
+            (f"en/0/{tier}", x, 1, version) for tier in ("high", "low") for x, version in reports
+        ]
+
+    rounds = map(create_round, [[], [0.1, 0.1, 0.1, 9, 9], *[[5] * 200] * 4])
+    assert find_regression(rounds, CONFIG) is None
+
+
 def test_app_version_that_returns_with_another_unit_is_no_regression():
     rounds = [
         [

@@ -32,12 +32,14 @@ MIN_TESTED_SHARE = 0.03
 _MIN_COVERED_SHARE = 0.75
 # Of the app versions whose unit is stored with a metric's trend.
 _MAX_UNIT_MEMBER_COUNT = 48
+# An app version with this many reports, surely within this factor of its unit, is confirmed in it.
+_MIN_CONFIRMED_COUNT, _MAX_CONFIRMED_RATIO = 3, 1.7
 _APP_VERSION_PREFIX = "app_version="
 
 Histogram = Mapping[str, MetricSum]
 # By app version: its name or that of the pool of small ones, and the name of its unit.
 Units = Mapping[str, tuple[str, str]]
-# By the name of a unit: the checksums of its app versions' names.
+# By the name of a unit: the checksums of its app versions' names, inverted unless confirmed.
 UnitMembers = dict[str, list[int]]
 
 
@@ -108,8 +110,8 @@ def identify_units(
 ) -> tuple[Units, UnitMembers, UnitMembers]:
     """Return this round's units, their members, and the members that its means imply.
 
-    A known app version has its earlier unit in this round, so that harm is not taken for another
-    unit. A unit keeps the name under which its largest app version was last measured.
+    A confirmed app version has its earlier unit in this round, so that harm is not taken for
+    another unit. A unit keeps the earlier name of its largest app version, a confirmed one first.
     """
     histogram = _merge_attributes(histogram)
     units, sizes = _find_units(config, sign, histogram), Counter[str]()
@@ -118,9 +120,10 @@ def identify_units(
     # A small version has the unit of its pool, which must not apply once it has a mean of its own.
     checksums = {key: zlib.crc32(f"{name}/{key}".encode()) for key, (name, _) in units.items()}
     current = {checksums[version]: units[version][1] for version, _ in sizes.most_common()}
-    previous = {checksum: name for name, items in members.items() for checksum in items}
+    stored = {item: name for name, items in members.items() for item in items}
+    previous = {max(item, ~item): name for item, name in stored.items()}
     names: dict[str, str] = {}
-    for checksum, unit in current.items():
+    for checksum, unit in sorted(current.items(), key=lambda item: item[0] not in stored):
         if checksum in previous and previous[checksum] not in names.values():
             names.setdefault(unit, previous[checksum])
     for checksum, unit in current.items():
@@ -128,16 +131,37 @@ def identify_units(
         names.setdefault(unit, next(name for name in options if name not in names.values()))
     named = {checksum: names[unit] for checksum, unit in current.items()}
     named |= {checksum: name for checksum, name in previous.items() if checksum not in named}
-    retained = named | previous
+    retained = named | {checksum: name for checksum, name in stored.items() if checksum >= 0}
+    close = {checksums[version] for version in _list_close_versions(config, sign, histogram, units)}
+
+    def create_members(unit_names: Mapping[int, str]) -> UnitMembers:
+        result: UnitMembers = {}
+        for item, name in itertools.islice(unit_names.items(), _MAX_UNIT_MEMBER_COUNT):
+            is_confirmed = stored.get(item) == name or (item in close and named[item] == name)
+            result.setdefault(name, []).append(item if is_confirmed else ~item)
+        return result
+
     units = {key: (name, retained[checksums[key]]) for key, (name, _) in units.items()}
-    return units, _create_members(retained), _create_members(named)
+    return units, create_members(retained), create_members(named)
 
 
-def _create_members(unit_names: Mapping[int, str]) -> UnitMembers:
-    members: UnitMembers = {}
-    for checksum, name in itertools.islice(unit_names.items(), _MAX_UNIT_MEMBER_COUNT):
-        members.setdefault(name, []).append(checksum)
-    return members
+def _list_close_versions(
+    config: JobConfig, sign: int, histogram: Histogram, units: Units
+) -> list[str]:
+    """Return the app versions whose mean is near that of their unit's largest, beyond chance."""
+    parts = _list_large_groups(histogram, _get_app_version, 1)
+    means = {key: compute_trimmed_mean(config, sign, part.values()) for key, part in parts.items()}
+    largest, versions = dict[str, TrimmedMean](), []
+    for version, mean in _select_largest(means, len(means)).items():
+        other = largest.setdefault(units[version][1], mean)
+        low, high = sorted([mean.fraction, other.fraction])
+        margin = 2 * math.hypot(mean.standard_error, other.standard_error)
+        if (
+            mean.device_count >= _MIN_CONFIRMED_COUNT
+            and high + margin <= _MAX_CONFIRMED_RATIO * low
+        ):
+            versions.append(version)
+    return versions
 
 
 def compute_group_means(
