@@ -22,6 +22,7 @@ from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.quorum_timer import QuorumTimer
 from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS, are_devices_pending
+from rookfl.core.rounds.secure_rounds import choose_invited_count
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
@@ -221,7 +222,7 @@ def _get_selection_end(job: Job, selecting: Round) -> float:
 def _create_cohort(job: Job, candidates: Mapping[bytes, Candidate]) -> Cohort:
     strata = {pseudonym: candidate.stratum for pseudonym, candidate in candidates.items()}
     prefetchers = {pseudonym for pseudonym, item in candidates.items() if item.can_prefetch}
-    cohort = select_cohort(strata, job.cohort_size, prefetchers)
+    cohort = select_cohort(strata, choose_invited_count(job), prefetchers)
     if job.is_secure and all(candidates[p].supports_masked_exact for p in cohort.decode_members()):
         cohort = structs.replace(cohort, supports_masked_exact=True)
     if job.next_evaluation is None:

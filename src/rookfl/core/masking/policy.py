@@ -10,6 +10,9 @@ from msgspec import Meta, Struct, structs
 
 from rookfl.core.masking.endorsements import ListedUpdate
 
+# Starts a refusal by `find_overlap_violation`.
+OVERLAP_REASON = "the list differs from an earlier one of the same model"
+
 _Minimum = Annotated[int, Meta(ge=1, le=2**31)]
 
 
@@ -82,9 +85,8 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
         if square >= self.min_effective_size * square_sum:
             return None
         return (
-            "the list differs from an earlier one of the same model by an effective size of "
-            f"{square / square_sum:.1f}; min_effective_size is {self.min_effective_size}, so lower "
-            "cohort_size"
+            f"{OVERLAP_REASON} by an effective size of {square / square_sum:.1f}; "
+            f"min_effective_size is {self.min_effective_size}, so lower cohort_size and quorum"
         )
 
 

@@ -1,17 +1,22 @@
 """What follows from the stored records of a secure round (journal/secure-rounds.md)."""
 
+import math
 from collections.abc import Sequence
+from itertools import takewhile
 
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
-from rookfl.core.masking.policy import SliceTotals
+from rookfl.core.masking.policy import OVERLAP_REASON, SliceTotals
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.rounds import Phase, Progress
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.secure.parameters import create_descriptor, create_encoding_parameters
 from rookfl.tensors import Schema
+
+# In standard deviations of a reduced cohort's update count.
+_DROPOUT_MARGIN = 2.0
 
 
 def derive_descriptor(
@@ -98,6 +103,23 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
         f"too many devices decline version {job.latest.version}, because the key holders may have "
         "released a sum with their updates"
     )
+
+
+def choose_invited_count(job: Job) -> int:
+    """Return `job.cohort_size`, or less after the key holders refused a nearly repeated list.
+
+    If they refuse the smaller list too, a full cohort follows, whose list may equal the lost one.
+    """
+    ended = reversed(job.ended_rounds)
+    refused = list(takewhile(lambda item: OVERLAP_REASON in (item.abandon_reason or ""), ended))
+    if job.active_round or not refused:
+        return job.cohort_size
+    quorum, largest = job.config.quorum, max(refused, key=lambda item: item.invited_count)
+    rate = max(1, largest.update_count) / largest.invited_count
+    required_count = math.ceil((quorum + _DROPOUT_MARGIN * math.sqrt(quorum * (1 - rate))) / rate)
+    # Holders compare only pairs of lists, so the omitted devices must not suffice for a third.
+    count = max(required_count, largest.invited_count - quorum // 2)
+    return min(count, job.cohort_size) if count < refused[0].invited_count else job.cohort_size
 
 
 def format_rollback_advice(job: Job) -> str:

@@ -1,0 +1,65 @@
+"""A repeated base whose list the key holders refuse, because it nearly equals the lost one."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from rookfl.client import TrainingResult
+from testkit.jobs import Job
+from testkit.known_bugs import expect_bug, mark_known_bug
+from testkit.secure_jobs import MODEL, SIZE, create_secure_config, decline_round, lose_sum
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
+
+DEVICE_COUNT = 24
+
+
+@pytest.fixture(scope="module")
+def cluster(run_cluster):
+    policy = {"min_effective_size": 2}
+    with run_cluster(use_key_holders=True, holder_policy=policy) as shared_cluster:
+        yield shared_cluster
+
+
+async def retry_lost_sum(job, quorum):
+    """Train the repeat with one changed weight. Return the status after the retry."""
+    await job.create(create_secure_config(DEVICE_COUNT, quorum, max_version=2), MODEL)
+    await lose_sum(job)
+    _, declined = await decline_round(job)
+
+    async def run_device(device, example_count):
+        result = TrainingResult({"w": np.ones(SIZE)}, example_count, True)
+        while True:
+            await device.client.run_round(lambda *_: result)
+
+    # The first device had one example in `lose_sum`.
+    counts = [2, *(1 + index % 8 for index in range(DEVICE_COUNT - 1))]
+    tasks = list(map(asyncio.create_task, map(run_device, job.devices, counts)))
+    try:
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                status = await job.operator.get_job(job.job_id)
+                rounds = [r for r in status.ended_rounds if r.round_id > declined.round_id]
+                if status.state == "finished" or (len(rounds) > 1 and quorum == DEVICE_COUNT):
+                    assert "differs from an earlier one" in rounds[0].abandon_reason
+                    return status
+                await asyncio.sleep(0.05)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+
+@pytest.mark.parametrize(("quorum", "update_count"), [(18, 18), (10, 19)])
+async def test_refused_list_is_retried_with_fewer_devices(cluster, transport, quorum, update_count):
+    job = Job(cluster, transport)
+    await retry_lost_sum(job, quorum)
+    assert (await job.wait_for_values(2))["w"] == pytest.approx([1] * SIZE, abs=0.003)
+    assert len(await job.get_update_ids(2)) == update_count
+
+
+@mark_known_bug("fleet-near-quorum-cannot-retrain-model")
+async def test_fleet_of_one_quorum_continues_with_a_changed_weight(cluster, transport):
+    status = await retry_lost_sum(Job(cluster, transport), DEVICE_COUNT)
+    with expect_bug():
+        assert status.state == "finished"
