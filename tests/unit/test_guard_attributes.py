@@ -3,6 +3,7 @@
 import pytest
 
 from rookfl.core.config import JobConfig
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_guard import draw_fleet_rounds, find_regression
 
 CONFIG = JobConfig(stratum_attributes=("tier",))
@@ -168,6 +169,16 @@ def test_noisy_app_version_does_not_keep_a_unit_that_it_joined_by_chance():
 
     rounds = map(create_round, [[], [0.1, 0.1, 0.1, 9, 9], *[[5] * 200] * 4])
     assert find_regression(rounds, CONFIG) is None
+
+
+@mark_known_bug("guard-misses-group-without-comparison")
+def test_harm_to_an_app_version_that_is_alone_in_its_locales_is_found():
+    rounds = [
+        [("en", 2, 1, "2.0")] * 276 + [(f"l{index % 6}", loss, 1, "1.0") for index in range(24)]
+        for loss in [2] * 4 + [20] * 4
+    ]
+    with expect_bug():
+        assert find_regression(rounds)
 
 
 def test_app_version_that_returns_with_another_unit_is_no_regression():
