@@ -12,6 +12,9 @@ identity, which changes with a copy or a reboot, since a copy of a running node 
 node reads that identity every second, and is not ready from a change until it has caught up again. Single files that vanish are
 still left to the scrub.
 
+The test then failed once on busy cores: a job's directory vanished between the read of its progress file and the next write. The file is now read again before
+that write. A directory that vanishes during the check for its first file is also left to the scrub.
+
 **Cost.** After a reboot, a copy or the upgrade, a start lists the directory of every version. Each progress file is read every 10
 s.
 

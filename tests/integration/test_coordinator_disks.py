@@ -32,6 +32,18 @@ DISABLED_SCRUB = """
 from rookfl.coordinator.replication import recovery
 recovery._SCRUB_PAUSE_SECONDS, recovery._PROGRESS_INTERVAL_SECONDS = 1e6, 0.5
 """
+LOSS_AFTER_PROGRESS_READ = """
+import pathlib, shutil
+
+def read_progress(self, job, read=recovery.BlobRecovery._read_progress):
+    progress, trigger = read(self, job), pathlib.Path(__file__).with_name("lost_directory")
+    if trigger.exists() and 0 < progress.version_count <= job.latest.version:
+        shutil.move(trigger.read_text(), trigger.with_name("lost"))
+        trigger.unlink()
+    return progress
+
+recovery.BlobRecovery._read_progress = read_progress
+"""
 BLOCKING_SYNC = """
 import os, pathlib, time
 
@@ -74,6 +86,23 @@ async def test_disk_that_is_emptied_under_a_coordinator_is_refilled(
     await wait_until((directory / "progress").exists)
     await asyncio.to_thread(cluster.stop_node, name, signal.SIGKILL)
     await asyncio.to_thread(cluster.start)
+    assert list_intact_blobs(directory) >= expected
+
+
+async def test_directory_that_is_lost_while_its_progress_is_saved_is_refilled(
+    create_cluster, transport, tmp_path
+):
+    cluster = create_cluster(aggregator_count=2)
+    job, name = Job(cluster, transport), cluster.coordinator_names[0]
+    code, trigger = DISABLED_SCRUB + LOSS_AFTER_PROGRESS_READ, tmp_path / "code/lost_directory"
+    await restart_with_code(cluster, name, trigger.parent, code)
+    await job.create(create_config(1, 1))
+    directory = get_job_directory(job, name)
+    await wait_until((directory / "progress").exists)
+    expected = list_intact_blobs(directory)
+    trigger.write_text(str(directory))
+    await publish_versions(job, 1)
+    await wait_until(lambda: not trigger.exists() and (directory / "progress").exists())
     assert list_intact_blobs(directory) >= expected
 
 

@@ -11,7 +11,7 @@ import pytest
 from rookfl.client import Request
 from rookfl.client.http.transport import TransportError
 from rookfl.protocol.device import Missing, Receipt
-from testkit.jobs import encode_values
+from testkit.jobs import encode_values, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 UPDATE_ID = "a" * 32
@@ -33,7 +33,7 @@ async def send_defective_upload(device, code, entry_url):
     return await device.send_upload(body, headers | {"Rookfl-Update-Id": UPDATE_ID}, url=url)
 
 
-async def start_paused_upload(device, update_id, sent_size):
+async def start_paused_upload(device, update_id, sent_size, url=None):
     """Return once the server holds `sent_size` bytes. The result sends the rest of the body."""
     may_continue = asyncio.Event()
 
@@ -45,7 +45,7 @@ async def start_paused_upload(device, update_id, sent_size):
     async def send_request():
         headers = device.create_headers()
         headers |= {"Authorization": f"Bearer {device.token}", "Rookfl-Update-Id": update_id}
-        request = Request("PUT", device.assignment.update_url, headers, iterate_body())
+        request = Request("PUT", url or device.assignment.update_url, headers, iterate_body())
         with contextlib.suppress(TransportError):
             async with device.transport.send_request(request) as response:
                 return response.status
@@ -80,11 +80,18 @@ async def test_defective_retry_of_a_counted_update_gets_its_receipt(create_job):
 async def test_conclusive_refusal_ends_an_earlier_request_that_is_in_transfer(create_job):
     job = await create_job(cohort_size=1, quorum=1)
     [device] = await job.open_round()
+    upload_url = device.assignment.update_url
     for code, url in zip(DEFECTS, itertools.cycle(job.cluster.device_urls)):
-        complete_upload = await start_paused_upload(device, UPDATE_ID, 20)
+        complete_upload = await start_paused_upload(device, UPDATE_ID, 20, upload_url)
         assert (await send_defective_upload(device, code, url)).json["code"] == code
         assert await complete_upload() != 200
         assert isinstance(await device.get_status(), Missing)
+        headers = device.create_headers() | {"Rookfl-Update-Id": UPDATE_ID}
+        reply = await send_request(
+            device.transport, "PUT", upload_url, device.token, headers, BODY, is_retried=False
+        )
+        assert reply.json["code"] == "wrong_node"
+        upload_url = reply.json["url"]
 
 
 @pytest.mark.parametrize("later_update_id", [UPDATE_ID, "b" * 32])

@@ -230,6 +230,11 @@ class BlobRecovery:
                 return progress
         return _Progress(job.salt_digest, 0, 0, job.retained, self._disk_identity)
 
+    def _advance_progress(self, job: Job, previous: _Progress, target: _Progress) -> None:
+        """Blocks. If the file is no longer `previous`, the blobs that it covered are lost too."""
+        if self._read_progress(job) == previous:
+            self._store.write_progress(job.job_id, job.generation, msgspec.json.encode(target))
+
     async def _save_progress(self) -> None:
         """Advance each file only over blobs that are on the disk now, whatever memory says."""
         while True:
@@ -243,10 +248,7 @@ class BlobRecovery:
                 try:
                     await self._update_blobs(job, progress)
                     if self._has_caught_up(job):
-                        content = msgspec.json.encode(target)
-                        await asyncio.to_thread(
-                            self._store.write_progress, job.job_id, job.generation, content
-                        )
+                        await asyncio.to_thread(self._advance_progress, job, progress, target)
                 except Exception as error:
                     # Without the file, the next start only checks more versions.
                     logger.debug("cannot save the progress of job %s: %r", job.job_id, error)
