@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from rookfl.auth import key_rings
+from rookfl.auth.certificates import read_certificate_status
 from rookfl.auth.key_rings import FileKeyRing
 from rookfl.auth.secret_files import Secret, load_key_ring
 from rookfl.cluster.key_holder_files import create_holder_tokens
@@ -114,3 +115,18 @@ async def test_current_ca_file_does_not_admit_the_certificates_of_a_retired_ca(t
     AuthorityRotation(cluster).add_authority()
     rotation.renew_certificates()
     generate_files(tmp_path)
+
+
+def test_node_that_is_added_again_after_a_rotation_gets_a_new_certificate(tmp_path):
+    addition = {"aggregators": {"a3": {"host": "192.0.2.13"}}}
+    generate_files(tmp_path, addition)
+    rotation = AuthorityRotation(generate_files(tmp_path))
+    rotation.add_authority()
+    rotation.renew_certificates()
+    rotation.retire_authorities()
+
+    cluster = generate_files(tmp_path, addition)
+
+    status = read_certificate_status(cluster.directory / "a3/secrets/node.pem", cluster.ca_file)
+    assert status.trusted_issuers == [status.issuer]
+    generate_files(tmp_path, addition)

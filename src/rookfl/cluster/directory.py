@@ -137,14 +137,11 @@ class ClusterDirectory:
 
     def check_certificates(self) -> None:
         """Raise `ClusterError` if a retired CA has issued a node's certificate."""
-        if not (self.ca_file and (retired_names := read_history(self.ca_file).retired_ids)):
+        if not self.ca_file:
             return
         for name in self.process_names:
             path = self.directory / name / SECRETS_DIRECTORY / CERTIFICATE_FILE
-            if (
-                path.exists()
-                and read_certificate_status(path, self.ca_file).issuer in retired_names
-            ):
+            if path.exists() and has_retired_issuer(path, self.ca_file):
                 raise ClusterError(
                     f"{path} is from before a rotation, which has retired its CA; "
                     "run `rookfl certificate renew`"
@@ -181,6 +178,12 @@ class ClusterDirectory:
 
 def get_holder_token_name(holder_name: str) -> str:
     return f"{holder_name}.{ACCESS_TOKEN_FILE}"
+
+
+def has_retired_issuer(certificate_file: Path, ca_file: Path) -> bool:
+    if not (retired_names := read_history(ca_file).retired_ids):
+        return False
+    return read_certificate_status(certificate_file, ca_file).issuer in retired_names
 
 
 def read_authority(directory: Path) -> CertificateAuthority:

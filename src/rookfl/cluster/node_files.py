@@ -24,6 +24,7 @@ from rookfl.cluster.directory import (
     NODE_FILE,
     SECRETS_DIRECTORY,
     ClusterDirectory,
+    has_retired_issuer,
     read_authority,
     write_certificate,
 )
@@ -167,7 +168,9 @@ def update_cluster_files(
         if use_tls or (use_peer_tls and node not in key_holders):
             hosts = _get_certificate_hosts(node, configs[node.name])
             path = node_directory / SECRETS_DIRECTORY / CERTIFICATE_FILE
-            if not path.exists() or not hosts <= read_hosts(path):
+            # The directory of a removed node remains, and a rotation does not update it.
+            is_current = path.exists() and not has_retired_issuer(path, directory / CA_FILE)
+            if not is_current or not hosts <= read_hosts(path):
                 authority = read_authority(directory)
                 write_certificate(node_directory, authority, hosts, node not in key_holders)
     # Without the CA's key, the loop above fails before any node file has changed.
