@@ -131,6 +131,7 @@ class Coordinator:
         logger.info("stopped leading term %d", leader.term)
         if view.snapshot.leader == leader:
             # This node reaches etcd but not its peers. Another coordinator may reach both.
+            view.status.record_resignation(asyncio.get_running_loop().time())
             await view.commit(
                 {records.LEADER_KEY: records.encode_record(leader)},
                 {records.LEADER_KEY: Leader(leader.term + 1)},

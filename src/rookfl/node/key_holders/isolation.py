@@ -4,6 +4,9 @@ import asyncio
 import logging
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM
+from rookfl.core.placement.leadership import is_better_leader
+from rookfl.core.records.health import NodeHealth
+from rookfl.core.rounds.nodes import Heartbeat
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.storage.state.view import ClusterView
 
@@ -12,6 +15,8 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.5
 # Nodes notice a holder's own failure or recovery within this time of each other.
 _EVIDENCE_SECONDS = 10.0
+# For this time after a resignation, a coordinator does not report `reaches_all_key_holders`.
+_RESIGNATION_BACKOFF_SECONDS = 600.0
 
 
 async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None:
@@ -25,13 +30,14 @@ async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None
             holders, snapshot = monitor.list_statuses(), view.snapshot
             ready_count = sum(item.is_ready for item in holders)
             status.reaches_key_holders = ready_count >= HOLDER_QUORUM
-            status.reaches_all_key_holders = ready_count == HOLDER_COUNT
+            has_resigned = get_time() < status.resigned_at + _RESIGNATION_BACKOFF_SECONDS
+            status.reaches_all_key_holders = ready_count == HOLDER_COUNT and not has_resigned
             nodes = snapshot.get_ready_nodes(view.node.role).values()
             peers = [snapshot.heartbeats[node.name] for node in nodes]
             if status.reaches_key_holders:
                 # The leader collects a round's keys, and only one with all of them survives a loss.
                 lacks_key = view.node.role == "coordinator" and ready_count < HOLDER_COUNT
-                is_worse = lacks_key and any(peer.reaches_all_key_holders for peer in peers)
+                is_worse = lacks_key and any(_is_successor(peer, status.health) for peer in peers)
             else:
                 has_holders = len(holders) == HOLDER_COUNT
                 is_worse = has_holders and any(peer.reaches_key_holders for peer in peers)
@@ -40,3 +46,9 @@ async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None
             if is_isolated and not status.lacks_key_holders:
                 logger.warning("this node does not reach the key holders, and its peers do")
             status.lacks_key_holders = is_isolated
+
+
+def _is_successor(peer: Heartbeat, health: NodeHealth | None) -> bool:
+    """Whether `peer` reaches every holder, and would not hand over to a node with `health`."""
+    would_hand_over = health and peer.health and is_better_leader(health, peer.health)
+    return peer.reaches_all_key_holders and not would_hand_over

@@ -1,5 +1,6 @@
 """What a node reports about itself in its heartbeats."""
 
+import math
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 
@@ -34,6 +35,8 @@ class LocalStatus:
     reaches_key_holders: bool = False
     reaches_all_key_holders: bool = False
     lacks_key_holders: bool = False
+    # The event loop's time at which this coordinator last gave up a term without a successor.
+    resigned_at: float = -math.inf
     is_unreachable: bool = False
     redirect_times: dict[str, float] = field(default_factory=dict)
     redirect_counts: dict[str, int] = field(default_factory=dict)
@@ -44,6 +47,9 @@ class LocalStatus:
     coordinator_urls: Mapping[str, str] = field(default_factory=dict)
     health: NodeHealth | None = None
     _candidate_offset: int = 0
+
+    def record_resignation(self, now: float) -> None:
+        self.resigned_at, self.reaches_all_key_holders = now, False
 
     def create_heartbeat(self, instance: str, cluster_time: float, is_ready: bool) -> Heartbeat:
         """Successive heartbeats list successive parts of a long `jobs_with_candidates`."""
