@@ -274,6 +274,19 @@ def test_round_that_a_lowered_clip_norm_has_shortened_is_retried():
     check_mean_step(job, np.full(24, 5.0), 10)
 
 
+@pytest.mark.parametrize("earlier_norms", [[], [1, 0.03, 0.001, 1e-4]])
+def test_retry_resolves_updates_with_one_large_norm(earlier_norms):
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 40, **SECURE_AVERAGE)
+    for norm in earlier_norms:
+        job.retry_norm = norm
+        check_mean_step(job, np.full(40, norm), 2)
+    norms = np.array([0.03] * 39 + [3])
+    with pytest.raises(publication.InvalidRoundError) as caught:
+        check_mean_step(job, norms, 2)
+    job.retry_norm = caught.value.max_norm
+    assert check_mean_step(job, norms, 2).clip_norm > norms.max()
+
+
 def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
     check_mean_step(job, np.full(24, 0.02), 500)

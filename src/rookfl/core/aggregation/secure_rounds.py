@@ -221,13 +221,14 @@ def _check_bounds(
         can_limit_fixed_clip_norm(config)
         and plan.clip_norm < config.clip_norm
         and clipped_count > _MAX_CLIPPED_SHARE * len(entries)
-        and (max_norm := _find_resolving_norm(config, plan, totals, error))
     ):
-        raise ImpreciseSumError(
+        message = (
             f"{clipped_count} updates exceed the round's clip norm of {plan.clip_norm:.2g}, which "
-            f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates",
-            max_norm,
+            f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates"
         )
+        if max_norm := _find_resolving_norm(config, plan, totals, error):
+            raise ImpreciseSumError(message, max_norm)
+        raise MaskingError(f"{message}; lower clip_norm or max_example_count")
 
 
 def _find_resolving_norm(
@@ -239,9 +240,13 @@ def _find_resolving_norm(
     # `clipped_norm_total` rounds norms far below the clip norm to 0, and the histogram does not.
     indices = np.repeat(np.arange(NORM_BINS.bin_count), totals.norm_counts).tolist()
     mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, indices)) / len(indices)
-    max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
-    retry_error = error * compute_retry_clip_norm(config, max_norm) / plan.clip_norm
-    return max_norm if retry_error <= _MAX_ERROR_FRACTION * mean_norm else None
+    norm = max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
+    # The retry may lose its margin, but if it clipped one update, the two sums would reveal that.
+    while (clip_norm := compute_retry_clip_norm(config, norm)) >= min(max_norm, config.clip_norm):
+        if error * clip_norm / plan.clip_norm <= _MAX_ERROR_FRACTION * mean_norm:
+            return norm
+        norm /= 2
+    return None
 
 
 def _compute_deviation(words: IntVector) -> float:

@@ -49,7 +49,7 @@ def select_attempt_keys(
             counts[key.holder_index] = key.endorsement_count
     unchanged = [key for key in keys if key.endorsement_count == counts[key.holder_index]]
     has_changed = len(unchanged) < HOLDER_QUORUM
-    # A holder with a new disk starts its counts at the time in milliseconds.
+    # A holder with a new disk starts its counts at a random number.
     single_count = sum(
         counts[key.holder_index] in (key.endorsement_count, key.endorsement_count - 1)
         for key in keys
