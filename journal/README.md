@@ -157,7 +157,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
+- [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
+- [guard-misses-group-without-comparison](bugs/guard-misses-group-without-comparison.md): The guard misses harm to a spread group that is alone in its small locales
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that cannot reach each other commit no update
@@ -167,8 +169,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
+- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight that is not named as an embedding diverge in a private or secure job
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
+- [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state can be read
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
 ## Fixed bugs
@@ -181,11 +185,13 @@ One entry per design decision. An entry names modules and figures as they were w
 - [audit-archive-trusts-damaged-copy](bugs/audit-archive-trusts-damaged-copy.md): `audit archive` deleted entries whose saved copy was damaged
 - [averaged-tensor-precision](bugs/averaged-tensor-precision.md): Averaged tensors did not get the weighted mean delta
 - [backup-aborts-concurrent-archive](bugs/backup-aborts-concurrent-archive.md): A backup made a concurrent archive fail
+- [backup-misses-released-version](bugs/backup-misses-released-version.md): A backup could hold a release without its model
 - [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
 - [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
+- [changed-device-blocks-repeated-base](bugs/changed-device-blocks-repeated-base.md): One changed device blocked a secure job's repeated base
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint timed out on a full link, although it kept moving
 - [checks-hide-failures](bugs/checks-hide-failures.md): Checks that passed although their promise was broken
 - [client-crashes-on-numpy-dtypes](bugs/client-crashes-on-numpy-dtypes.md): A float64 Flower client and a profile with NumPy numbers crashed
@@ -208,6 +214,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
 - [dashboard-shows-private-strata](bugs/dashboard-shows-private-strata.md): The dashboard showed a private job's strata to viewers
+- [decay-fit-error-is-amplified](bugs/decay-fit-error-is-amplified.md): The error of the weight decay's fit was amplified in unused rows
 - [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplified the devices' weight decay where it could not recognize it
 - [delayed-etcd-leader-abandons-round](bugs/delayed-etcd-leader-abandons-round.md): A delay on the link of etcd's leader stopped the cluster and abandoned the open round
 - [delayed-upload-counts-after-refusal](bugs/delayed-upload-counts-after-refusal.md): A delayed upload counted after a 409 or 422 for another request with its update ID
@@ -218,8 +225,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
+- [early-restore-stops-private-job](bugs/early-restore-stops-private-job.md): A restore before the aggregators' start stopped a private job for good
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
+- [etcd-outage-costs-shards](bugs/etcd-outage-costs-shards.md): A healthy aggregator gave up its shards after a short outage of etcd
 - [evaluation-evicts-routed-round](bugs/evaluation-evicts-routed-round.md): A device repeated an evaluation and a routed round in a loop
+- [evaluation-omits-devices-of-earlier-schedule](bugs/evaluation-omits-devices-of-earlier-schedule.md): An evaluation omits devices that still follow an earlier schedule
 - [evaluation-scores-quantized-copy](bugs/evaluation-scores-quantized-copy.md): An evaluation scores a quantized copy
 - [evaluation-takes-other-cohort](bugs/evaluation-takes-other-cohort.md): An evaluation took a cohort that was gathered for something else
 - [evaluations-displace-last-training-round](bugs/evaluations-displace-last-training-round.md): Evaluations displaced the last training round
@@ -239,9 +249,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
 - [generate-crashes-after-failed-run](bugs/generate-crashes-after-failed-run.md): After a failed run, `deployment generate` crashed on every repetition
 - [guard-misses-groups](bugs/guard-misses-groups.md): The guard misses harm to a large group, or names a damaged version
+- [guard-misses-small-app-versions](bugs/guard-misses-small-app-versions.md): The guard misses harm to app versions with few reports per locale
 - [guard-misses-spread-attribute](bugs/guard-misses-spread-attribute.md): The guard misses an attribute value that is spread over locales
 - [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
 - [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
+- [heavy-outliers-lengthen-secure-step](bugs/heavy-outliers-lengthen-secure-step.md): A few faulty devices with more examples lengthened a normalized secure step by a third
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
@@ -255,11 +267,14 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-bidirectional-names-change](bugs/keras-bidirectional-names-change.md): A Keras model with `Bidirectional` loaded only into its first instance
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
+- [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
+- [kotlin-deleted-release-lowers-number](bugs/kotlin-deleted-release-lowers-number.md): Kotlin returned release 0 for a deleted release of 0.5.0
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
 - [kotlin-upgrade-forgets-release-number](bugs/kotlin-upgrade-forgets-release-number.md): Kotlin returned release 0 for a damaged release of 0.5.0
 - [large-model-stalls-event-loops](bugs/large-model-stalls-event-loops.md): A 256 MiB model stalled the event loops
 - [late-slow-minority-learns-slowly](bugs/late-slow-minority-learns-slowly.md): A slow group that joined late left the model over 3 points behind 20 rounds later
+- [leader-omits-unreachable-key-holder](bugs/leader-omits-unreachable-key-holder.md): A leader that lacked one key holder kept leading
 - [leadership-moves-between-busy-coordinators](bugs/leadership-moves-between-busy-coordinators.md): The leadership kept moving between equally busy coordinators
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
@@ -269,7 +284,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
 - [metrics-fail-after-archive](bugs/metrics-fail-after-archive.md): `job metrics` failed after `job archive`
 - [metrics-use-training-weights](bugs/metrics-use-training-weights.md): Metrics are weighted as the updates are
+- [mixed-apps-amplify-secure-step](bugs/mixed-apps-amplify-secure-step.md): Old and current apps that all sent controls made a secure step 43 times too long
 - [moved-coordinator-never-rejoins](bugs/moved-coordinator-never-rejoins.md): A coordinator that moved with its data never rejoined after minutes of downtime
+- [mutual-releases-prevent-restore](bugs/mutual-releases-prevent-restore.md): Jobs that had released each other's models could not be restored
 - [new-client-repeats-open-round](bugs/new-client-repeats-open-round.md): A new `DeviceClient` for each call trained one round again and again
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
@@ -308,13 +325,17 @@ One entry per design decision. An entry names modules and figures as they were w
 - [repeated-archive-copies-nothing](bugs/repeated-archive-copies-nothing.md): `job archive` into a second directory succeeded and copied nothing
 - [repeated-command-changes-recreated-job](bugs/repeated-command-changes-recreated-job.md): A retried command took effect again, in a later job with the same ID or after 4,096 others
 - [repeated-source-job-creation-fails](bugs/repeated-source-job-creation-fails.md): Repeating the creation of a `[source]` job failed after an update and the source's deletion
+- [replaced-gradient-multiplies-proximal-term](bugs/replaced-gradient-multiplies-proximal-term.md): The proximal term was multiplied if `backward` replaced a gradient
+- [restore-commits-lost-uploads](bugs/restore-commits-lost-uploads.md): A restore succeeded although its uploads were lost meanwhile
 - [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`
 - [restore-failover-drops-releases](bugs/restore-failover-drops-releases.md): A restore that changed its coordinator dropped releases
 - [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
+- [restore-of-pruned-job-fills-disks](bugs/restore-of-pruned-job-fills-disks.md): The restore of a pruned job filled the disks, and left its uploads
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
 - [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
+- [resume-after-restore-accepts-regression](bugs/resume-after-restore-accepts-regression.md): The `job resume` after a restore accepted a regression
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
 - [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
 - [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update got `invalid_ticket` once its ticket key was retired
@@ -327,6 +348,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
 - [salvage-omits-job-silently](bugs/salvage-omits-job-silently.md): `backup salvage` omitted a job with a damaged key, and exited with 0
 - [salvage-overwrites-newer-backup](bugs/salvage-overwrites-newer-backup.md): A salvage replaced a newer saved job record
+- [salvage-saves-previous-job-record](bugs/salvage-saves-previous-job-record.md): After one flipped bit, `backup salvage` omitted the last version and exited with 0
 - [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
@@ -347,9 +369,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [tied-embeddings-diverge](bugs/tied-embeddings-diverge.md): A model with both names of a tied embedding hardly learned in a private or secure job
 - [trained-tensor-freezes](bugs/trained-tensor-freezes.md): A trained tensor became frozen once a value resembled a mask
 - [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
 - [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed
+- [truncated-update-is-not-aborted](bugs/truncated-update-is-not-aborted.md): A truncated update of 0.5.0 did not abort its assignment
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback
 - [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
