@@ -157,6 +157,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
+- [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [guard-misses-group-without-comparison](bugs/guard-misses-group-without-comparison.md): The guard misses harm to a spread group that is alone in its small locales

@@ -18,6 +18,7 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import create_initial_version, derive_version
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import encode_quantized
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.directions import check_direction_class
 from testkit.reference.samples import read_probabilities
 from testkit.reference.weights import check_weights
@@ -230,3 +231,15 @@ def test_classes_start_only_in_a_large_plain_job_that_converges(fleet, config, l
     evaluation = {"loss": MetricSummary(losses[-1], DEVICE_COUNT, {})}
     state = planning.advance_learning_state(config, state, plan, fleet.manifest.updates, evaluation)
     assert bool(planning.create_plan(config, state, {"en/0": DEVICE_COUNT}).directions) == expected
+
+
+@mark_known_bug("few-heavy-writers-count-too-little")
+def test_few_heavy_writers_count_nearly_as_their_text():
+    fleet = Fleet()
+    fleet.is_heavy = np.arange(DEVICE_COUNT) % 13 == 0
+    counts = np.where(fleet.is_heavy, 1024, 64)
+    fleet.counts = counts.tolist()
+    share = fleet.run_rounds().get_share(fleet.is_heavy)
+    assert share > 2 * fleet.is_heavy.mean()
+    with expect_bug():
+        assert share > 0.9 * counts[fleet.is_heavy].sum() / counts.sum()
