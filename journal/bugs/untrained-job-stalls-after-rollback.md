@@ -13,7 +13,8 @@ An independent tester (a model) found this regression of [the step bounds](optim
 
 **Fix.** Each manifest has `starts_untrained`. For a job from an earlier format it follows from the first accuracy in the optimizer's state, or from `model_age`.
 A first attempt read the state's reference loss, which the optimizer rescales after a fast drop. The highest loss is used instead.
-Another independent tester (a model) found that the stored exemption then reached a pretrained encoder that was unfrozen later, which cost 7 points. A change of the role settings now ends it.
+Another independent tester (a model) found that the stored exemption then reached a pretrained encoder that was unfrozen later, which cost 7 points. Ending it at any change of the role settings
+stalled a job that froze a tensor and rolled back, as a third one found. Only a new trained tensor ends it now.
 
 **Cost.** That inference can err both ways. A pretrained model whose first step under 0.5.0 exceeded 1/16 of its norm stays unbounded, as it was.
 A random one with a smaller first step gets the bounds if it was rolled back before its first version of format 5.

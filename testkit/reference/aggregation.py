@@ -121,8 +121,6 @@ class ReferenceModel:
         self._moments, self._step_count = {}, 0
 
     def set_config(self, config: JobConfig) -> None:
-        for key in ("trained_tensors", "averaged_tensors", "frozen_tensors"):
-            self._starts_untrained &= set(getattr(config, key)) == set(getattr(self._config, key))
         pairs = [(get_effective_optimizer(config), get_effective_optimizer(self._config))]
         if config.format_version >= 5:
             pairs.append((config.optimizer, self._config.optimizer))

@@ -86,27 +86,30 @@ def test_pretrained_job_has_the_bounds(events, round_count):
 
 
 @pytest.mark.parametrize("has_rollback", [False, True])
-def test_unfrozen_tensor_has_the_bounds(has_rollback):
+@pytest.mark.parametrize("frozen_tensors", [[], ["enc*"], ["encoder", "unused"]], ids=str)
+def test_only_a_new_trained_tensor_ends_the_exemption(has_rollback, frozen_tensors):
     generator = np.random.default_rng(0)
     model = {"encoder": generator.normal(0, 0.001, SHAPE), "head": generator.normal(0, 0.3, SHAPE)}
+    model["unused"] = generator.normal(0, 0.3, SHAPE)
     config = JobConfig(cohort_size=DEVICE_COUNT, frozen_tensors=["encoder"])
     latest = create_initial_version("job", config, {n: np.float32(t) for n, t in model.items()})
 
     def publish_round(metrics):
         summaries = {key: MetricSummary(mean, DEVICE_COUNT, {}) for key, mean in metrics.items()}
-        deltas = generator.normal(1e-7, 1e-8, (DEVICE_COUNT, 2 * np.prod(SHAPE)))
+        deltas = generator.normal(1e-7, 1e-8, (DEVICE_COUNT, 3 * np.prod(SHAPE)))
         return publish_updates(latest, [(delta, 8) for delta in deltas], config, summaries)
 
     latest = publish_round(CHANCE_METRICS)
     record, blobs = latest.record, latest.blobs
     manifest = decode_manifest(blobs[record.manifest_digest])
     assert manifest.starts_untrained
-    config = structs.replace(config, frozen_tensors=[])
+    config = structs.replace(config, frozen_tensors=frozen_tensors)
     if has_rollback:
         latest = derive_rollback(record, manifest, config, 1, blobs[record.model_digest])
     for _ in range(20):
         latest = publish_round(TRAINED_METRICS)
-    assert not decode_manifest(latest.blobs[latest.record.manifest_digest]).starts_untrained
+    manifest = decode_manifest(latest.blobs[latest.record.manifest_digest])
+    assert manifest.starts_untrained == bool(frozen_tensors)
 
 
 def test_pretrained_job_of_format_3_has_the_bounds_after_two_upgrades():

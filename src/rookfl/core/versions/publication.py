@@ -281,7 +281,9 @@ def derive_version(
                 config,
                 model,
                 roles,
-                restore_untrained_start(config, parent_manifest, state or {}),
+                restore_untrained_start(
+                    config, parent_manifest, parent_blobs[parent.model_digest], state or {}
+                ),
                 mean_delta,
                 schema,
                 step_number,
@@ -313,7 +315,9 @@ def derive_version(
         learning_state=summary.learning_state,
         optimizer_step_count=step_number,
         model_age=advance_model_age(config, parent_manifest, plan, base, model),
-        starts_untrained=advance_untrained_start(config, parent_manifest, state),
+        starts_untrained=advance_untrained_start(
+            config, parent_manifest, parent_blobs[parent.model_digest], state
+        ),
         privacy=account,
         evaluation=evaluation or {},
         invalid_metric_counts=dict(invalid_metric_counts or {}),
@@ -361,7 +365,7 @@ def derive_rollback(
         learning_state=learning_state or state,
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, restored_version),
-        starts_untrained=advance_untrained_start(config, parent_manifest, {}),
+        starts_untrained=advance_untrained_start(config, parent_manifest, restored_model, {}),
         rollback_version=restored_version,
         is_lost=is_lost,
         privacy=account,
