@@ -287,6 +287,15 @@ def test_retry_resolves_updates_with_one_large_norm(earlier_norms):
     assert check_mean_step(job, norms, 2).clip_norm > norms.max()
 
 
+@mark_known_bug("lowered-clip-norm-shortens-secure-step")
+def test_lowered_clip_norm_does_not_shorten_a_step_with_one_large_norm():
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
+    for index in range(12):
+        check_mean_step(job, np.full(24, 2.0**-index), 10)
+    with expect_bug():
+        check_mean_step(job, np.array([0.001] * 23 + [50]), 10)
+
+
 def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
     check_mean_step(job, np.full(24, 0.02), 500)
