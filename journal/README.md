@@ -142,6 +142,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [stand-in](stand-in.md): A checked history at full size
 - [library-review](library-review.md): The code against its libraries and specifications
 - [remaining-limits](remaining-limits.md): Limits that may have no fix
+- [runs-after-fixes](runs-after-fixes.md): The fault test and the populations on format 5
 - [faults-found](faults-found.md): Faults that the checks found
 - [ambiguous-input](ambiguous-input.md): Input that was silently misread
 
@@ -163,6 +164,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [guard-misses-group-without-comparison](bugs/guard-misses-group-without-comparison.md): The guard misses harm to a spread group that is alone in its small locales
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
+- [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm can shorten one step of a secure average
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that cannot reach each other commit no update
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
@@ -274,6 +276,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
 - [kotlin-upgrade-forgets-release-number](bugs/kotlin-upgrade-forgets-release-number.md): Kotlin returned release 0 for a damaged release of 0.5.0
 - [large-model-stalls-event-loops](bugs/large-model-stalls-event-loops.md): A 256 MiB model stalled the event loops
+- [large-norm-prevents-secure-retry](bugs/large-norm-prevents-secure-retry.md): One large norm disabled the retry of a secure job's clip norm
 - [late-slow-minority-learns-slowly](bugs/late-slow-minority-learns-slowly.md): A slow group that joined late left the model over 3 points behind 20 rounds later
 - [leader-omits-unreachable-key-holder](bugs/leader-omits-unreachable-key-holder.md): A leader that lacked one key holder kept leading
 - [leadership-moves-between-busy-coordinators](bugs/leadership-moves-between-busy-coordinators.md): The leadership kept moving between equally busy coordinators
@@ -304,6 +307,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [optimizer-state-exceeds-header-limit](bugs/optimizer-state-exceeds-header-limit.md): A model with very long tensor names was accepted, and blocked its first round
 - [other-cluster-key-counts-device-twice](bugs/other-cluster-key-counts-device-twice.md): An aggregator with another `cluster.key` let a device count twice
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
+- [partitioned-coordinator-retakes-leadership](bugs/partitioned-coordinator-retakes-leadership.md): A coordinator that reached no aggregator kept deposing a working leader
 - [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
 - [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
@@ -314,6 +318,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
 - [python-uses-truncated-prefetch](bugs/python-uses-truncated-prefetch.md): The Python SDK used a truncated prefetch as verified
 - [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
+- [readded-node-keeps-retired-certificate](bugs/readded-node-keeps-retired-certificate.md): A node that was added again after a CA's rotation kept its retired certificate
 - [rebuilt-records-stop-periodic-backup](bugs/rebuilt-records-stop-periodic-backup.md): After the restore of rebuilt version records, the periodic backup refused the job
 - [reconnecting-devices-displace-uploads](bugs/reconnecting-devices-displace-uploads.md): At the descriptor limit, waiting devices that reconnected displaced uploads
 - [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache

@@ -1,0 +1,40 @@
+# The fault test and the populations on format 5
+
+## The fault test
+
+These runs had six cores of their own. None lost an update. [Runs on busy cores](bugs/fault-test-stalls-on-busy-cores.md) exceeded the limit between publications.
+
+| Run | Commits | Violations |
+|---|---|---|
+| Seeds 9301 to 9305 | 9b92de6 to 9f444ed | 0 |
+| Seeds 9415, 9416 and 9421, 300 s | f8f1b77 to 95ae1c2 | 0 |
+| Seed 9501, 600 s | b4c1de2 | 0 |
+| `impaired.toml`, `rolling_restart.toml` | 07e942a | 0 |
+| `key_holders.toml` | 54e9e88 | 0 |
+| Seeds 9418 and 9424, 300 s | a163251, 10fe2e7 | 12 and 2 |
+| Seeds 9500 and 9505, 600 s | c3cdcbb, 022d40a | 9 and 15 |
+| Seeds 9418 and 9424 again, with the corrected reference | f8ad54d, 4b408fd | 0 |
+
+**The reference was wrong in those four runs.** It kept the optimizer's state across a change between `whitened` and `adaptive`, as 0.5.0 did against its
+own manual, and so reported P1. With that one rule corrected, the recorded histories pass. An independent tester (a model) found the correction as strict as before.
+
+Three further runs, on two or three busy cores, failed for lack of progress, and their causes were not found: `key_holders.toml` (P13, after a restart of all nodes),
+one of three runs of `short.toml` (P18 and P13, also after such a restart), and seed 7101 (P18, and then a timeout).
+
+Fifteen of the 18 unchecked seeds from 9500 to 9529, and a full-size history, have not run on format 5.
+
+Testers named these gaps in the checks. Secure jobs use `min_effective_size = 1`, which disables the key holders' comparison of lists. E1 takes the metrics' factors from the plan.
+No run changes tensor roles or starts untrained.
+
+## Populations
+
+Each figure is the worst gap of the last 10 versions, in points. Independent testers (models) wrote the populations.
+
+| Population | Commit | Virtual clock, three seeds | Real cluster |
+|---|---|---|---|
+| A slow minority | 7a6c3df | 0.00, 0.05, 0.00 | |
+| A late, slow minority | 7a6c3df | 0.00, 0.00, 0.00 | |
+| 15% heavy writers | 7a6c3df | 0.17, 1.30, 0.43 | 0.16 |
+| Old phones, written after the fixes | b4c1de2 | 0.08, 0.01, 0.03 | |
+
+The other population that was written after the fixes [misses the limit](bugs/few-heavy-writers-count-too-little.md).
