@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from msgspec import structs
 from torch import nn
 
 from rookfl.client.flower import save_parameters
@@ -17,9 +18,12 @@ from rookfl.client.pytorch import (
     save_module,
 )
 from rookfl.client.pytorch.names import match_names
+from rookfl.client.training import create_update
+from rookfl.protocol.encodings import decode_quantized
 from rookfl.tensors import get_metadata
 from rookfl.tensors.model_import import import_model
 from rookfl.tensors.role_inference import decode_roles
+from tests.unit.test_client_training import ASSIGNMENT
 
 
 def create_module(dtype=torch.float32):
@@ -269,3 +273,19 @@ def test_difference_between_copies_of_a_tied_weight_is_no_part_of_a_delta(names)
 
     assert (module.w.item(), module.w.grad.item()) == (7, 1)
     assert create_result(module, model, 1).tensors == {"w": 2, "tied": 2}
+
+
+@pytest.mark.parametrize(
+    ("frozen_names", "expected"),
+    [((), {"w": 2, "tied": 2}), (("tied",), {"w": 6}), (("w",), {"tied": 2})],
+)
+def test_copy_of_a_frozen_tied_weight_moves_to_the_trained_value(frozen_names, expected):
+    module = nn.Module()
+    module.w = module.tied = nn.Parameter(torch.tensor(0.0))
+    model = {"w": np.array(1, np.float32), "tied": np.array(5, np.float32)}
+    load_module(module, model)
+    module.w.data += 2
+
+    assignment = structs.replace(ASSIGNMENT, frozen_tensors=frozen_names)
+    update = create_update(create_result(module, model, 1), model, assignment)
+    assert decode_quantized(update.content) == expected

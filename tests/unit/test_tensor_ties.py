@@ -85,8 +85,13 @@ def test_private_optimizer_receives_one_copy_with_the_declared_noise():
 
 
 @mark_known_bug("shared-layers-diverge")
-def test_copies_of_a_shared_layer_stay_equal_despite_noise():
-    model = dict.fromkeys(["layers.0.weight", "layers.1.weight"], TABLE)
+@pytest.mark.parametrize(
+    "names",
+    [("layers.0.weight", "layers.1.weight"), ("input_embedding.weight", "output_embedding.weight")],
+    ids=["layers", "embeddings"],
+)
+def test_copies_of_a_shared_layer_stay_equal_despite_noise(names):
+    model = dict.fromkeys(names, TABLE)
     deltas = np.random.default_rng(1).normal(1, 0.01, (2, *TABLE.shape))
     first, second = apply_deltas(SECURE, model, deltas)[0].values()
     with expect_bug():

@@ -49,6 +49,8 @@ class TrainingResult:
     is_delta: bool = False
     metrics: Metrics = field(default_factory=dict)
     gradients: Mapping[str, ArrayLike] = field(default_factory=dict)
+    # An adapter maps a copy of a tied weight to the loaded copy, which is the base of its delta.
+    base_names: Mapping[str, str] = field(default_factory=dict, kw_only=True)
 
 
 class AssignedTraining(TrainingSettings):
@@ -228,6 +230,10 @@ def _subtract_base(
     model, controls = split_controls(_omit_frozen(base, assignment))
     trained = replace(result, tensors=_omit_frozen(result.tensors, assignment))
     delta = _compute_delta(trained, model, can_overwrite_base)
+    for name, base_name in result.base_names.items():
+        if result.is_delta and name in delta and base_name in assignment.frozen_tensors:
+            # A frozen base never moves, so its delta would accumulate in `name` without bound.
+            delta[name] = np.asarray(delta[name] + subtract_tensor(base[base_name], base[name]))
     # Without a gradient, the device leaves a control unchanged.
     gradients = {name: result.gradients.get(name, control) for name, control in controls.items()}
     for name, tensor in _compute_delta(TrainingResult(gradients, 0), controls, False).items():

@@ -145,7 +145,10 @@ def create_result(
         else np.zeros(array.shape, np.float32)
         for name, array in model.items()
     }
-    return TrainingResult(delta, example_count, is_delta=True, metrics=metrics or {})
+    base_names = {n: loaded_names[id(t)] for n, t in targets.items() if n != loaded_names[id(t)]}
+    return TrainingResult(
+        delta, example_count, is_delta=True, metrics=metrics or {}, base_names=base_names
+    )
 
 
 def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.Tensor]:
