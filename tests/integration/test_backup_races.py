@@ -2,6 +2,7 @@
 
 import asyncio
 import shutil
+from functools import partial
 
 import pytest
 from typer.testing import CliRunner
@@ -9,6 +10,8 @@ from typer.testing import CliRunner
 from rookfl.cli.backup import app
 from rookfl.client import OperatorClient
 from rookfl.cluster.backup import back_up_job, read_backup, restore_job
+from rookfl.cluster.backup_set import back_up_jobs
+from rookfl.core.records.releases import list_pinned_models
 from rookfl.protocol.errors import RefusalError
 from testkit.jobs import Job, create_config
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
@@ -69,3 +72,29 @@ async def test_restore_whose_uploads_are_lost_is_refused(
     monkeypatch.undo()
     await restore_job(operator, job.job_id, tmp_path, 2, 99)
     assert (await operator.verify_version(job.job_id, 1)).is_rederived
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_backup_saves_the_pin_of_every_saved_release(
+    create_job, tmp_path, monkeypatch, is_withdrawn
+):
+    source, job = [await create_job(1, 1) for _ in range(2)]
+    operator, job_ids = job.operator, [source.job_id, job.job_id]
+    change = partial(operator.release_version, job.job_id, 0, source_job_id=source.job_id)
+    if is_withdrawn:
+        await change()
+        change, job_ids = partial(operator.withdraw_release, job.job_id, 1), job_ids[::-1]
+    changes, get_backup = {job_ids[1]: change}, operator.get_backup
+
+    async def get_backup_after_change(job_id):
+        if job_id in changes:
+            await changes.pop(job_id)()
+        return await get_backup(job_id)
+
+    monkeypatch.setattr(operator, "get_backup", get_backup_after_change)
+    _, errors = await back_up_jobs(operator, job_ids, tmp_path)
+
+    models = list_pinned_models(read_backup(tmp_path, job.job_id).job.releases)
+    pins = read_backup(tmp_path, source.job_id).job.release_pins
+    assert errors == []
+    assert (len(models), pins) == ((0, {}) if is_withdrawn else (1, {job.job_id: (0,)}))

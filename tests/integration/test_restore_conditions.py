@@ -135,3 +135,21 @@ async def test_jobs_that_release_each_other_are_restored(create_job, tmp_path, j
         client = job.devices[0].client
         content = await client.download_model((await client.get_release()).model)
         assert decode_values(content) == {"b": [(index - 1) % job_count]}
+
+
+async def test_cyclic_release_of_a_version_without_its_manifest_is_refused(create_job, tmp_path):
+    job, source = [await create_job(1, 1) for _ in range(2)]
+    records = await publish_versions(source, 1)
+    await job.operator.release_version(job.job_id, 1, source_job_id=source.job_id)
+    await job.operator.release_version(source.job_id, 0, source_job_id=job.job_id)
+    for item in (job, source):
+        await back_up_job(job.operator, item.job_id, tmp_path)
+    for item in (job, source):
+        await job.operator.withdraw_release(item.job_id, 1)
+    for item in (job, source):
+        await delete_job(item)
+    [path] = (tmp_path / "blobs" / source.job_id).glob(f"*/{records[1].manifest_digest}*")
+    path.write_bytes(b"damaged")
+
+    with pytest.raises(RefusalError, match="whose model the cluster lacks"):
+        await restore_job(job.operator, job.job_id, tmp_path, 0, 99, (), 9, served_release=1)

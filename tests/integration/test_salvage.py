@@ -174,3 +174,25 @@ async def test_audit_log_with_a_damaged_key_is_named(job, tmp_path):
     await stop_and_damage_etcd(job, "member/snap/db", HEAD_KEY)
 
     assert f"{HEAD_KEY} has a damaged key" in await run_incomplete_salvage(job, tmp_path)
+
+
+@pytest.mark.parametrize("prefix", ["", "changes/keys/"])
+async def test_raised_revision_of_an_obsolete_job_record_costs_no_version(job, tmp_path, prefix):
+    records = await publish_versions(job, 2)
+    await job.operator.stop_job(job.job_id)
+    await asyncio.to_thread(job.cluster.stop)
+    config = read_coordinator_config(job)
+    path = MemberDirectory(config).etcd_data_directory / "member/snap/db"
+    key = re.escape((config.etcd_prefix + prefix + JOB_PREFIX + job.job_id).encode())
+    content = bytearray(path.read_bytes())
+    # A 17-byte revision and a protobuf field header precede the key.
+    matches = list(re.finditer(rb"(\0{6}.._\0{7}.)\n." + key, bytes(content), re.DOTALL))
+    oldest_revision = min(match[1] for match in matches)
+    for match in matches:
+        if match[1] == oldest_revision:
+            content[match.start() + 5] ^= 1
+    path.write_bytes(content)
+
+    await salvage_jobs(config, tmp_path)
+    saved = read_backup(tmp_path, job.job_id)
+    assert (saved.backup.versions, saved.job.state) == (records, "stopped")

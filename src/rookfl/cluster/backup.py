@@ -458,7 +458,7 @@ def _list_cyclic_sources(directory: Path, job: Job) -> list[str]:
             return job_id == job.job_id
         visited_ids.add(job_id)
         try:
-            backups[job_id] = read_backup(directory, job_id)
+            backups[job_id] = _remove_damaged_versions(read_backup(directory, job_id), store)
         except (ClusterError, OSError):
             return False
         models = list_pinned_models(backups[job_id].job.releases)

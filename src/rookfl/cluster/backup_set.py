@@ -17,9 +17,11 @@ async def back_up_jobs(
 ) -> tuple[list[BackupFile], list[str]]:
     """Return the backups and the errors.
 
-    A job can release another job's new version after that one was saved, which is then saved again.
+    A job can release another job's version after that one was saved, which is then saved again.
+    If it still lacks the model or its pin, the release may have ended, so both are saved again.
     """
     backup_files, reasons = dict[str, BackupFile](), dict[str, str]()
+    unsaved_models = list[tuple[str, ReleasedModel]]()
     for _ in range(_MAX_PASS_COUNT):
         for job_id in job_ids:
             # One job that cannot be saved, or is being deleted, must not cost the others' backups.
@@ -27,8 +29,10 @@ async def back_up_jobs(
                 backup_files[job_id] = await back_up_job(client, job_id, directory)
             except (ClusterError, ProtocolError, OSError) as error:
                 reasons[job_id] = str(error)
-        unsaved_models = _list_unsaved_models(backup_files)
-        job_ids = sorted({model.job_id for _, model in unsaved_models} - reasons.keys())
+        previous_models, unsaved_models = unsaved_models, _list_unsaved_models(backup_files)
+        releasing_ids = {item[0] for item in unsaved_models if item in previous_models}
+        source_ids = {model.job_id for _, model in unsaved_models}
+        job_ids = sorted((releasing_ids | source_ids) - reasons.keys())
     errors = [f"job {job_id!r} is not saved: {reason}" for job_id, reason in reasons.items()]
     errors += [
         f"job {job_id!r} has released version {model.version} of job {model.job_id!r}, "
@@ -40,16 +44,19 @@ async def back_up_jobs(
 
 
 def _list_unsaved_models(backup_files: Mapping[str, BackupFile]) -> list[tuple[str, ReleasedModel]]:
-    """Return each released model that its own job's backup lacks, with the releasing job's ID."""
+    """Return each released model that its job's backup lacks or does not pin, by releasing job."""
 
-    def is_saved(model: ReleasedModel) -> bool:
+    def is_saved(job_id: str, model: ReleasedModel) -> bool:
         source = backup_files.get(model.job_id)
-        records = source.backup.versions[model.version : model.version + 1] if source else []
+        # Without the pin, the retention policy of the restored job can prune the model.
+        if not source or model.version not in source.job.release_pins.get(job_id, ()):
+            return False
+        records = source.backup.versions[model.version : model.version + 1]
         return any(record.model_digest == model.digest for record in records)
 
     return [
         (job_id, model)
         for job_id, backup_file in backup_files.items()
         for model in list_pinned_models(backup_file.job.releases)
-        if model.job_id != job_id and not is_saved(model)
+        if model.job_id != job_id and not is_saved(job_id, model)
     ]

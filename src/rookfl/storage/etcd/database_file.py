@@ -32,7 +32,7 @@ _PAGE_SIZES = 2**12, 2**14, 2**16
 # A deletion's revision has one more byte.
 _REVISION_SIZE = 17
 _REVISION_PATTERN = re.compile(rb"\0.{7}_\0.{7}t?", re.DOTALL)
-_KEY_FIELD, _CREATE_REVISION_FIELD, _VALUE_FIELD = 1, 2, 5
+_KEY_FIELD, _CREATE_REVISION_FIELD, _MOD_REVISION_FIELD, _VALUE_FIELD = 1, 2, 3, 5
 _VARINT_TYPE, _BYTES_TYPE = 0, 2
 
 
@@ -56,7 +56,7 @@ class DatabaseFile(MetadataStore):
             revisions = self._read_revisions()
         self._prefix = prefix.encode()
         self._histories: dict[bytes, list[KeyRevision]] = {}
-        for revision, content in sorted(revisions.items()):
+        for revision, content in sorted(self._repair_revisions(revisions)):
             try:
                 fields = _decode_fields(content)
                 key = fields[_KEY_FIELD]
@@ -98,6 +98,19 @@ class DatabaseFile(MetadataStore):
             return key.removeprefix(self._prefix).decode() if key.startswith(self._prefix) else None
         except UnicodeDecodeError:
             return None
+
+    def _repair_revisions(self, revisions: dict[bytes, bytes]) -> Iterator[tuple[bytes, bytes]]:
+        """Replace each revision that violates the tree's order with its value's `mod_revision`."""
+        keys = list(revisions)
+        for index, (revision, content) in enumerate(revisions.items()):
+            neighbors, repaired = keys[max(index - 1, 0) : index + 2], revision
+            if neighbors != sorted(neighbors):
+                # A deletion has no `mod_revision`.
+                with contextlib.suppress(LookupError, ValueError, OverflowError):
+                    number, _ = _decode_varint(_decode_fields(content)[_MOD_REVISION_FIELD], 0)
+                    repaired = number.to_bytes(8, "big") + revision[8:]
+            self.is_damaged |= repaired != revision
+            yield repaired, content
 
     def _read_revisions(self) -> dict[bytes, bytes]:
         """The tree of the previous commit supplies revisions that a damaged one has lost."""
@@ -142,7 +155,7 @@ class DatabaseFile(MetadataStore):
         return (transaction_id, page_size, root_id) if is_intact else None
 
     def _read_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes]]:
-        """Yield the keys and values of all readable leaves, in any order."""
+        """Yield the keys and values of all readable leaves, in the tree's order."""
         page_ids, visited_ids = [int.from_bytes(bucket[:8], "little")], set[int]()
         while page_ids:
             try:
@@ -156,7 +169,8 @@ class DatabaseFile(MetadataStore):
                 for index in range(count):
                     offset = _PAGE_HEADER.size + index * _LEAF_ELEMENT.size
                     if flags == _BRANCH_FLAG:
-                        page_ids += _BRANCH_ELEMENT.unpack_from(node, offset)
+                        [child_id] = _BRANCH_ELEMENT.unpack_from(node, offset)
+                        page_ids.insert(len(page_ids) - index, child_id)
                         continue
                     key_offset, key_size, value_size = _LEAF_ELEMENT.unpack_from(node, offset)
                     yield struct.unpack_from(f"{key_size}s{value_size}s", node, offset + key_offset)
