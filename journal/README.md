@@ -172,7 +172,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
-- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight that is not named as an embedding diverge in a private or secure job
+- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private or secure job if none or all of its names are those of embeddings
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 - [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state can be read
@@ -210,6 +210,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [copied-disk-duplicates-etcd-member](bugs/copied-disk-duplicates-etcd-member.md): A coordinator on a copy of another's disk never rejoined
 - [corrupt-etcd-page-never-recovers](bugs/corrupt-etcd-page-never-recovers.md): With etcd 3.5, a member with a damaged page crashed at every start
 - [counted-scores-reported-as-abandoned](bugs/counted-scores-reported-as-abandoned.md): Counted scores got `round_abandoned`, and an archived round got no answer
+- [cyclic-restore-serves-lost-model](bugs/cyclic-restore-serves-lost-model.md): With mutual releases, a restore kept a release whose model could not be restored
 - [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log made `backup salvage` save nothing
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit served old state until it was outvoted
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
@@ -244,6 +245,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
 - [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
 - [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
+- [frozen-copy-makes-tied-weight-drift](bugs/frozen-copy-makes-tied-weight-drift.md): A tied embedding drifted if only its output layer was frozen
 - [frozen-disk-stalls-all-jobs](bugs/frozen-disk-stalls-all-jobs.md): A hung disk on the leader stopped all publishing
 - [gate-ignores-staged-release](bugs/gate-ignores-staged-release.md): A gate ignores the staged release that it replaces
 - [gate-loses-candidate-to-retention](bugs/gate-loses-candidate-to-retention.md): Retention deleted a gate's candidate before its release
@@ -338,6 +340,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
 - [restore-of-pruned-job-fills-disks](bugs/restore-of-pruned-job-fills-disks.md): The restore of a pruned job filled the disks, and left its uploads
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
+- [restore-prunes-model-released-during-backup](bugs/restore-prunes-model-released-during-backup.md): A restored job pruned a model that was released during its backup
 - [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
@@ -354,6 +357,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
 - [salvage-omits-job-silently](bugs/salvage-omits-job-silently.md): `backup salvage` omitted a job with a damaged key, and exited with 0
 - [salvage-overwrites-newer-backup](bugs/salvage-overwrites-newer-backup.md): A salvage replaced a newer saved job record
+- [salvage-prefers-obsolete-job-record](bugs/salvage-prefers-obsolete-job-record.md): One flipped bit in an obsolete record made `backup salvage` omit intact versions
 - [salvage-saves-previous-job-record](bugs/salvage-saves-previous-job-record.md): After one flipped bit, `backup salvage` omitted the last version and exited with 0
 - [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights

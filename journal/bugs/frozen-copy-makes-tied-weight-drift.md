@@ -12,3 +12,5 @@ The adapter's result now names the base of each other copy. If the round freezes
 Devices still load the frozen copy, so the weight stays near its initial value.
 
 `test_copy_of_a_frozen_tied_weight_moves_to_the_trained_value` in `tests/unit/test_client_pytorch.py` shows it.
+
+An app that builds a new `TrainingResult` from the adapter's `tensors` must also pass its `base_names`, or the weight still drifts.
