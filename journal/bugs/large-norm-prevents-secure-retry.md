@@ -7,6 +7,6 @@ An independent tester (a model) gave one of 40 devices 40 times the others' norm
 
 The retry now halves that margin until the sum is resolved. It never clips the largest norm, because the two sums would then differ in that update.
 If no such clip norm exists, a clipped round is abandoned too, and the job is blocked with the settings to lower. That is the cost.
-The tester's second case, a rise of all norms, [is still open](lowered-clip-norm-shortens-secure-step.md).
+The tester's second case, a rise of all norms, [has its own entry](lowered-clip-norm-shortens-secure-step.md).
 
 The test is `test_retry_resolves_updates_with_one_large_norm` in `tests/unit/test_sum_precision.py`.

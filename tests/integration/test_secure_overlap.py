@@ -63,3 +63,33 @@ async def test_fleet_of_one_quorum_continues_with_a_changed_weight(cluster, tran
     status = await retry_lost_sum(Job(cluster, transport), DEVICE_COUNT)
     with expect_bug():
         assert status.state == "finished"
+
+
+async def test_list_with_one_clipped_update_is_not_unmasked_twice(cluster, transport):
+    job = Job(cluster, transport)
+    settings = {"reject_outliers": False, "max_example_count": 1000}
+    await job.create(create_secure_config(8, 4, **settings), MODEL)
+
+    async def report_values(first_value, value):
+        await job.open_round()
+        await job.report_updates(*(({"w": [x] * SIZE}, 10) for x in [first_value] + [value] * 7))
+        return (await job.wait_for_round_end())[1].abandon_reason
+
+    for value in [0.1 / 3**index for index in range(6)]:
+        assert await report_values(value, value) is None
+    assert "1 updates exceed" in await report_values(8, value)
+    await decline_round(job)
+    assert "as few as 1 clipped updates" in await report_values(8, value)
+
+    async def run_device(device):
+        result = TrainingResult({"w": np.full(SIZE, 8.0)}, 10, True)
+        while True:
+            await device.client.run_round(lambda *_: result)
+
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(run_device(device)) for device in job.devices]
+        base, values = [(await job.wait_for_values(version))["w"] for version in (7, 8)]
+        for task in tasks:
+            task.cancel()
+    assert len(await job.get_update_ids(8)) == 6
+    assert np.subtract(values, base) == pytest.approx(8, rel=0.01)

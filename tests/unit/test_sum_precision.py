@@ -287,13 +287,33 @@ def test_retry_resolves_updates_with_one_large_norm(earlier_norms):
     assert check_mean_step(job, norms, 2).clip_norm > norms.max()
 
 
-@mark_known_bug("lowered-clip-norm-shortens-secure-step")
-def test_lowered_clip_norm_does_not_shorten_a_step_with_one_large_norm():
+def create_job_with_lowered_clip_norm():
+    """Return the job, whose norms are 0.001, and its next clip norm."""
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
-    for index in range(12):
-        check_mean_step(job, np.full(24, 2.0**-index), 10)
-    with expect_bug():
-        check_mean_step(job, np.array([0.001] * 23 + [50]), 10)
+    job.retry_norm = 0.001
+    check_mean_step(job, np.full(24, 0.001), 10)
+    plan = derive_plan(job.config, job.manifest.learning_state, {(STRATUM, 0): 24}, "none")
+    return job, plan.clip_norm
+
+
+@pytest.mark.parametrize("large_count", [1, 6, 24])
+@pytest.mark.parametrize("factor", [1.01, 1.2, 100])
+def test_lowered_clip_norm_does_not_shorten_a_step(large_count, factor):
+    job, clip_norm = create_job_with_lowered_clip_norm()
+    norms = np.array([0.001] * (24 - large_count) + [factor * clip_norm] * large_count)
+    with pytest.raises(publication.InvalidRoundError) as caught:
+        check_mean_step(job, norms, 10)
+    error = pickle.loads(pickle.dumps(caught.value))
+    assert error.clipped_count == large_count
+    job.retry_norm = error.max_norm
+    check_mean_step(job, norms, 10)
+
+
+def test_device_with_constantly_large_norms_fails_no_round():
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 400, **SECURE_AVERAGE)
+    job.retry_norm = 0.01
+    for _ in range(3):
+        check_mean_step(job, np.array([0.002] * 399 + [0.2]), 1)
 
 
 def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():

@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.coordinator.leader.unmasking import RoundUnmasker
 from rookfl.core.masking.policy import HolderPolicy, sum_weights
@@ -41,7 +41,9 @@ async def endorse_list(descriptor, reports):
 
 
 def create_snapshot(phase, head):
-    job = SimpleNamespace(active_round=phase and Round(7, phase, 0.0))
+    job = SimpleNamespace(
+        active_round=phase and Round(7, phase, 0.0), base_counts=UNSET, recent_versions=[]
+    )
     return Snapshot(leader=Leader(1, "self"), jobs={"job": job}, shard_heads={"job": [head]})
 
 

@@ -46,9 +46,6 @@ from rookfl.tensors import IntVector, Schema
 
 # The largest expected norm of the mean delta's rounding error, over the updates' typical norm.
 _MAX_ERROR_FRACTION = 0.01
-# A lowered fixed clip norm may shorten this share of the updates. A retry after fewer would give
-# two sums that differ in only those devices.
-_MAX_CLIPPED_SHARE = 0.25
 # Covers the floating-point error of a device's norm and rotation.
 _NORM_TOLERANCE = 1.001
 # With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
@@ -56,11 +53,12 @@ _MIN_NORM_WORD = 8
 
 
 class ImpreciseSumError(MaskingError):
-    """A plan for norms of at most `max_norm` would resolve the sum."""
+    """The round's clip norm does not fit its norms. `InvalidRoundError` describes the fields."""
 
-    def __init__(self, message: str, max_norm: float) -> None:
+    def __init__(self, message: str, max_norm: float, clipped_count: int) -> None:
         super().__init__(message)
         self.max_norm = max_norm
+        self.clipped_count = clipped_count
 
 
 class Unmasking(NamedTuple):
@@ -207,28 +205,25 @@ def _check_bounds(
     if not is_clip_norm_typical(config, plan) and any(totals.norm_counts[1:]):
         weight_ratio = parameters.max_weight / sum(entry.weight for entry in entries)
         norm *= totals.clipped_norm_total / TAIL_UNIT * weight_ratio
-    if error > _MAX_ERROR_FRACTION * norm:
-        message = (
-            f"the sum's rounding error of {error:.2g} exceeds {_MAX_ERROR_FRACTION:.0%} of the "
-            f"updates' norm of {norm:.2g}; lower clip_norm ({config.clip_norm:g}) or "
-            f"max_example_count ({config.max_example_count})"
-        )
-        if max_norm := _find_resolving_norm(config, plan, totals, error):
-            raise ImpreciseSumError(message, max_norm)
-        raise MaskingError(message)
-    clipped_count = sum(totals.norm_counts[NORM_BINS.find_bin(plan.clip_norm) + 1 :])
-    if (
-        can_limit_fixed_clip_norm(config)
-        and plan.clip_norm < config.clip_norm
-        and clipped_count > _MAX_CLIPPED_SHARE * len(entries)
-    ):
+    clipped_count = 0
+    if can_limit_fixed_clip_norm(config) and plan.clip_norm < config.clip_norm:
+        # One clipped update can hold most of the mean, so none is tolerated.
+        clipped_count = sum(totals.norm_counts[NORM_BINS.find_bin(plan.clip_norm) :])
+    if error <= _MAX_ERROR_FRACTION * norm and not clipped_count:
+        return
+    max_norm = _find_resolving_norm(config, plan, totals, error) or 0.0
+    message = (
+        f"the sum's rounding error of {error:.2g} exceeds {_MAX_ERROR_FRACTION:.0%} of the "
+        f"updates' norm of {norm:.2g}; lower clip_norm ({config.clip_norm:g}) or "
+        f"max_example_count ({config.max_example_count})"
+    )
+    if clipped_count:
         message = (
             f"{clipped_count} updates exceed the round's clip norm of {plan.clip_norm:.2g}, which "
             f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates"
         )
-        if max_norm := _find_resolving_norm(config, plan, totals, error):
-            raise ImpreciseSumError(message, max_norm)
-        raise MaskingError(f"{message}; lower clip_norm or max_example_count")
+        message += "" if max_norm else "; lower clip_norm or max_example_count"
+    raise ImpreciseSumError(message, max_norm, clipped_count)
 
 
 def _find_resolving_norm(

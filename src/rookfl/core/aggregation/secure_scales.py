@@ -17,6 +17,7 @@ from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.records.secure import SecurePlan, SecureRecord, SecureState
 from rookfl.core.secure.encoding import MAX_WORD_RMS
+from rookfl.core.secure.tail import NORM_BINS
 from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
 
 # The largest expected norm of the mean delta's rounding error, over the round's clip norm.
@@ -27,6 +28,8 @@ _MAX_PREDICTED_ERROR_FRACTION = 0.0025
 _MAX_UNCERTAIN_ERROR_FRACTION = _MAX_PREDICTED_ERROR_FRACTION / 16
 # The smallest ratio of a lowered fixed clip norm to the previous round's 90th percentile of norms.
 _MIN_CLIP_NORM_RATIO = 32.0
+# The same for its largest norm. A device with large updates would otherwise fail every round.
+_MIN_LARGEST_NORM_RATIO = 2.0
 
 # A span is the modulus over the RMS of a slice's sum. At this one, 0.3% of the words wrap around,
 # and add a tenth to the sum's square.
@@ -114,7 +117,15 @@ def limit_fixed_clip_norm(config: JobConfig, state: LearningState, plan: RoundPl
     fraction = _MAX_PREDICTED_ERROR_FRACTION if is_unchanged else _MAX_UNCERTAIN_ERROR_FRACTION
     # The error is proportional to the clip norm.
     max_clip_norm = plan.clip_norm * fraction * sum_norm / error
-    return min(plan.clip_norm, max(max_clip_norm, _MIN_CLIP_NORM_RATIO * state.clip_norm))
+    min_clip_norm = (state.secure or SecureState()).min_clip_norm or 0.0
+    lower_bounds = _MIN_CLIP_NORM_RATIO * state.clip_norm, min_clip_norm
+    return min(plan.clip_norm, _round_up_to_bin_bound(max(max_clip_norm, *lower_bounds)))
+
+
+def _round_up_to_bin_bound(norm: float) -> float:
+    """With such a clip norm, the histogram of norms counts exactly the clipped updates."""
+    index = NORM_BINS.find_bin(math.nextafter(norm, 0))
+    return max(norm, NORM_BINS.get_lower_bound(index + 1))
 
 
 def compute_retry_clip_norm(config: JobConfig, max_norm: float) -> float:
@@ -129,7 +140,9 @@ def limit_expected_norms(config: JobConfig, state: LearningState, max_norm: floa
     secure = state.secure
     if can_limit_fixed_clip_norm(config):
         # The sum's norm is unknown, so the plan must resolve the smallest one that it can.
-        secure = structs.replace(secure or SecureState(), sum_norm=sys.float_info.min)
+        secure = structs.replace(
+            secure or SecureState(), sum_norm=sys.float_info.min, min_clip_norm=UNSET
+        )
     return structs.replace(state, clip_norm=max_norm, secure=secure)
 
 
@@ -188,7 +201,13 @@ def advance_encoding(
     growth = math.fsum(min(x, clip_norm) for x in norms) / math.fsum(summed) if norms else 0.0
     slice_weight = _sum_invited_weights(config, plan)[0] / plan.secure.slice_count
     sum_norm = growth * record.deviation / (plan.secure.norm_scale * slice_weight)
-    return SecureState(plan.secure.rotation_seed + 1, sum_norm, digest_training(config))
+    min_clip_norm: float | UnsetType = UNSET
+    if norms and can_limit_fixed_clip_norm(config):
+        # A clip norm above this round's might not resolve the same updates.
+        min_clip_norm = min(plan.clip_norm, _MIN_LARGEST_NORM_RATIO * max(norms))
+    return SecureState(
+        plan.secure.rotation_seed + 1, sum_norm, digest_training(config), min_clip_norm
+    )
 
 
 def _sum_invited_weights(config: JobConfig, plan: RoundPlan) -> tuple[int, int]:

@@ -39,6 +39,16 @@ class SecureState(Struct, frozen=True):
     sum_norm: float = 0.0
     # Identifies the `training` table and the tensor roles with which that norm holds.
     training_digest: str = ""
+    # A lowered fixed clip norm needs this value to fit the largest update.
+    min_clip_norm: float | UnsetType = UNSET
+
+
+class ClippedSum(Struct, frozen=True):
+    """A released sum that was discarded because a lowered clip norm shortened its updates."""
+
+    base_version: int
+    update_count: int
+    clipped_count: int
 
 
 class BaseCounts(Struct, frozen=True):
@@ -57,6 +67,8 @@ class BaseCounts(Struct, frozen=True):
     has_single_list: bool | UnsetType = UNSET
     # A bound on the norms in the last attempt on this model whose clip norm did not fit them.
     max_norm: float | UnsetType = UNSET
+    # The most recent ones of this model.
+    clipped_sums: tuple[ClippedSum, ...] | UnsetType = UNSET
 
 
 class SecureRecord(Struct, frozen=True):
