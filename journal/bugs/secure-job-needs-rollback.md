@@ -9,7 +9,7 @@ When declines cost a round its quorum, the leader now publishes the base again u
 train it, and the key holders [compare its list with the lost one](two-sums-of-one-model.md). The repeat keeps the learning state, because under another clip
 norm the two sums could differ in one clipped update. It costs the declined round, one version number and the optimizer's state.
 
-Holders compare only pairs, and enough sums of one model isolate every device. One faulty app must not be able to cause those, or use up `max_version`. So the job still
+Enough sums of one model isolate every device. One faulty app must not be able to cause those, or use up `max_version`. So the job still
 waits for an operator if the base is a rollback or a repeat, has had two lists, or precedes the last version. It also waits if the holders may lack
 the lost list: after a restore, after two lost disks, or with a holder of release 0.5.0. Holders that keep their counts were rejected, because devices promise to decline.
 

@@ -291,6 +291,19 @@ async def test_second_sum_of_a_model_must_not_isolate_a_device(holders, weights,
     await holders.check_unmasking(second, reports)
 
 
+async def test_third_sum_of_a_model_must_not_isolate_a_device(holders):
+    async def open_attempt(base_version, indices):
+        descriptor = await holders.open_attempt(base_version + 1, base_version=base_version)
+        return descriptor, [holders.create_report(descriptor, f"d{index}") for index in indices]
+
+    await holders.check_unmasking(*await open_attempt(0, range(17)))
+    holders.job_id += "-other"
+    await holders.check_unmasking(*await open_attempt(0, range(8)))
+    repeat, reports = await open_attempt(1, range(8, 17))
+    await holders.check_refusal(repeat, reports[:-1], "by an effective size of 1.0")
+    await holders.check_unmasking(repeat, reports)
+
+
 async def test_holder_that_is_restored_from_a_copy_states_no_earlier_count(holders, tmp_path):
     directory = holders.cluster.directory / "key-holder-0/data"
     first = await holders.open_attempt()

@@ -4,6 +4,7 @@ import contextlib
 import secrets
 import shutil
 import sqlite3
+from collections import deque
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
@@ -22,6 +23,8 @@ _COUNT_INCREMENT = 2**36
 _MIN_FREE_BYTES = 2**20
 # A list takes about 8 bytes per device.
 _RETAINED_LIST_COUNT = 10_000
+# The search for a combination needs 8 bytes per list and distinct device.
+_COMBINED_LIST_COUNT = 8
 _DEVICE_TAG_SIZE = 4
 
 
@@ -97,11 +100,15 @@ class EndorsementCounts:
         self, database: sqlite3.Connection, attempt: Attempt, weights: dict[int, int]
     ) -> None:
         """A rollback or another job can have the same model, so only its digest selects them."""
-        query = "SELECT weights FROM lists WHERE base_digest = ?"
+        query = "SELECT weights FROM lists WHERE base_digest = ? ORDER BY rowid"
+        recent_lists: deque[dict[int, int]] = deque(maxlen=_COMBINED_LIST_COUNT)
         for (content,) in database.execute(query, (attempt.base_digest,)):
             earlier_weights = msgspec.msgpack.decode(content, type=dict[int, int])
             if violation := self._policy.find_overlap_violation(earlier_weights, weights):
                 raise MaskingError(violation)
+            recent_lists.append(earlier_weights)
+        if violation := self._policy.find_combination_violation(recent_lists, weights):
+            raise MaskingError(violation)
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:

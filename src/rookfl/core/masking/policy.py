@@ -3,14 +3,15 @@
 import operator
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct, structs
 
+from rookfl.core.masking.combinations import estimate_min_effective_size
 from rookfl.core.masking.endorsements import ListedUpdate
 
-# Starts a refusal by `find_overlap_violation`.
+# Starts a refusal by `find_overlap_violation` or `find_combination_violation`.
 OVERLAP_REASON = "the list differs from an earlier one of the same model"
 
 _Minimum = Annotated[int, Meta(ge=1, le=2**31)]
@@ -86,6 +87,20 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
             return None
         return (
             f"{OVERLAP_REASON} by an effective size of {square / square_sum:.1f}; "
+            f"min_effective_size is {self.min_effective_size}, so lower cohort_size and quorum"
+        )
+
+    def find_combination_violation(
+        self, earlier_lists: Sequence[Mapping[int, int]], weights: Mapping[int, int]
+    ) -> str | None:
+        """Check three or more sums of one model, such as that of a fleet and its two halves."""
+        if len(earlier_lists) <= 1 or all(map(weights.keys().isdisjoint, earlier_lists)):
+            return None
+        size = estimate_min_effective_size([*earlier_lists, weights])
+        if size >= self.min_effective_size:
+            return None
+        return (
+            f"{OVERLAP_REASON}, in a combination with others, by an effective size of {size:.1f}; "
             f"min_effective_size is {self.min_effective_size}, so lower cohort_size and quorum"
         )
 

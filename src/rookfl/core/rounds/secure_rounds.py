@@ -134,7 +134,17 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
     counts = job.base_counts
     if not (counts and (counts.has_changed or counts.is_inherited)):
         return None
-    if progress.update_count + progress.abort_count < job.config.quorum:
+    decline_count, active = progress.abort_count, job.active_round
+    if active and active.invited_at is not None and not counts.is_inherited:
+        # A cohort has no device of a round that was live at its invitation.
+        earlier_count = sum(
+            item.invited_count
+            for item in job.ended_rounds
+            if item.base_version == active.base_version
+            and item.phase_started_at <= active.invited_at
+        )
+        decline_count = min(decline_count, earlier_count)
+    if progress.update_count + decline_count < job.config.quorum:
         return None
     return (
         f"too many devices decline version {job.latest.version}, because the key holders may have "
@@ -154,7 +164,7 @@ def choose_invited_count(job: Job) -> int:
     quorum, largest = job.config.quorum, max(refused, key=lambda item: item.invited_count)
     rate = max(1, largest.update_count) / largest.invited_count
     required_count = math.ceil((quorum + _DROPOUT_MARGIN * math.sqrt(quorum * (1 - rate))) / rate)
-    # Holders compare only pairs of lists, so the omitted devices must not suffice for a third.
+    # The omitted devices must not suffice for a third list, which would complete the first.
     count = max(required_count, largest.invited_count - quorum // 2)
     return min(count, job.cohort_size) if count < refused[0].invited_count else job.cohort_size
 
@@ -169,7 +179,7 @@ def format_rollback_advice(job: Job) -> str:
 def can_repeat_base(job: Job) -> bool:
     """Return whether the leader may end the active round by publishing its base again.
 
-    Key holders compare only pairs of sums, so the model must have had at most one.
+    Enough sums of one model isolate every device, so it must have had at most one in this job.
     """
     counts, latest = job.base_counts, job.latest
     if not (counts and counts.has_single_list) or counts.is_inherited:

@@ -1,0 +1,64 @@
+"""Several sums of one model, and the leader's decision to ask for another."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from rookfl.core.masking.policy import HolderPolicy
+from rookfl.core.records.rounds import Phase, Progress, Round
+from rookfl.core.records.secure import BaseCounts
+from rookfl.core.rounds.secure_rounds import find_exhausted_base
+
+POLICY = HolderPolicy()
+
+
+def draw_lists(generator, list_count):
+    """Each list has half of a fleet of 400 devices."""
+    weights = generator.integers(1, 50, 400).tolist()
+    samples = [generator.choice(400, 200, replace=False).tolist() for _ in range(list_count)]
+    return [{key: weights[key] for key in sample} for sample in samples]
+
+
+@pytest.mark.parametrize("list_count", range(2, 9))
+def test_independent_or_repeated_list_is_accepted(list_count):
+    *earlier, weights = draw_lists(np.random.default_rng(list_count), list_count + 1)
+    assert POLICY.find_combination_violation(earlier, weights) is None
+    repeated = {key: 7 * weight for key, weight in earlier[0].items()}
+    assert POLICY.find_combination_violation(earlier, repeated) is None
+
+
+@pytest.mark.parametrize("group_size", [1, 2, 10])
+@pytest.mark.parametrize("list_count", range(2, 9))
+def test_list_that_differs_from_a_combination_in_few_devices_is_refused(list_count, group_size):
+    generator = np.random.default_rng(list_count)
+    earlier, factors = draw_lists(generator, list_count), generator.integers(1, 1000, list_count)
+    weights = factors @ [[item.get(key, 0) for key in range(400)] for item in earlier]
+    weights[generator.choice(400, group_size, replace=False)] += 1
+    listed = {key: weight for key, weight in enumerate(weights.tolist()) if weight}
+    assert "in a combination" in POLICY.find_combination_violation(earlier, listed)
+
+
+def test_disjoint_lists_of_the_minimum_size_are_accepted():
+    *earlier, weights = (dict.fromkeys(range(start, start + 25), 3) for start in (0, 25, 50))
+    assert POLICY.find_combination_violation(earlier, weights) is None
+
+
+@pytest.mark.parametrize(
+    ("invited_at", "is_inherited", "is_exhausted"),
+    [(5, False, False), (5, True, True), (10, False, True), (None, False, True)],
+)
+def test_aborts_of_a_cohort_that_is_disjoint_from_the_lost_sum_are_no_declines(
+    invited_at, is_inherited, is_exhausted
+):
+    job = SimpleNamespace(
+        config=SimpleNamespace(quorum=20),
+        latest=SimpleNamespace(version=3),
+        base_counts=BaseCounts(3, (0, 0, 0, 0), True, is_inherited),
+        ended_rounds=[
+            Round(1, Phase.PUBLISHED, 2, base_version=2, invited_count=30),
+            Round(2, Phase.ABANDONED, 10, base_version=3, invited_count=30),
+        ],
+        active_round=Round(3, Phase.SEALED, 20, invited_at=invited_at, base_version=3),
+    )
+    assert bool(find_exhausted_base(job, Progress(19, 11))) == is_exhausted
