@@ -3,12 +3,14 @@
 import asyncio
 import itertools
 
+import pytest
 from msgspec import UNSET, structs
 
 from rookfl.core.devices.slots import MIN_PERIOD_SECONDS, Pacing
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.steering import PeriodController
 from testkit.known_bugs import expect_bug, mark_known_bug
+from tests.state_machine.environment import Connection
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import SteeredFleet
 from tests.state_machine.test_invited_rounds import JOB_ID, PIPELINED_CONFIG
@@ -108,6 +110,33 @@ def test_paused_job_lengthens_its_period_and_restarts_within_a_minute():
             await fleet.wait_for_version(job.latest.version + 1)
 
     run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("transaction_seconds", [0.2, 0.6])
+def test_cohort_is_invited_within_a_deadline_after_a_short_pause(monkeypatch, transaction_seconds):
+    """Until an aggregator reads a longer period, each of its devices shows several slots."""
+    config = structs.replace(CONFIG, cohort_size=40, max_cohort_size=40, deadline_seconds=15)
+    run_transaction = Connection.run_transaction
+
+    async def run_slow_transaction(connection, transaction):
+        await asyncio.sleep(transaction_seconds)
+        return await run_transaction(connection, transaction)
+
+    async def check_cluster(environment):
+        await create_job(environment, JOB_ID, config)
+        fleet = SteeredFleet(environment, work_seconds=12.0, slow_prefetch_seconds=1.0)
+        fleet.add_group("polite", 84)
+        await fleet.wait_for_version(3)
+        monkeypatch.setattr(Connection, "run_transaction", run_slow_transaction)
+        await fleet.run_command("set_state", "paused")
+        await asyncio.sleep(6)
+        assert 5 < fleet.job.pacing.period_seconds < 84 / 40 * config.deadline_seconds
+        await fleet.run_command("set_state", "running")
+        async with asyncio.timeout(config.deadline_seconds):
+            job = await fleet.wait_until(lambda job: job.live_rounds)
+        assert job.live_rounds[0].invited_count == 40
+
+    run_scenario(check_cluster)
 
 
 def test_member_sleeps_between_check_ins_but_not_through_its_opening():

@@ -11,6 +11,8 @@ from rookfl.core.devices.slots import (
     SlotSet,
     find_steered_slots,
 )
+from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
+from rookfl.core.rounds.steering import estimate_device_count
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.pacing_model import PacingModel, compute_shares
 
@@ -158,3 +160,13 @@ def test_period_settles_although_arrivals_follow_earlier_retry_windows():
     counts = [model.run(33)["connections"] for _ in range(20)]
     # Three rounds need 900 devices.
     assert 900 < min(counts) <= max(counts) < 3 * 900
+
+
+@pytest.mark.parametrize("device_count", [1, 1023, 1024, 5000, 200_000])
+def test_device_count_is_estimated_from_overlapping_samples(device_count):
+    generator = random.Random(device_count)
+    ranks = [generator.random() for _ in range(device_count)]
+    parts = ranks[::2], ranks[1::2], ranks[::3]
+    samples = [rank for part in parts for rank in sorted(part)[:CENSUS_SAMPLE_SIZE]]
+    tolerance = 0 if device_count < CENSUS_SAMPLE_SIZE else 0.1
+    assert estimate_device_count(samples) == pytest.approx(device_count, rel=tolerance)

@@ -90,6 +90,8 @@ class Aggregator:
                 )
             case peers.GetCensus():
                 return msgspec.msgpack.encode(await self.check_ins.report_census(request.job_id))
+            case peers.GetCensusRanks():
+                return msgspec.msgpack.encode(self.check_ins.report_census_ranks(request.job_id))
             case peers.TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots())
             case peers.GetReadiness():

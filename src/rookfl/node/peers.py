@@ -170,6 +170,12 @@ class GetCensus(Struct, frozen=True, tag=True):
     job_id: str
 
 
+class GetCensusRanks(Struct, frozen=True, tag=True):
+    """To an aggregator of format 5. The reply lists the sample's ranks, scaled to [0, 1)."""
+
+    job_id: str
+
+
 class TakeSlots(Struct, frozen=True, tag=True):
     """To an aggregator. The reply has, by job, the unused slots seen since the last request."""
 
@@ -222,6 +228,7 @@ PeerRequest = (
     | GetCandidates
     | GetAbsences
     | GetCensus
+    | GetCensusRanks
     | TakeSlots
     | GetReadiness
     | ReadState

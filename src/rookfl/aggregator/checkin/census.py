@@ -90,6 +90,9 @@ class FleetCensus:
         entries = {rank: entry for epoch in epochs for rank, entry in epoch.entries.items()}
         return {rank: entries[rank] for rank in sorted(entries)[:CENSUS_SAMPLE_SIZE]}
 
+    def list_scaled_ranks(self, job: Job) -> list[float]:
+        return [rank / 2 ** (8 * _RANK_SIZE) for rank in self.get_entries(job)]
+
     def _rotate_epochs(self, job: Job, now: float) -> list[_Epoch]:
         epochs = self._epochs.get(job.job_id, [])
         if not epochs or now >= epochs[-1].end_time:

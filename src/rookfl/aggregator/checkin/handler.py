@@ -96,6 +96,9 @@ class CheckInService:
                 return Target(entry_id, entry_id, device_id, request, route)
         return Target(entry_id, job_id, device_id, routed_request)
 
+    def report_census_ranks(self, job_id: str) -> list[float]:
+        return self._census.list_scaled_ranks(self._view.snapshot.get_job(job_id))
+
     async def report_census(self, job_id: str) -> dict[int, census.SampledDevice]:
         """Describe the job's sampled devices, by rank, under the current settings and routes."""
         job, devices = await self._view.get_job(job_id), {}

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import copy
 import functools
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
@@ -12,9 +14,10 @@ from msgspec import structs
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.devices.slots import Pacing, SlotSet
+from rookfl.core.formats import get_format_rules
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots, has_shared_evaluation
-from rookfl.core.rounds.steering import PeriodController
+from rookfl.core.rounds.steering import PeriodController, estimate_device_count
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.events import isolate_errors
@@ -24,6 +27,7 @@ _POLL_SECONDS = 0.5
 # Above this load, a pending evaluation defers no change of the period.
 _MAX_DEFERRED_SLOTS_PER_SECOND = 1000
 _SLOTS_DECODER = msgspec.msgpack.Decoder(dict[str, list[int]])
+_RANKS_DECODER = msgspec.msgpack.Decoder(list[float])
 
 
 class PaceSteering:
@@ -73,7 +77,11 @@ class PaceSteering:
             else:
                 (controller, slots), driver = self._states[job_id], self._get_driver(job_id)
                 count = slots.add_tags(tags[job_id], now)
-                pacing = controller.update_pacing(job, count, driver.eligible_fraction, now)
+                inputs, max_device_count = (job, count, driver.eligible_fraction, now), math.inf
+                proposed = copy.copy(controller).update_pacing(*inputs)
+                if proposed.period_seconds > job.pacing.period_seconds:
+                    max_device_count = await self._count_devices(job_id)
+                pacing = controller.update_pacing(*inputs, max_device_count)
                 # Such an evaluation distorts the supply, and its selection grows with the period.
                 is_deferred = (
                     count < _MAX_DEFERRED_SLOTS_PER_SECOND * _POLL_SECONDS
@@ -82,6 +90,14 @@ class PaceSteering:
                 if pacing != job.pacing and not is_deferred:
                     change = functools.partial(_replace_pacing, pacing)
                     await driver.writer.commit_change(snapshot, job_id, change)
+
+    async def _count_devices(self, job_id: str) -> float:
+        """Return the number of the job's distinct devices, or infinity if it is unknown."""
+        if not get_format_rules(self._view.snapshot.format_version).reports_absences:
+            return math.inf
+        replies = await call_aggregators(self._view, self._transport, peers.GetCensusRanks(job_id))
+        ranks = [rank for reply in replies.values() for rank in _RANKS_DECODER.decode(reply)]
+        return estimate_device_count(ranks) if ranks else math.inf
 
 
 def _replace_pacing(pacing: Pacing, job: Job) -> Job | None:

@@ -1,6 +1,7 @@
 """Steers a job's check-in period from its demand and its supply (journal/pace-steering.md)."""
 
 import math
+from collections.abc import Iterable
 
 from msgspec import structs
 
@@ -11,6 +12,7 @@ from rookfl.core.devices.slots import (
     Pacing,
     PeriodDecrease,
 )
+from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
 
@@ -29,6 +31,8 @@ _ERROR_COUNT = 3.0
 # the devices seen so far could sustain, which grows by 1 for each such time that the excess lasts.
 _EXTRAPOLATION_SECONDS = 10.0
 _MAX_EXTRAPOLATION = 4.0
+# The excess check-ins of a smaller fleet cost less than a period that is too long.
+_MIN_EXTRAPOLATED_DEVICE_COUNT = 1000
 # Devices that reconnect look like additional ones, and a long period cannot be taken back. So the
 # period grows by at most this many seconds per second, of which it can save up a limited amount.
 _MAX_GROWTH_RATE = 8.0
@@ -62,6 +66,14 @@ def estimate_cohort_seconds(job: Job) -> float:
     return min(pipeline.estimate_round_period(job), max_seconds)
 
 
+def estimate_device_count(ranks: Iterable[float]) -> float:
+    """`ranks` has each aggregator's lowest census ranks. Below the sample size, it is exact."""
+    distinct_ranks = sorted(set(ranks))
+    if len(distinct_ranks) < CENSUS_SAMPLE_SIZE:
+        return len(distinct_ranks)
+    return CENSUS_SAMPLE_SIZE / distinct_ranks[CENSUS_SAMPLE_SIZE - 1]
+
+
 class PeriodController:
     """Compares the slots for which devices have checked in with those that the job needs."""
 
@@ -80,11 +92,17 @@ class PeriodController:
         self._expected_count = 0.0
 
     def update_pacing(
-        self, job: Job, slot_count: int, eligible_fraction: float, now: float
+        self,
+        job: Job,
+        slot_count: int,
+        eligible_fraction: float,
+        now: float,
+        max_device_count: float = math.inf,
     ) -> Pacing:
         """Return the job's next pacing. `slot_count` is since the last call.
 
         `eligible_fraction` is the share of the candidates that the leader may invite.
+        `max_device_count` is the number of distinct devices that have recently checked in.
         """
         period_seconds, elapsed_seconds = job.pacing.period_seconds, now - self._updated_at
         self._updated_at = now
@@ -102,6 +120,8 @@ class PeriodController:
             device_count = period_seconds * slot_count / elapsed_seconds
             weight = -math.expm1(-elapsed_seconds / memory_seconds)
             self._device_count += weight * (device_count - self._device_count)
+        # Until its aggregator reads an increase, a device shows many slots of the earlier period.
+        self._device_count = min(self._device_count, max_device_count)
         self._growth_seconds = min(
             self._growth_seconds + _MAX_GROWTH_RATE * elapsed_seconds,
             max(_MIN_SAVED_GROWTH_SECONDS, _SAVED_GROWTH_FRACTION * period_seconds),
@@ -120,7 +140,7 @@ class PeriodController:
         self._slot_count, self._expected_count = 0, 0.0
         self._excess_since = min(self._excess_since, now) if ratio > _MAX_RATIO else math.inf
         if ratio > _MAX_RATIO:
-            return self._increase_period(pacing, ratio, now)
+            return self._increase_period(pacing, ratio, now, max_device_count)
         # A decrease takes a period to reach all devices. Only a shortage justifies another before.
         if ratio < (1 / _SUPPLY_MARGIN if decreases else _MIN_RATIO):
             if period_seconds > MIN_PERIOD_SECONDS:
@@ -128,8 +148,12 @@ class PeriodController:
             return _decrease_period(pacing, max(ratio, _MIN_STEP_RATIO), now)
         return pacing
 
-    def _increase_period(self, pacing: Pacing, ratio: float, now: float) -> Pacing:
+    def _increase_period(
+        self, pacing: Pacing, ratio: float, now: float, max_device_count: float
+    ) -> Pacing:
         factor = min(1 + (now - self._excess_since) / _EXTRAPOLATION_SECONDS, _MAX_EXTRAPOLATION)
+        if max_device_count < _MIN_EXTRAPOLATED_DEVICE_COUNT:
+            factor = 1.0
         seconds = min(
             ratio * pacing.period_seconds,
             factor * self._device_count / self._demand_per_second,
