@@ -6,9 +6,10 @@ keeps its own optimizer state from version 0, so a server that loses its state f
 
 import fnmatch
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 import safetensors.numpy
@@ -30,6 +31,8 @@ _STEP_TOLERANCE = 2.0**-20
 # The server may sum the squares of a delta in any order.
 _SCALE_TOLERANCE = 1e-9
 _CHUNK_LENGTH = 2**16
+_BLOCK_LENGTH = 128
+_MAX_COARSE_CODES = {"int4": 7, "int2": 1}
 _STATISTIC_PATTERNS = ("*running_mean", "*running_var")
 
 # A sum of updates, and the entries that break the rule.
@@ -341,9 +344,12 @@ class ReferenceModel:
             if is_private:
                 is_optimized[second] = False
                 del shapes["output"]
-        step[is_optimized], moments = (
-            compute_private_step if is_private else compute_reference_step
-        )(
+        compute_step = compute_private_step
+        if not is_private:
+            compute_step = partial(
+                compute_reference_step, coarse_copy=self._quantize_parent(shapes)
+            )
+        step[is_optimized], moments = compute_step(
             optimizer,
             shapes,
             self._parent[is_optimized],
@@ -355,6 +361,19 @@ class ReferenceModel:
         if is_tied:
             step[second] = step[first]
         return np.where(self._get_trainable_mask(), step, 0), moments
+
+    def _quantize_parent(self, names: Iterable[str]) -> np.ndarray | None:
+        """Return these tensors as devices download them, if that is in int4 or int2."""
+        if (max_code := _MAX_COARSE_CODES.get(self._config.download_encoding)) is None:
+            return None
+        copies = [np.zeros(0)]
+        for name in names:
+            values = self._tensors[name].astype(np.float32).ravel()
+            blocks = np.pad(values, (0, -values.size % _BLOCK_LENGTH)).reshape(-1, _BLOCK_LENGTH)
+            scales = np.abs(blocks).max(axis=1, keepdims=True)
+            codes = np.rint(blocks / np.where(scales == 0, 1, scales) * max_code)
+            copies.append((codes / max_code * scales).ravel()[: values.size])
+        return np.concatenate(copies)
 
 
 def _compute_correction_weight(plan: RoundPlan, entry: UpdateEntry) -> int:

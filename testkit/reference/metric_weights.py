@@ -7,9 +7,14 @@ after adding 5 to both. Only the 767 largest levels keep their factors, pairs of
 """
 
 import math
+import statistics
 from collections import Counter, defaultdict
 
+from rookfl.core.records.manifest import GroupStatistics, RoundPlan
+from testkit.reference.weights import compute_represented_count
+
 _UNIT_FACTOR = 1024
+_MIN_SECURE_FACTOR, MAX_SECURE_FACTOR = 256, 4096
 _MAX_ODDS = 19
 _PRIOR_MISSING_COUNT = 5
 _PASS_COUNT = 10
@@ -42,6 +47,26 @@ def compute_metric_factors(invited: Counter[Cell], completed: Counter[Cell]) -> 
     factors |= dict.fromkeys(ranked[_MAX_LEVEL_COUNT:], 1.0)
     odds = {cell: overall_odds * math.prod(map(factors.get, levels[cell])) for cell in completed}
     return {cell: round(_UNIT_FACTOR * (1 + min(odds[cell], _MAX_ODDS))) for cell in completed}
+
+
+def compute_secure_factors(plan: RoundPlan, parent_groups: GroupStatistics) -> dict[Cell, float]:
+    """Return `SecurePlan.metric_factors` before their rounding.
+
+    A factor replaces a cell's correction weight by the number of devices that an update represents.
+    If the factors span more than 16, their range is as near to the median device's as possible.
+    """
+    ratios, device_ratios = {}, []
+    for name, stratum in plan.strata.items():
+        for device_class, item in stratum.classes.items():
+            count = compute_represented_count(parent_groups, name, device_class)
+            ratios[name, device_class] = count / item.correction_weight
+            device_ratios += [ratios[name, device_class]] * item.invited_count
+    limit = max(4 * statistics.median(device_ratios), 16 * min(device_ratios))
+    scale = MAX_SECURE_FACTOR / min(max(device_ratios), limit)
+    return {
+        cell: min(max(scale * ratio, _MIN_SECURE_FACTOR), MAX_SECURE_FACTOR)
+        for cell, ratio in ratios.items()
+    }
 
 
 def _list_levels(stratum: str, device_class: int) -> list[str]:

@@ -49,10 +49,31 @@ def compute_class_weight(plan: RoundPlan, entry: UpdateEntry) -> int:
     return min(math.ceil(weight * factor / 256), plan.directions.max_correction_weight)
 
 
+def compute_represented_count(groups: GroupStatistics, stratum: str, device_class: int) -> float:
+    """Return the number of invited devices that an update of this cell represents."""
+    singles = _list_levels(stratum, device_class)
+    missing_count, completed_count = groups.missing.get("", (0, 1))
+    pairs = [f"&={declared}/{measured}" for declared in singles[4:-1] for measured in singles[:4]]
+    odds = _multiply_factors(groups.missing, singles + pairs, _PRIOR_MISSING_COUNT)
+    return 1 + min(odds * missing_count / completed_count, _MAX_ODDS)
+
+
 def _compute_relative_weight(groups: GroupStatistics, stratum: str, device_class: int) -> float:
+    _, *levels = _list_levels(stratum, device_class)
+    text_ratio = _multiply_factors(groups.text, levels, _PRIOR_DEVICE_COUNT)
+    step_ratio = _multiply_factors(groups.steps, levels, _PRIOR_DEVICE_COUNT)
+    return (
+        compute_represented_count(groups, stratum, device_class)
+        * min(max(text_ratio**1.125, 0.25), 4)
+        / min(max(step_ratio, 0.25), 4)
+    )
+
+
+def _list_levels(stratum: str, device_class: int) -> list[str]:
     text, training, upload, download = (int(digit, 16) for digit in f"{device_class:04x}"[-4:])
     locale, link_class, *attributes = stratum.split("/")
-    levels = [
+    return [
+        f"text={text}",
         f"download={download}",
         f"upload={upload}",
         f"training={training}",
@@ -61,17 +82,6 @@ def _compute_relative_weight(groups: GroupStatistics, stratum: str, device_class
         *(f"attribute{index}={value}" for index, value in enumerate(attributes)),
         f"stratum={stratum}" + ("" if device_class else "/old"),
     ]
-    missing_count, completed_count = groups.missing.get("", (0, 1))
-    singles = [f"text={text}", *levels]
-    pairs = [f"&={declared}/{measured}" for declared in singles[4:-1] for measured in singles[:4]]
-    odds = _multiply_factors(groups.missing, singles + pairs, _PRIOR_MISSING_COUNT)
-    text_ratio = _multiply_factors(groups.text, levels, _PRIOR_DEVICE_COUNT)
-    step_ratio = _multiply_factors(groups.steps, levels, _PRIOR_DEVICE_COUNT)
-    return (
-        (1 + min(odds * missing_count / completed_count, _MAX_ODDS))
-        * min(max(text_ratio**1.125, 0.25), 4)
-        / min(max(step_ratio, 0.25), 4)
-    )
 
 
 def _multiply_factors(statistics, levels: list[str], prior: float) -> float:

@@ -405,6 +405,20 @@ async def test_job_continues_after_a_released_sum_was_unusable(create_job, is_pr
     await publish_version(3)
 
 
+async def test_enough_other_devices_train_a_base_without_a_repeat(create_job):
+    job = await create_job(5, 3, reject_outliers=False, adaptive_clipping=True)
+    await lose_sum(job)
+    job.devices[:3] = [Device(job, f"other-{index}") for index in range(3)]
+    for device in (await job.open_round())[3:]:
+        with pytest.raises(RefusalError, match="may be in a released sum"):
+            await device.upload_values({"w": [1] * SIZE})
+
+    receipts = await job.report_updates(*create_updates(3))
+
+    await job.wait_for_values(1)
+    assert await job.get_update_ids(1) == list_update_ids(receipts)
+
+
 async def test_repeated_base_never_finishes_a_job(create_job):
     job = await create_job(3, 3, max_version=1)
     await lose_sum(job)
@@ -452,7 +466,9 @@ async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job
         await job.operator.update_config(job.job_id, {"metrics": metrics})
 
 
-async def test_mean_does_not_favor_a_small_locale(create_job):
+async def test_mean_does_not_favor_a_small_locale(create_job, monkeypatch):
+    # The devices' random factors would give the mean a standard deviation of 0.005.
+    monkeypatch.setattr("rookfl.core.secure.tail._METRIC_JITTER", 0)
     job = await create_job(100, 100, correct_dropout=True)
     for index, device in enumerate(job.devices):
         device.set_locale("de-DE" if index < 20 else "en-US")
@@ -464,8 +480,7 @@ async def test_mean_does_not_favor_a_small_locale(create_job):
     await asyncio.gather(*(item.client.run_round(partial(train, loss)) for item, loss in devices))
     await job.wait_for_values(1)
     mean = (await job.operator.get_manifest(job.job_id, 1)).evaluation["loss"].mean
-    # The devices' random weights give the mean a standard deviation of 0.005.
-    assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.03)
+    assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.001)
 
 
 @pytest.mark.parametrize("has_installed_app", [False, True])

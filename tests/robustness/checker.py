@@ -19,6 +19,7 @@ from tests.robustness import (
     privacy_checks,
     read_checks,
     release_checks,
+    repeat_checks,
     secure_checks,
     update_checks,
 )
@@ -41,9 +42,11 @@ _SECURE_CHECKS = [
     secure_checks.check_sums,
     secure_checks.check_released_sums,
     secure_checks.check_declines,
-    secure_checks.check_lost_sums,
+    repeat_checks.check_lost_sums,
+    repeat_checks.check_blocked_reasons,
     secure_checks.check_disclosure,
     secure_checks.check_metrics,
+    secure_checks.check_metric_factors,
 ]
 _CHECKS = [
     update_checks.check_manifests,
@@ -52,6 +55,7 @@ _CHECKS = [
     update_checks.check_array_reuse,
     update_checks.check_privacy,
     class_checks.check_device_classes,
+    class_checks.check_invited_counts,
     invitation_checks.check_cohort_sizes,
     invitation_checks.check_members,
     invitation_checks.check_disjoint_cohorts,
@@ -129,6 +133,8 @@ def _count_features(index: HistoryIndex) -> dict[str, int]:
     attempts = index.attempts.values()
     secure_records = [manifest.secure for manifest in index.round_manifests if manifest.secure]
     published = [a.report for a in attempts if a.version and a.report]
+    round_ids = {item.round_id for item in index.history.select_events(Decline)}
+    declined = {a.report.base_version for a in attempts if a.report and a.round_id in round_ids}
     return {
         "early_close_count": sum(item.phase_started_at < item.deadline for item in published),
         "grown_cohort_count": sum(
@@ -166,6 +172,10 @@ def _count_features(index: HistoryIndex) -> dict[str, int]:
         "secure_count": len(secure_records),
         "three_key_count": sum(len(r.descriptor.attempt_keys) == 3 for r in secure_records),
         "decline_count": len(index.history.select_events(Decline)),
+        "base_repeat_count": len(repeat_checks.find_base_repeats(index)),
+        "published_after_decline_count": sum(
+            m.version - 1 in declined for m in index.round_manifests
+        ),
         "rotation_step_count": len(index.history.select_events(RotationStep)),
         **{
             f"{label}_count": count

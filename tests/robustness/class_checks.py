@@ -1,8 +1,8 @@
-"""P2 for device classes: each entry's class and step count follow from what its phone sent."""
+"""P2 for device classes: classes, step counts and invited counts follow from what phones sent."""
 
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from rookfl.core.records.manifest import Manifest, UpdateEntry
 from tests.robustness.history import Exchange
@@ -20,9 +20,7 @@ _MAX_EXTENDED_STEP_COUNT = 8
 
 
 def check_device_classes(index: HistoryIndex) -> Violations:
-    check_ins: dict[str, list[Exchange]] = defaultdict(list)
-    for exchange in index.check_ins:
-        check_ins[exchange.client].append(exchange)
+    check_ins = _group_check_ins(index)
     for manifest in index.round_manifests:
         attempt, reported = index.attempts[manifest.round_id], []
         selection_start = _find_selection_start(index, attempt)
@@ -49,9 +47,50 @@ def check_device_classes(index: HistoryIndex) -> Violations:
                 yield "P2", f"the classes of version {manifest.version} are not ordered by {key}"
 
 
+def check_invited_counts(index: HistoryIndex) -> Violations:
+    """P2: a plan's invited counts, from which weights and metrics follow, are its cohort's.
+
+    A phone that never learned of its invitation may be in any cell.
+    """
+    check_ins = _group_check_ins(index)
+    for manifest in index.round_manifests:
+        attempt, planned = index.attempts[manifest.round_id], Counter(manifest.plan.cell_counts)
+        subject = f"the plan of version {manifest.version}"
+        if attempt.report and planned.total() != (expected := attempt.report.invited_count):
+            yield "P2", f"{subject} has {planned.total()} phones; expected {expected}"
+        requests = {c: attempt.assignments.get(c, e)[0].request for c, e in attempt.members.items()}
+        strata = {client: "{locale}/{link_class}".format(**r) for client, r in requests.items()}
+        unknown_counts = Counter(manifest.plan.invited_counts)
+        unknown_counts.subtract(strata.values())
+        planned.subtract((entry.stratum, entry.device_class) for entry in manifest.updates)
+        if omitted_counts := -unknown_counts | -planned:
+            yield "P2", f"{subject} omits invited phones: {dict(omitted_counts)}"
+        for entry in manifest.updates:
+            for upload in index.uploads_by_id.get(entry.update_id, []):
+                strata.pop(upload.exchange.client, None)
+        selection_start, candidates = _find_selection_start(index, attempt), defaultdict(list)
+        for client, stratum in strata.items():
+            flags = _list_prefetch_flags(attempt, client, check_ins[client], selection_start)
+            reports = [r.get("ready") for r in _list_requests(attempt, client, check_ins[client])]
+            candidates[stratum].append((flags, list(filter(None, reports))))
+        for (stratum, device_class), missing_count in planned.items():
+            count = sum(_is_class_possible(manifest, device_class, *c) for c in candidates[stratum])
+            if missing_count > (limit := count + max(0, unknown_counts[stratum])):
+                cell = f"class {device_class:#x} of {stratum}"
+                yield "P2", f"{subject} has {missing_count} dropouts in {cell}; at most {limit} fit"
+
+
+def _group_check_ins(index: HistoryIndex) -> dict[str, list[Exchange]]:
+    check_ins: dict[str, list[Exchange]] = defaultdict(list)
+    for exchange in index.check_ins:
+        check_ins[exchange.client].append(exchange)
+    return check_ins
+
+
 def _list_requests(attempt: Attempt, client: str, check_ins: list[Exchange]) -> list[dict]:
     """Return the check-ins whose reports the plan may have used."""
-    start, end = attempt.members[client][0].start, attempt.assignments[client][0].end
+    start, assignments = attempt.members[client][0].start, attempt.assignments.get(client)
+    end = assignments[0].end if assignments else attempt.start
     return [item.request for item in check_ins if start <= item.start < end]
 
 

@@ -13,6 +13,8 @@ from rookfl.core.config import Encoding, JobConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.operator import JobStatus
 from tests.robustness.history import Command, HistoryWriter, Run, get_time
+from tests.robustness.repeat_checks import is_rollback_advised
+from tests.robustness.secure_reports import replaces_declining_phones
 from tests.robustness.versions import VersionArchive
 
 _COMMAND_WEIGHTS = {"update": 4, "rollback": 2, "pause": 2, "prune": 2}
@@ -30,6 +32,7 @@ class CommandSender:
     def __init__(
         self, run: Run, operator: OperatorClient, writer: HistoryWriter, archive: VersionArchive
     ) -> None:
+        self._run = run
         self._job_id = run.job_id
         self._config = run.config
         self._operator = operator
@@ -51,8 +54,10 @@ class CommandSender:
 
     async def _read_advised_version(self) -> int | None:
         status = await self._operator.get_job(self._job_id)
-        is_advised = status.state == "blocked" and "`rookfl job rollback" in status.blocked_reason
-        return status.latest.version if is_advised else None
+        is_advised = status.state == "blocked" and is_rollback_advised(status.blocked_reason)
+        # With new phones, the job must continue without an operator.
+        is_needed = not replaces_declining_phones(self._run, status.latest.version)
+        return status.latest.version if is_advised and is_needed else None
 
     async def send_random_commands(self, stop_event: asyncio.Event) -> None:
         """Send commands until `stop_event` is set, and then each kind that was not drawn."""

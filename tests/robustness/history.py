@@ -140,6 +140,8 @@ class MaskedReport(Event, frozen=True):
     weight: int
     fingerprint: list[int]
     tail: dict[int, int]
+    # The uniform number from which the SDK derived the random factor of the metrics' weight.
+    jitter_draw: float = 0.0
 
 
 class UnmaskedSum(Event, frozen=True):
@@ -153,6 +155,7 @@ class Decline(Event, frozen=True):
     """A phone has refused to report again on the base version of this round."""
 
     round_id: int
+    client: str = ""
 
 
 class Endorsement(Event, frozen=True):

@@ -35,7 +35,7 @@ from tests.robustness.deltas import (
 from tests.robustness.history import Decline, Operation, RoundIntent, RoundKind, Run, get_time
 from tests.robustness.invited_phones import draw_report_style, wait_for_assignment
 from tests.robustness.recording import Recorder, RecordingTransport
-from tests.robustness.secure_reports import Reporter
+from tests.robustness.secure_reports import Reporter, replaces_declining_phones
 from tests.robustness.shared_phones import ExchangeRouter
 
 INELIGIBLE_CLIENT = "ineligible-phone"
@@ -153,6 +153,7 @@ class Phone:
         self._fleet = fleet = fleets[0]
         self._fleets = {item.run.job_id: item for item in fleets}
         self._device_id = device_id
+        self._device_key = device_key
         self._generator = generator = random.Random(f"{fleet.run.seed}/{device_id}")
         self._reporter = None
         if fleet.run.config.secure_aggregation:
@@ -195,8 +196,14 @@ class Phone:
                 await asyncio.sleep(1)
                 continue
             if self._reporter and not self._reporter.record_attempt(assignment):
-                self._fleet.recorder.writer.write_event(Decline(round_id=assignment.round_id))
+                self._fleet.recorder.writer.write_event(
+                    Decline(round_id=assignment.round_id, client=self._device_id)
+                )
                 await _ignore_errors(self._client.abort_update(assignment))
+                if replaces_declining_phones(self._fleet.run, assignment.model.version):
+                    phone = Phone([self._fleet], self._device_id + "+", self._device_key)
+                    self._fleet.group.create_task(phone.run_rounds())
+                    return
             else:
                 await self._complete_assignment(assignment)
                 self._previous_assignment = assignment

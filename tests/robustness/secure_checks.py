@@ -4,7 +4,6 @@ These replace `check_models` and `check_evaluations`. The step from the unmasked
 checked by `rookfl verify`, which the load runs on every version.
 """
 
-import re
 from collections import Counter
 
 import msgspec
@@ -12,15 +11,18 @@ import numpy as np
 
 from rookfl.core.masking import endorsements
 from rookfl.core.masking.descriptor import MaskingError
-from rookfl.core.records.manifest import Manifest
+from rookfl.core.records.manifest import GroupStatistics, Manifest, RoundPlan
 from rookfl.protocol import device as wire
+from testkit.reference.metric_weights import MAX_SECURE_FACTOR, Cell, compute_secure_factors
 from tests.robustness.deltas import create_metrics
 from tests.robustness.history import Decline, Endorsement, MaskedReport, UnmaskedSum
-from tests.robustness.index import Attempt, HistoryIndex
+from tests.robustness.index import HistoryIndex
 from tests.robustness.secure_reports import compute_fingerprint
 from tests.robustness.update_checks import Violations
 
 _METRIC_TOLERANCE = 2.0**-16
+_METRIC_JITTER = 0.2
+_MAX_ROUNDING_ERROR = 0.5 + 1e-9
 # The layout of a tail, from docs/protocol.md.
 _METRIC_OFFSET, _METRIC_WORD_COUNT = 2 + 322 + 32, 70
 
@@ -113,49 +115,6 @@ def check_declines(index: HistoryIndex) -> Violations:
             yield "S4", f"phones declined round {round_id}; no list of its base was endorsed"
 
 
-def find_base_repeats(index: HistoryIndex) -> dict[int, Attempt]:
-    """Return the attempts whose end published their base again, by the new version."""
-    return {
-        int(match[1]): attempt
-        for attempt in index.attempts.values()
-        if (match := re.search(r"version (\d+) repeats the model", _get_reason(attempt)))
-    }
-
-
-def check_lost_sums(index: HistoryIndex) -> Violations:
-    """S5: the leader repeats a base after one lost sum. Only other cases wait for an operator."""
-    endorsed = [e for e in index.history.select_events(Endorsement) if e.job_id == index.run.job_id]
-
-    def count_lists(base_version: int) -> Counter[int]:
-        """Return the number of endorsing key holders, by round ID."""
-        pairs = {(e.round_id, e.holder_name) for e in endorsed if e.base_version == base_version}
-        return Counter(round_id for round_id, _ in pairs)
-
-    for version in find_base_repeats(index):
-        base, manifest = index.manifests[version - 1 : version + 1]
-        if (manifest.rollback_version, manifest.model_digest) != (version - 1, base.model_digest):
-            yield "S5", f"version {version} is not the model of its parent"
-        counts = count_lists(version - 1).values()
-        if base.rollback_version is not None or not counts or sum(n >= 3 for n in counts) > 1:
-            yield "S5", f"version {version} repeats a model that has not had exactly one sum"
-    wipes = [fault for fault in index.faults if "wipe_disk key-holder" in fault.description]
-    for attempt in index.attempts.values():
-        if match := re.search(r"rookfl job rollback --to (\d+)", _get_reason(attempt)):
-            version = int(match[1])
-            start = index.get_publication_time(version) - 1
-            if not (
-                index.manifests[version].rollback_version is not None
-                or len(count_lists(version)) > 1
-                or version + 1 == index.run.config.max_version
-                or any(start < fault.end and fault.start < attempt.start for fault in wipes)
-            ):
-                yield "S5", f"round {attempt.round_id} waits for an operator after one lost sum"
-
-
-def _get_reason(attempt: Attempt) -> str:
-    return (attempt.report and attempt.report.abandon_reason) or ""
-
-
 def check_disclosure(index: HistoryIndex) -> Violations:
     """S3: no request or entry has a value that was measured on one update."""
     if any(wire.METRICS_HEADER in exchange.headers for exchange in index.exchanges):
@@ -169,13 +128,12 @@ def check_disclosure(index: HistoryIndex) -> Violations:
 
 def check_metrics(index: HistoryIndex) -> Violations:
     """E1: each metric is the weighted mean of the listed updates' valid values, with no strata."""
-    tails = {item.update_id: item.tail for item in index.history.select_events(MaskedReport)}
+    draws = {item.update_id: item.jitter_draw for item in index.history.select_events(MaskedReport)}
     for manifest in index.round_manifests:
-        weights = {entry.update_id: entry.weight for entry in manifest.updates}
-        if manifest.plan.secure.metric_factors:
-            weights = {key: _get_metric_weight(manifest, tails.get(key, {})) for key in weights}
-            yield from _check_metric_weights(manifest, weights)
-        for name, (minimum, maximum) in manifest.config.metrics.items():
+        weights = _compute_metric_weights(manifest, draws)
+        total_weights = manifest.secure.tail[_METRIC_OFFSET + 2 :: _METRIC_WORD_COUNT]
+        ranges = sorted(manifest.config.metrics.items())
+        for (name, (minimum, maximum)), total_weight in zip(ranges, total_weights, strict=True):
             values = [(weight, create_metrics(key).get(name)) for key, weight in weights.items()]
             values = [(w, v) for w, v in values if v is not None and minimum <= v <= maximum]
             summary = manifest.evaluation.get(name)
@@ -183,28 +141,47 @@ def check_metrics(index: HistoryIndex) -> Violations:
             if (summary is None) != (len(values) < manifest.config.min_metric_group_size):
                 yield "E1", f"{subject} is {summary}, and {len(values)} phones reported it"
             elif summary:
-                mean = sum(w * value for w, value in values) / sum(w for w, _ in values)
+                if total_weight != (expected_weight := sum(w for w, _ in values)):
+                    yield "E1", f"{subject} has weight {total_weight}; expected {expected_weight}"
+                mean = sum(w * value for w, value in values) / expected_weight
                 is_close = abs(summary.mean - mean) <= _METRIC_TOLERANCE * (maximum - minimum)
                 has_strata = summary.strata.keys() - {"other"}
                 if not is_close or summary.device_count != len(values) or has_strata:
                     yield "E1", f"{subject} is {summary}; expected {mean} of {len(values)}"
 
 
-def _get_metric_weight(manifest: Manifest, tail: dict[int, int]) -> int:
-    """Return the weight that a phone drew for its metrics, or 0 if none was valid."""
-    indices = range(len(manifest.config.metrics))
-    return max(tail.get(_METRIC_OFFSET + _METRIC_WORD_COUNT * index + 2, 0) for index in indices)
+def check_metric_factors(index: HistoryIndex) -> Violations:
+    """E1: a plan's metric factors follow from the dropout that its parent has recorded."""
+    for manifest in index.round_manifests:
+        factors, config = _get_metric_factors(manifest.plan), manifest.config
+        expected = dict.fromkeys(factors, MAX_SECURE_FACTOR)
+        if manifest.format_version >= 5 and config.correct_dropout and config.metrics:
+            groups = index.manifests[manifest.version - 1].learning_state.groups
+            expected = compute_secure_factors(manifest.plan, groups or GroupStatistics())
+        for cell, factor in factors.items():
+            if abs(factor - expected[cell]) > _MAX_ROUNDING_ERROR:
+                subject = f"{cell} in version {manifest.version}"
+                yield "E1", f"{subject} has the metric factor {factor}; expected {expected[cell]}"
 
 
-def _check_metric_weights(manifest: Manifest, weights: dict[str, int]) -> Violations:
-    plan = manifest.plan
-    factors = dict(zip(sorted(plan.cell_counts), plan.secure.metric_factors, strict=True))
+def _get_metric_factors(plan: RoundPlan) -> dict[Cell, int]:
+    cells = sorted(plan.cell_counts)
+    factors = plan.secure.metric_factors or [MAX_SECURE_FACTOR] * len(cells)
+    return dict(zip(cells, factors, strict=True))
+
+
+def _compute_metric_weights(manifest: Manifest, jitter_draws: dict[str, float]) -> dict[str, int]:
+    """Return the exact weights that docs/protocol.md specifies, by update ID."""
+    factors, weights = _get_metric_factors(manifest.plan), {}
     max_weight = msgspec.json.decode(manifest.secure.descriptor.plan)["max_weight"]
     for entry in manifest.updates:
-        factor, weight = factors[entry.stratum, entry.device_class], weights[entry.update_id]
-        planned = 2**30 * entry.weight / max_weight * factor / 4096
-        if weight and not 0.8 * planned - 1 <= weight <= planned + 1:
-            yield "E1", f"update {entry.update_id} has a metric weight of {weight}, not {planned}"
+        weight = max(1, round(2**30 * entry.weight / max_weight))
+        if manifest.plan.secure.metric_factors:
+            factor = factors.get((entry.stratum, entry.device_class), 0) / MAX_SECURE_FACTOR
+            jitter = 1 - _METRIC_JITTER * jitter_draws.get(entry.update_id, 0)
+            weight = max(1, round(weight * factor * jitter))
+        weights[entry.update_id] = weight
+    return weights
 
 
 def _hide_small_metrics(tail: np.ndarray, min_count: int) -> list[int]:

@@ -24,6 +24,11 @@ from tests.robustness.recording import Recorder
 _CACHED_REPORT_COUNT = 4
 
 
+def replaces_declining_phones(run: Run, base_version: int) -> bool:
+    """For every other base the fleet is a large one, with a new phone for each that declines."""
+    return (run.seed + base_version) % 2 == 0
+
+
 def compute_fingerprint(words: np.ndarray, bits: int) -> list[int]:
     """Modulo 2^`bits`, that of a sum is the sum of those of its addends."""
     return (_create_coefficients(words.size) @ words.astype(np.uint64) % 2**bits).tolist()
@@ -32,6 +37,18 @@ def compute_fingerprint(words: np.ndarray, bits: int) -> list[int]:
 @functools.cache
 def _create_coefficients(size: int) -> np.ndarray:
     return np.random.default_rng(0).integers(0, 2**32, (8, size), np.uint64)
+
+
+class _RecordingGenerator(np.random.Generator):
+    """Keeps its first scalar draw, which the SDK uses for the metrics' weight."""
+
+    first_draw: float | None = None
+
+    def random(self, *arguments):
+        value = super().random(*arguments)
+        if not arguments and self.first_draw is None:
+            self.first_draw = value
+        return value
 
 
 class Reporter:
@@ -59,6 +76,7 @@ class Reporter:
     ) -> bytes | None:
         """Return None for an outlier. With another `delta_id`, the upload counts as invalid."""
         run, descriptor = self._run, secure.descriptor
+        generator = _RecordingGenerator(np.random.PCG64(random.Random(update_id).getrandbits(64)))
         try:
             weight, words, tail = encode_update(
                 descriptor,
@@ -69,7 +87,7 @@ class Reporter:
                 metric_factor=secure.metric_factor,
                 example_count=example_count,
                 metrics=create_metrics(update_id),
-                generator=np.random.default_rng(random.Random(update_id).getrandbits(64)),
+                generator=generator,
             )
         except UnusableUpdateError:
             return None
@@ -86,6 +104,7 @@ class Reporter:
                     weight=weight,
                     fingerprint=fingerprint,
                     tail=sparse_tail,
+                    jitter_draw=generator.first_draw or 0.0,
                 )
             )
         return content

@@ -4,11 +4,13 @@ import dataclasses
 import os
 import subprocess
 import sys
+from collections import Counter
 from typing import get_args
 
 import jwt
 import numpy as np
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from rookfl.aggregator.downloads.copies import ModelStep
@@ -17,7 +19,7 @@ from rookfl.core.aggregation.exact_sums import has_unchecked_outlier
 from rookfl.core.aggregation.tensor_scales import expand_tensor_scales, list_exact_indices
 from rookfl.core.config import Encoding
 from rookfl.core.optimizers.dispatch import compute_effective_update_count
-from rookfl.core.records.manifest import decode_manifest, encode_manifest
+from rookfl.core.records.manifest import ClassPlan, StratumPlan, decode_manifest, encode_manifest
 from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.rounds.downloads import FAR_PREVIEW
 from rookfl.core.tensor_roles import decode_model
@@ -26,6 +28,7 @@ from rookfl.protocol import device as wire
 from rookfl.system.file_lock import lock_file
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors, get_schema
 from tests.programs import require_program
+from tests.robustness import class_checks, command_checks, repeat_checks, secure_checks
 from tests.robustness.checker import check_history
 from tests.robustness.deltas import OUTLIER_PREFIX, create_body, decode_delta
 from tests.robustness.history import (
@@ -36,6 +39,7 @@ from tests.robustness.history import (
     Endorsement,
     Exchange,
     Fault,
+    History,
     LoadEnd,
     MaskedReport,
     MemorySample,
@@ -87,7 +91,7 @@ def get_entries(history):
     return decode_manifest(history.manifests[1]).updates
 
 
-def change_manifest(history, version, **changes):
+def change_manifest(history, version, /, **changes):
     manifests = list(history.manifests)
     manifests[version] = encode_manifest(replace(decode_manifest(manifests[version]), **changes))
     return dataclasses.replace(history, manifests=manifests)
@@ -710,6 +714,15 @@ def test_last_bit_change_of_a_frozen_tensor_is_caught(private_history):
     assert "P1" in get_broken_promises(broken)
 
 
+def test_last_bit_difference_of_private_tied_tensors_is_caught(private_history):
+    version = HistoryIndex(private_history).round_manifests[-1].version
+    tensor = decode_tensors(private_history.models[version])["output"]
+
+    broken = change_model(private_history, version, {"output": np.nextafter(tensor, 0)})
+
+    assert "different values in its tied tensors" in get_messages(broken)
+
+
 def test_round_that_was_not_charged_is_caught(private_history):
     account = decode_manifest(private_history.manifests[1]).privacy
 
@@ -770,6 +783,13 @@ def reveal_norm(history):
     return replace_entries(history, [replace(first, norm=1.0), *others])
 
 
+def advise_rollback(history):
+    status = next(e for e in history.select_events(Exchange) if "ended_rounds" in e.reply)
+    return add_event(
+        history, replace(status, reply=status.reply | {"blocked_reason": ROLLBACK_ADVICE})
+    )
+
+
 def decline_first_round(history):
     return add_event(history, Decline(round_id=decode_manifest(history.manifests[1]).round_id))
 
@@ -782,7 +802,152 @@ def decline_first_round(history):
         (endorse_every_round_for_one_base, "S2"),
         (reveal_norm, "S3"),
         (decline_first_round, "S4"),
+        (advise_rollback, "S5"),
     ],
 )
 def test_defect_of_a_secure_job_is_found(secure_history, add_defect, promise):
     assert promise in get_broken_promises(add_defect(secure_history))
+
+
+def run_checks(history, *checks):
+    index = HistoryIndex(history)
+    return "\n".join(f"{promise}: {text}" for check in checks for promise, text in check(index))
+
+
+@pytest.mark.parametrize("fraction", [0, 0.9, 0.9999])
+def test_low_metric_weight_of_one_phone_is_caught(secure_history, fraction):
+    manifest = next(m for m in HistoryIndex(secure_history).manifests if "accuracy" in m.evaluation)
+    tails = {item.update_id: item.tail for item in secure_history.select_events(MaskedReport)}
+    tail, weight_index = list(manifest.secure.tail), 2 + 322 + 32 + 2
+    weight = max(tails[entry.update_id].get(weight_index, 0) for entry in manifest.updates)
+    tail[weight_index] -= weight - int(fraction * weight)
+    record = replace(manifest.secure, tail=tail)
+
+    broken = change_manifest(secure_history, manifest.version, secure=record)
+
+    assert f"has weight {tail[weight_index]};" in run_checks(broken, secure_checks.check_metrics)
+
+
+@pytest.mark.parametrize(
+    "change", [lambda factors: (factors[0] - 2, *factors[1:]), lambda _: UNSET]
+)
+def test_wrong_metric_factors_are_caught(secure_history, change):
+    plan = decode_manifest(secure_history.manifests[2]).plan
+    secure = replace(plan.secure, metric_factors=change(plan.secure.metric_factors))
+
+    broken = change_manifest(secure_history, 2, plan=replace(plan, secure=secure))
+
+    assert "in version 2 has the metric factor" in run_checks(
+        broken, secure_checks.check_metric_factors
+    )
+
+
+@pytest.mark.parametrize(
+    ("stratum", "removed_count", "message"),
+    [(None, 0, "phones; expected"), ("de/0", 1, "omits invited"), (None, 1, "in class 0xe000")],
+)
+def test_dropout_in_the_wrong_cell_is_caught(history, stratum, removed_count, message):
+    index = HistoryIndex(history)
+    # A phone that missed its invitation could be in any cell, so this stratum has none.
+    manifest, (name, device_class) = next(
+        (manifest, cell)
+        for manifest in index.round_manifests
+        for cell in Counter(manifest.plan.cell_counts)
+        - Counter((entry.stratum, entry.device_class) for entry in manifest.updates)
+        if manifest.plan.invited_counts[cell[0]]
+        == sum(
+            "{locale}/{link_class}".format(**item[0].request) == cell[0]
+            for item in index.attempts[manifest.round_id].members.values()
+        )
+    )
+    classes = {key: dict(item.classes) for key, item in manifest.plan.strata.items()}
+    count = classes[name][device_class].invited_count
+    classes[name][device_class] = ClassPlan(count - removed_count, 1)
+    classes.setdefault(stratum or name, {})[0xE000] = ClassPlan(1, 1)
+    strata = {key: StratumPlan.from_classes(item) for key, item in classes.items()}
+
+    broken = change_manifest(history, manifest.version, plan=replace(manifest.plan, strata=strata))
+
+    assert message in run_checks(broken, class_checks.check_invited_counts)
+
+
+REPEAT_REASON = "too many devices decline; version 1 repeats the model for another attempt"
+ROLLBACK_ADVICE = "too many devices decline; `rookfl job rollback --to 0` lets them train it again"
+
+
+def lose_first_sum(history, reason, decline_count=5, endorsement_count=3, max_version=None):
+    """Return a history whose round 1 loses its sum, and whose round 2 lacks 5 updates."""
+    index = HistoryIndex(history)
+    run = replace(index.run, config=replace(index.run.config, max_version=max_version))
+    attempt = index.attempts[index.manifests[1].round_id]
+    check_in, events = next(iter(attempt.assignments.values()))[0], [run]
+    for round_id, count in [(1, 0), (2, endorsement_count)]:
+        keys = [{"holder_index": i, "endorsement_count": int(i < count)} for i in range(4)]
+        changes = {"round_id": round_id, "secure": {"descriptor": {"attempt_keys": keys}}}
+        events.append(replace(check_in, reply=check_in.reply | changes))
+    events += [Decline(round_id=2, client=f"phone-{number}") for number in range(decline_count)]
+    events += [
+        Endorsement(holder_name=f"key-holder-{i}", job_id=run.job_id, round_id=1, base_version=0)
+        for i in range(endorsement_count)
+    ]
+    ended = {"round_id": 2, "phase": "abandoned", "phase_started_at": 0, "abandon_reason": reason}
+    status = {"ended_rounds": [ended | {"update_count": run.config.quorum - 5}]}
+    events.append(Exchange(client="operator", method="GET", url="", start=0, end=0, reply=status))
+    if reason != REPEAT_REASON:
+        return History(events, history.manifests[:1], history.models[:1])
+    repeated = History(events, history.manifests[:1] * 2, history.models[:1] * 2)
+    return change_manifest(repeated, 1, version=1, rollback_version=0)
+
+
+def check_repeats(history):
+    checks = repeat_checks.check_lost_sums, repeat_checks.check_blocked_reasons
+    return run_checks(history, *checks, command_checks.check_rollbacks)
+
+
+def add_blocked_status(history):
+    status = {"blocked_reason": ROLLBACK_ADVICE, "latest": {"version": 0, "model_digest": "0"}}
+    return add_event(history, replace(history.select_events(Exchange)[-1], reply=status))
+
+
+@pytest.mark.parametrize("endorsement_count", [2, 3])
+def test_unavoidable_repeat_passes(secure_history, endorsement_count):
+    history = lose_first_sum(secure_history, REPEAT_REASON, endorsement_count=endorsement_count)
+
+    assert check_repeats(history) == ""
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"decline_count": 0}, "and 0 declines"),
+        ({"decline_count": 4}, "and 4 declines"),
+        ({"endorsement_count": 1}, "a quorum was usable"),
+    ],
+)
+def test_needless_repeat_or_block_is_caught(secure_history, changes, message):
+    messages = check_repeats(lose_first_sum(secure_history, REPEAT_REASON, **changes))
+    blocked = lose_first_sum(secure_history, ROLLBACK_ADVICE, max_version=1, **changes)
+
+    assert message in messages
+    assert "C3: the manifests restore the versions [0]" in messages
+    assert message in check_repeats(blocked)
+
+
+def test_repeat_with_updates_or_another_model_is_caught(secure_history):
+    history = lose_first_sum(secure_history, REPEAT_REASON)
+    trained = decode_tensors(secure_history.models[1])
+
+    for broken in (
+        replace_entries(history, get_entries(secure_history)),
+        change_model(history, 1, trained),
+    ):
+        assert "S5: version 1 is not just the model of its parent" in check_repeats(broken)
+
+
+def test_block_needs_a_round_whose_base_cannot_be_repeated(secure_history):
+    def check_block(reason, **changes):
+        return check_repeats(add_blocked_status(lose_first_sum(secure_history, reason, **changes)))
+
+    assert check_block(ROLLBACK_ADVICE, max_version=1) == ""
+    assert "S5: round 2 waits for an operator after one lost sum" in check_block(ROLLBACK_ADVICE)
+    assert "S5: no round on version 0 ended" in check_block("15 updates arrived", max_version=1)

@@ -169,7 +169,9 @@ def check_models(index: HistoryIndex) -> Violations:
         if not comparison.sensitivity_ratio > 1:
             yield "P1", f"{subject} is unchecked: one update is within the tolerance"
         first, second = (decode_tensors(model)[name] for name in TIED_TENSORS)
-        if not (index.run.uses_simulator or manifest.privacy) and (first != second).any():
+        # Before format 5, each tensor of a private job kept its own noise.
+        is_tied = manifest.format_version >= 5 or not manifest.privacy
+        if is_tied and not index.run.uses_simulator and (first != second).any():
             yield "P1", f"{subject} has different values in its tied tensors"
         for error in comparison.rule_errors:
             yield "P2", f"{subject}: update {error}"
