@@ -49,6 +49,7 @@ from tests.robustness.history import (
     read_history,
 )
 from tests.robustness.index import HistoryIndex
+from tests.robustness.update_checks import check_replies
 
 
 @pytest.fixture(scope="module")
@@ -248,6 +249,19 @@ def test_accepted_update_missing_from_sum_and_manifest_is_caught(history):
 
     assert "P8" in dict(report.violations)
     assert report.counts["lost_update_count"] == 1
+
+
+def test_round_that_counts_fewer_updates_than_receipts_is_caught(history):
+    status = next(
+        item for item in history.select_events(Exchange) if item.reply.get("ended_rounds")
+    )
+    ended = status.reply["ended_rounds"][0]
+    count = len(HistoryIndex(history).attempts[ended["round_id"]].accepted_ids)
+    reply = {"ended_rounds": [ended | {"update_count": count - 1}]}
+
+    broken = add_event(history, replace(status, start=0, end=0, reply=reply))
+
+    assert f"counts {count - 1} of {count} receipts" in run_checks(broken, check_replies)
 
 
 def test_publication_under_quorum_is_caught(history):

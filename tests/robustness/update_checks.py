@@ -280,6 +280,8 @@ def check_replies(index: HistoryIndex) -> Violations:
                 and code != "outlier_update"
             ):
                 yield "P8", f"valid upload {upload.update_id} was refused with {code}"
+        if attempt.report and (count := attempt.report.update_count) < len(receipts):
+            yield "P8", f"round {attempt.round_id} counts {count} of {len(receipts)} receipts"
         for update_id in sorted(find_lost_updates(index, attempt)):
             outcome = "is not in its manifest" if is_published else "was abandoned with a quorum"
             yield "P8", f"accepted update {update_id} of round {attempt.round_id} {outcome}"

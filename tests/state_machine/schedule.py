@@ -94,6 +94,9 @@ class Observer:
                 assert new_head.epoch >= old_head.epoch
                 assert new_head.sequence - old_head.sequence in (0, 1)
                 assert new_head.update_count >= old_head.update_count
+        elif old_heads:
+            update_count = sum(head.update_count for head in old_heads)
+            assert job.ended_rounds[-1].update_count == update_count, "a round ended miscounted"
         if job.latest.version == len(self.versions):
             self._record_publication(job.latest)
         assert job.latest == self.versions[-1], "the head is not the last published version"

@@ -23,6 +23,7 @@ from rookfl.coordinator.releases.flags import find_deleted_original, find_flagge
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.restore_bounds import log_restore_bounds
+from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm, restore_expected_norms
 from rookfl.core.config import JobConfig, PluginConfig
@@ -357,6 +358,7 @@ class JobCommands:
             job = await self._view.get_job(job_id)
             expected |= await self._replicator.store_publication(job, publication)
         await self._view.read_job(job_id)
+        fence = ShardFence(self._view)
         for _ in range(_MAX_ATTEMPT_COUNT):
             job = await self._view.get_job(job_id)
             if await self.is_applied(job, command):
@@ -374,6 +376,8 @@ class JobCommands:
             )
             changed = transitions.count_state_change(job, changed)
             related = await prepare_job_write(self._view, job, changed)
+            if (heads := await fence.fence_shards(snapshot, changed)) is None:
+                continue
             unix_time = self._view.get_unix_time()
             changed, events = await enqueue_events(
                 self._view.store, job, changed, unix_time, self._view.clock.get_time()
@@ -383,7 +387,7 @@ class JobCommands:
             cancellations = list_cancellations(job, changed, unix_time)
             log_restore_bounds(job, changed)
             await self._view.commit(
-                {**snapshot.get_expected(job_key), **expected, **related.expected},
+                {**snapshot.get_expected(job_key), **expected, **related.expected, **heads},
                 {job_key: changed, **cancellations, **related.puts, **events, **puts},
                 records.list_obsolete_prefixes(job, changed),
             )

@@ -11,6 +11,7 @@ from rookfl.coordinator.evaluations.queue import remove_evaluation
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.restore_bounds import log_restore_bounds
+from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.evaluation_rounds import (
     EvaluationReceipts,
 )
@@ -76,11 +77,18 @@ class JobWriter:
                 attempted = job
 
     async def abandon_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
-        progress = snapshot.get_progress(job.job_id)
-        ended = transitions.abandon_round(
-            job, active, reason, progress, self._view.clock.get_time(), self._view.get_unix_time()
-        )
-        await self.commit_job(snapshot, ended)
+        """Retry while only the shards have changed since `snapshot`."""
+        view, fence = self._view, ShardFence(self._view)
+        expected = snapshot.get_expected(records.LEADER_KEY, records.JOB_PREFIX + job.job_id)
+        while snapshot.get_expected(*expected) == expected:
+            progress = snapshot.get_progress(job.job_id)
+            now, unix_time = view.clock.get_time(), view.get_unix_time()
+            ended = transitions.abandon_round(job, active, reason, progress, now, unix_time)
+            if (heads := await fence.fence_shards(snapshot, ended)) is not None:
+                await self.commit_job(snapshot, ended, expected=heads)
+                if not heads:
+                    return
+            snapshot = view.snapshot
 
     async def fail_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Abandon the round, and block the job until a later round ends differently."""
@@ -91,12 +99,12 @@ class JobWriter:
         """A running job is paused only once per restore, because devices can lie."""
         reason = "devices report a later version than the restore has reserved"
         logger.warning("job %s is paused: %s", job.job_id, reason)
-        now, unix_time = self._view.clock.get_time(), self._view.get_unix_time()
         job = structs.replace(job, requested_state="paused", has_paused_for_reports=job.is_running)
         if active := job.active_round:
-            progress = snapshot.get_progress(job.job_id)
-            job = transitions.abandon_round(job, active, reason, progress, now, unix_time)
-        await self.commit_job(snapshot, transitions.apply_requests(job, now))
+            await self.abandon_round(snapshot, job, active, reason)
+        else:
+            now = self._view.clock.get_time()
+            await self.commit_job(snapshot, transitions.apply_requests(job, now))
 
     async def cancel_invitations(
         self, snapshot: Snapshot, job: Job, round_ids: Sequence[int], reason: str
