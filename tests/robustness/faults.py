@@ -31,7 +31,7 @@ from rookfl.system.serialization.config_files import read_config
 from testkit.network import enter_private_namespaces
 from tests.robustness.backups import BackupRunner, check_backups
 from tests.robustness.history import CallCounts, Fault, Finding, HistoryWriter, get_time
-from tests.robustness.nodes import IsolatedCluster
+from tests.robustness.nodes import HOLDER_LIMITS, IsolatedCluster
 from tests.robustness.observer import HistoryFollower, sample_memory
 from tests.robustness.rotation import rotate_secrets
 from tests.robustness.schedule import FaultKind, ScheduledFault, Script, generate_faults
@@ -104,6 +104,9 @@ class FaultInjector:
                 return
         if self._wait_for_publication():
             self._wait_for_version(end_version)
+
+    def wait_for_early_close(self) -> None:
+        self._wait_until(lambda: self._follower.has_early_close, _TRIGGER_TIMEOUT_SECONDS)
 
     def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         deadline = get_time() + timeout_seconds
@@ -505,6 +508,8 @@ def inject_faults(
             backup_runner.start()
         if script:
             injector.run_schedule(script.faults, float("inf"), script.end_version)
+            if script.needs_early_close:
+                injector.wait_for_early_close()
         else:
             rotation_writer = HistoryWriter(history_directory, "rotation")
             arguments = cluster.directory, seed, rotation_writer, stop_event
@@ -522,8 +527,8 @@ def inject_faults(
     call_counts = CallCounts(counts=cluster.count_logged_calls())
     HistoryWriter(history_directory, "calls").write_event(call_counts)
     endorsement_writer = HistoryWriter(history_directory, "endorsements")
-    for endorsement in cluster.list_endorsements():
-        endorsement_writer.write_event(endorsement)
+    for event in [HOLDER_LIMITS, *cluster.list_endorsements()]:
+        endorsement_writer.write_event(event)
     for directory, name in itertools.product(other_directories, ["faults", "endorsements"]):
         shutil.copy(history_directory / f"{name}.jsonl", directory)
     if has_backups and not exit_code:

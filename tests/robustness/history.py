@@ -167,6 +167,12 @@ class Endorsement(Event, frozen=True):
     base_version: int
 
 
+class HolderLimits(Event, frozen=True):
+    """From the key holders' node files."""
+
+    min_effective_size: int
+
+
 class RoundKind(enum.StrEnum):
     # Most phones upload, and the last ones race against the close.
     NORMAL = "normal"
@@ -236,6 +242,7 @@ EVENT_DECODER = msgspec.json.Decoder(
     | UnmaskedSum
     | Decline
     | Endorsement
+    | HolderLimits
     | RoundIntent
     | LoadEnd
     | Fault

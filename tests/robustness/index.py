@@ -6,6 +6,7 @@ import itertools
 import math
 import re
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -24,6 +25,8 @@ from tests.robustness.history import (
     Exchange,
     Fault,
     History,
+    HolderLimits,
+    MaskedReport,
     NoiseKey,
     RoundIntent,
     RoundKind,
@@ -33,6 +36,7 @@ from tests.robustness.history import (
 # `Fault.start` is when the fault was complete; its first effects come slightly earlier.
 FAULT_LEAD_SECONDS = 0.3
 
+_MAX_SUBSET_COUNT = 10_000
 _UPDATE_URL_PATTERN = re.compile(r"/rounds/(\d+)/update(?:\?|$)")
 
 
@@ -143,6 +147,9 @@ class HistoryIndex:
         self.commands = [command for command in commands if not command.refusal_code]
         self.refused_commands = [command for command in commands if command.refusal_code]
         self.noise_keys = {item.version: item.key for item in history.select_events(NoiseKey)}
+        self._masked_reports = {r.update_id: r for r in history.select_events(MaskedReport)}
+        limits = history.select_events(HolderLimits)
+        self._min_effective_size = limits[0].min_effective_size if limits else 1
         self.reads = [read for item in self.exchanges if (read := extract_version(item))]
         self._read_ends = [read.exchange.end for read in self.reads]
         self._highest_versions = list(itertools.accumulate((r.version for r in self.reads), max))
@@ -203,6 +210,32 @@ class HistoryIndex:
             command.start <= attempt.end and attempt.round_id <= command.last_round_id
             for command in self.commands
             if command.name in ("rollback", "stop")
+        )
+
+    def list_small_slices(self, update_ids: Iterable[str]) -> list[str]:
+        """Describe the slices of these masked reports that are below `min_effective_size`."""
+        weights = defaultdict(list)
+        for report in filter(None, map(self._masked_reports.get, update_ids)):
+            weights[report.slice_index].append(report.weight)
+        return [
+            f"slice {slice_index} has an effective size of {size:.1f}"
+            for slice_index, items in weights.items()
+            if (size := sum(items) ** 2 / sum(w * w for w in items)) < self._min_effective_size
+        ]
+
+    def is_ended_by_small_slice(self, attempt: Attempt) -> bool:
+        """Return whether the phones' own weights confirm such an `abandon_reason`."""
+        reason = (attempt.report and attempt.report.abandon_reason) or ""
+        if not reason.startswith("slice "):
+            return False
+        accepted_ids = attempt.accepted_ids
+        sent_ids = {u.update_id for u in attempt.uploads if not (u.defect or u.is_refused)}
+        # The receipts of these updates did not reach their phones.
+        unknown_count = max(0, attempt.report.update_count - len(accepted_ids))
+        subsets = itertools.combinations(sorted(sent_ids - accepted_ids), unknown_count)
+        return any(
+            reason.split(";")[0] in self.list_small_slices([*accepted_ids, *subset])
+            for subset in itertools.islice(subsets, _MAX_SUBSET_COUNT)
         )
 
     def is_pruned(self, version: int, time: float) -> bool:

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import aiohttp
 import tomli_w
+from msgspec import structs
 
 from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
@@ -26,7 +27,7 @@ from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import BlobStore
 from rookfl.system.serialization.config_files import read_table
 from testkit.network import Network
-from tests.robustness.history import Endorsement
+from tests.robustness.history import Endorsement, HolderLimits
 
 _FIRST_PORT = 7000
 _DOMAIN_COUNT = 3
@@ -35,7 +36,10 @@ _BLOCK_SIZE = 4096
 _FILLER_FILE = "filler"
 _CALL_LOG_FILE = "calls.log"
 # Half of the smallest cohort meets it.
-_HOLDER_SETTINGS = {"policy": {"min_update_count": 5, "min_slice_update_count": 2}}
+_HOLDER_POLICY = {"min_update_count": 5, "min_slice_update_count": 2}
+# The default is a sixth of a slice, and a slice of the usual job has 10 updates at its quorum.
+HOLDER_LIMITS = HolderLimits(min_effective_size=2)
+_HOLDER_SETTINGS = {"policy": _HOLDER_POLICY | structs.asdict(HOLDER_LIMITS)}
 _ENDORSEMENT_PATTERN = re.compile(
     r"endorsed \d+ updates of job '(.+)', round (\d+), base version (\d+)"
 )

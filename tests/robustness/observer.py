@@ -28,6 +28,7 @@ class HistoryFollower:
         # Version to the digest of its model, and the first version whose model is not pruned.
         self.model_digests: dict[int, str] = {}
         self.first_model_version = 0
+        self.has_early_close = False
         self._directory = directory
         self._offsets: dict[Path, int] = defaultdict(int)
 
@@ -53,6 +54,10 @@ class HistoryFollower:
     def _record_exchange(self, exchange: Exchange) -> None:
         if exchange.reply.get("status") == "accepted":
             self.accepted_ids.add(exchange.reply["update_id"])
+        self.has_early_close |= any(
+            item["phase"] == "published" and item["phase_started_at"] < item["deadline"]
+            for item in exchange.reply.get("ended_rounds", [])
+        )
         first_version = exchange.reply.get("first_model_version", 0)
         self.first_model_version = max(self.first_model_version, first_version)
         if (read := extract_version(exchange)) and read.model_digest:

@@ -74,6 +74,8 @@ class Script(Settings, frozen=True):
     faults: list[ScheduledFault]
     # The load continues until this version is published.
     end_version: int = 0
+    # It also continues until a round has been published before its deadline.
+    needs_early_close: bool = False
 
 
 _COORDINATOR_KIND_WEIGHTS = dict.fromkeys(FaultKind, 1) | {

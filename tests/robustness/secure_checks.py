@@ -41,6 +41,8 @@ def check_sums(index: HistoryIndex) -> Violations:
             continue
         if [item.weight for item in listed] != [entry.weight for entry in manifest.updates]:
             yield "P2", f"{subject} lists other weights than the phones applied"
+        for description in index.list_small_slices(item.update_id for item in listed):
+            yield "S1", f"{subject} was unmasked although {description}"
         descriptor = manifest.secure.descriptor
         fingerprints = np.zeros((descriptor.slice_count, len(listed[0].fingerprint)), np.int64)
         tail = np.zeros(descriptor.tail_count, np.int64)

@@ -49,7 +49,7 @@ from tests.robustness.history import (
     read_history,
 )
 from tests.robustness.index import HistoryIndex
-from tests.robustness.update_checks import check_replies
+from tests.robustness.update_checks import check_replies, find_lost_updates
 
 
 @pytest.fixture(scope="module")
@@ -883,6 +883,32 @@ def test_dropout_in_the_wrong_cell_is_caught(history, stratum, removed_count, me
     broken = change_manifest(history, manifest.version, plan=replace(manifest.plan, strata=strata))
 
     assert message in run_checks(broken, class_checks.check_invited_counts)
+
+
+def inflate_weight(history):
+    """Give one report of version 1 nearly all of its slice's weight. Also return that report."""
+    update_id = min(
+        HistoryIndex(history).attempts[decode_manifest(history.manifests[1]).round_id].accepted_ids
+    )
+    report = next(r for r in history.select_events(MaskedReport) if r.update_id == update_id)
+    return add_event(history, replace(report, weight=10**12)), report
+
+
+def test_unmasked_slice_below_the_effective_size_is_caught(secure_history):
+    broken, _ = inflate_weight(secure_history)
+
+    assert "S1: version 1 was unmasked although" in run_checks(broken, secure_checks.check_sums)
+
+
+def test_abandonment_for_a_slice_needs_weights_below_the_effective_size(secure_history):
+    inflated, report = inflate_weight(secure_history)
+    reason = f"slice {report.slice_index} has an effective size of 1.0; min_effective_size is 2"
+
+    for history, is_loss in (secure_history, True), (inflated, False):
+        index = HistoryIndex(history)
+        attempt = index.attempts[index.manifests[1].round_id]
+        attempt.version, attempt.report = None, replace(attempt.report, abandon_reason=reason)
+        assert bool(find_lost_updates(index, attempt)) == is_loss
 
 
 REPEAT_REASON = "too many devices decline; version 1 repeats the model for another attempt"

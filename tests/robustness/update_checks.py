@@ -335,6 +335,7 @@ def is_abandoned_without_excuse(index: HistoryIndex, attempt: Attempt) -> bool:
         attempt.is_abandoned
         and index.is_within_fault_model(attempt)
         and not index.is_ended_by_operator(attempt)
+        and not index.is_ended_by_small_slice(attempt)
     )
 
 
