@@ -23,7 +23,7 @@ one of three runs of `short.toml` (P18 and P13, also after such a restart), and 
 
 Fifteen of the 18 unchecked seeds from 9500 to 9529, and a full-size history, have not run on format 5.
 
-Testers named these gaps in the checks. Secure jobs use `min_effective_size = 1`, which disables the key holders' comparison of lists. E1 takes the metrics' factors from the plan.
+These runs had [weaker checks](bugs/fault-test-checks-were-weakened.md) of secure jobs.
 No run changes tensor roles or starts untrained.
 
 ## Populations

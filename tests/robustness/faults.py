@@ -105,8 +105,8 @@ class FaultInjector:
         if self._wait_for_publication():
             self._wait_for_version(end_version)
 
-    def wait_for_early_close(self) -> None:
-        self._wait_until(lambda: self._follower.has_early_close, _TRIGGER_TIMEOUT_SECONDS)
+    def wait_for_features(self, features: frozenset[str]) -> None:
+        self._wait_until(lambda: features <= self._follower.features, _TRIGGER_TIMEOUT_SECONDS)
 
     def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         deadline = get_time() + timeout_seconds
@@ -508,8 +508,8 @@ def inject_faults(
             backup_runner.start()
         if script:
             injector.run_schedule(script.faults, float("inf"), script.end_version)
-            if script.needs_early_close:
-                injector.wait_for_early_close()
+            if script.end_features:
+                injector.wait_for_features(script.end_features)
         else:
             rotation_writer = HistoryWriter(history_directory, "rotation")
             arguments = cluster.directory, seed, rotation_writer, stop_event

@@ -28,7 +28,9 @@ class HistoryFollower:
         # Version to the digest of its model, and the first version whose model is not pruned.
         self.model_digests: dict[int, str] = {}
         self.first_model_version = 0
-        self.has_early_close = False
+        # As the checker counts them.
+        self.features: set[str] = set()
+        self._difference_digests: set[str] = set()
         self._directory = directory
         self._offsets: dict[Path, int] = defaultdict(int)
 
@@ -54,15 +56,22 @@ class HistoryFollower:
     def _record_exchange(self, exchange: Exchange) -> None:
         if exchange.reply.get("status") == "accepted":
             self.accepted_ids.add(exchange.reply["update_id"])
-        self.has_early_close |= any(
-            item["phase"] == "published" and item["phase_started_at"] < item["deadline"]
-            for item in exchange.reply.get("ended_rounds", [])
-        )
+        self._record_features(exchange)
         first_version = exchange.reply.get("first_model_version", 0)
         self.first_model_version = max(self.first_model_version, first_version)
         if (read := extract_version(exchange)) and read.model_digest:
             self.model_digests[read.version] = read.model_digest
             self.digests[read.version] |= {read.model_digest, read.manifest_digest} - {None}
+
+    def _record_features(self, exchange: Exchange) -> None:
+        for item in exchange.reply.get("ended_rounds", []):
+            if item["phase"] == "published" and item["phase_started_at"] < item["deadline"]:
+                self.features.add("early_close")
+        difference = (exchange.reply.get("quantized_model") or {}).get("difference")
+        if difference and difference["base_digest"]:
+            self._difference_digests.add(difference["digest"])
+        if exchange.content_digest in self._difference_digests:
+            self.features.add("difference_download")
 
 
 def sample_memory(cluster: LocalCluster, writer: HistoryWriter, stop: threading.Event) -> None:

@@ -3,7 +3,7 @@
 import enum
 import random
 from collections.abc import Iterator
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta
 
@@ -74,8 +74,8 @@ class Script(Settings, frozen=True):
     faults: list[ScheduledFault]
     # The load continues until this version is published.
     end_version: int = 0
-    # It also continues until a round has been published before its deadline.
-    needs_early_close: bool = False
+    # It also continues, for a limited time, until the history has each of these.
+    end_features: frozenset[Literal["early_close", "difference_download"]] = frozenset()
 
 
 _COORDINATOR_KIND_WEIGHTS = dict.fromkeys(FaultKind, 1) | {

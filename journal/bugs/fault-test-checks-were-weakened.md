@@ -1,0 +1,25 @@
+# Checks of the fault test had become weaker than in 0.5.0
+
+Status: fixed
+
+An independent reviewer (a model) read the checks that were changed along with the product. Each row has a mutation in `tests/robustness/test_checker.py`,
+unless it names another test.
+
+| Gap | The check now |
+|---|---|
+| E1 skipped a metric weight of 0, and accepted one that was 20% low | Phones record their random draw, and each metric's total weight must be exact. |
+| E1 trusted the plan's metric factors | The reference derives them from the parent's dropout statistics, which `rookfl verify` covers. |
+| E1 trusted the plan's invited counts | P2 compares them with the round's size and with the members' check-ins. |
+| C3 and S5 accepted a needless repeat | Recorded declines must have cost the round its quorum, and fewer than three holders' keys must have been usable. The version has no update and its parent's bytes. |
+| The load rolled back on a `blocked_reason` that no check read | S5 requires a round with that reason on that base, and checks it like a repeat. |
+| No fleet had new phones after a lost sum | For every other base, declining phones are replaced and no operator helps. See also `test_enough_other_devices_train_a_base_without_a_repeat`. |
+| P1 skipped the tied tensors of private jobs | They must be equal from format 5 on. |
+| The reference ignored int4 and int2 downloads | It quantizes the parent itself (`test_weight_decay_is_fitted_to_a_coarse_download`). |
+| Key holders had a `min_effective_size` of 1, which refuses nothing | It is 2, the default's share of a slice, rounded up. S1 recomputes each published slice. |
+| `test_mean_does_not_favor_a_small_locale` allowed 0.03 | It allows 0.001, without the random factor that E1 now checks exactly. |
+
+With that size, holders rightly refuse 0.05% to 4% of the rounds that have a bare quorum, by a simulation with the load's weights. P8 and P11 accept such an abandonment
+only if the phones' own weights give the stated slice and size. The load's example counts are random, so its lists of one model almost never nearly coincide.
+
+`test_run_exercises_every_feature` once lacked an early close. On busy cores the four faults span four rounds, which can all reach their deadline, and another such
+run lacked a difference download. After its faults, `short.toml` now keeps the load running until both have occurred, for at most 180 s.
