@@ -23,3 +23,8 @@ only if the phones' own weights give the stated slice and size. The load's examp
 
 `test_run_exercises_every_feature` once lacked an early close. On busy cores the four faults span four rounds, which can all reach their deadline, and another such
 run lacked a difference download. After its faults, `short.toml` now keeps the load running until both have occurred, for at most 180 s.
+Its operator leaves int8 downloads, which alone have differences, only after such a download.
+
+One history on busy cores had a P11, with 49 updates of 67 timely uploads. It was not kept, and two runs on three busy cores did not repeat it. In the busier one, an upload
+took up to 8.7 s from its start to its last byte, whereas P11 counts every upload that starts 5 s before the deadline. That fits [starved cores](fault-test-stalls-on-busy-cores.md),
+and does not prove the cause. P11 is unchanged.

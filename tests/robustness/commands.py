@@ -13,6 +13,7 @@ from rookfl.core.config import Encoding, JobConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.operator import JobStatus
 from tests.robustness.history import Command, HistoryWriter, Run, get_time
+from tests.robustness.observer import HistoryFollower
 from tests.robustness.repeat_checks import is_rollback_advised
 from tests.robustness.secure_reports import replaces_declining_phones
 from tests.robustness.versions import VersionArchive
@@ -22,6 +23,7 @@ _PERIOD_KEY = "check_in_period_seconds"
 _INTERVAL_RANGE = (4.0, 16.0)
 _PAUSE_RANGE = (0.5, 6.0)
 _START_TIMEOUT_SECONDS = 900.0
+_DIFFERENCE_TIMEOUT_SECONDS = 240.0
 # Devices may still download the latest 4 versions, so those cannot be pruned.
 _SERVED_VERSION_COUNT = 4
 
@@ -30,8 +32,15 @@ class CommandSender:
     """`operator` must retry until each command has a definite outcome."""
 
     def __init__(
-        self, run: Run, operator: OperatorClient, writer: HistoryWriter, archive: VersionArchive
+        self,
+        run: Run,
+        operator: OperatorClient,
+        writer: HistoryWriter,
+        archive: VersionArchive,
+        follower: HistoryFollower | None = None,
     ) -> None:
+        """With a `follower`, downloads stay in int8 until it has seen one of a difference."""
+        self._follower = follower
         self._run = run
         self._job_id = run.job_id
         self._config = run.config
@@ -95,6 +104,8 @@ class CommandSender:
             patch = msgspec.to_builtins(config)
             if config.is_steered and not self._config.is_steered:
                 patch[_PERIOD_KEY] = None
+            if config.download_encoding != "int8":
+                await self._wait_for_difference_download()
             request = operator.update_config(job_id, patch)
             if await self._record_command(name, request, config=config):
                 self._config = config
@@ -108,6 +119,13 @@ class CommandSender:
             await self._archive.save_versions(version - 1)
             request = operator.prune_job(job_id, version)
         await self._record_command(name, request, version=version)
+
+    async def _wait_for_difference_download(self) -> None:
+        follower, self._follower = self._follower, None
+        deadline = get_time() + _DIFFERENCE_TIMEOUT_SECONDS
+        while follower and "difference_download" not in follower.features and get_time() < deadline:
+            await asyncio.sleep(0.1)
+            await asyncio.to_thread(follower.read_new_events)
 
     def _draw_changes(self) -> dict[str, Any]:
         generator = self._generator

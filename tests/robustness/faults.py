@@ -467,6 +467,8 @@ def inject_faults(
     if seed % 4 == 3:
         secure_options.append(f"--private-round-count={int(duration_seconds) + 100}")
     first_options = [f"--seed={seed}", *context.args]
+    if script and "difference_download" in script.end_features:
+        first_options.append("--needs-difference")
     if has_large_model is None:
         has_large_model = seed % 7 >= 3
     if has_large_model:

@@ -40,6 +40,7 @@ from tests.robustness.commands import CommandSender
 from tests.robustness.deltas import encode_initial_model, get_run_schema
 from tests.robustness.evaluations import EvaluationLoad
 from tests.robustness.history import AuditLog, Finding, HistoryWriter, LoadEnd, Run, get_time
+from tests.robustness.observer import HistoryFollower
 from tests.robustness.phones import DEFAULT_PHONES_PER_INVITATION, run_ineligible_phone, run_phones
 from tests.robustness.readers import run_readers
 from tests.robustness.recording import Recorder, RecordingTransport
@@ -72,6 +73,7 @@ class LoadSettings:
     compresses_history: bool
     # The history directory and the run of each further job that the phones serve.
     other_jobs: list[tuple[Path, Run]]
+    needs_difference: bool = False
 
 
 def create_scaled_config(
@@ -164,7 +166,10 @@ async def _run_operator(
         operator = OperatorClient(urls, token, recorder.transport, **timeout)
         archive = VersionArchive(operator, run.job_id, settings.history_directory)
         recorded_operator = OperatorClient(urls, token, transport, **timeout)
-        sender = CommandSender(run, recorded_operator, writer, archive)
+        follower = (
+            HistoryFollower(settings.history_directory) if settings.needs_difference else None
+        )
+        sender = CommandSender(run, recorded_operator, writer, archive, follower)
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(run_readers(recorder, settings.target, urls, token)),
@@ -265,6 +270,9 @@ def record_history(
         float, typer.Option(min=1, help="The number of phones, as a multiple of the cohort size.")
     ] = DEFAULT_PHONES_PER_INVITATION,
     sends_commands: Annotated[bool, typer.Option("--commands/--no-commands")] = True,
+    needs_difference: Annotated[
+        bool, typer.Option(help="Keep int8 downloads until a phone has downloaded a difference.")
+    ] = False,
     has_evaluations: Annotated[
         bool, typer.Option("--evaluations", help="Also run a job with evaluation rounds.")
     ] = False,
@@ -330,6 +338,7 @@ def record_history(
         stall_probability,
         compresses_history,
         [(directory, wait_for_run(directory)) for directory in other_directories or ()],
+        needs_difference,
     )
     context = multiprocessing.get_context("fork")
     # An `Event` would wake 1,000 waiters one at a time.
