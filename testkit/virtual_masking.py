@@ -39,6 +39,7 @@ class VirtualMaskedSum(Accumulator):
         self._base_vector = encoding.flatten_update(self.parameters, model)
         self._metric_factors = get_metric_factors(plan)
         self._control_span = encoding.find_control_span(self.parameters, model)
+        self._tensor_spans = encoding.list_tensor_spans(self.parameters, model)
         super().__init__(sums.get_sum_length(self.descriptor))
 
     def add_delta(self, key, pseudonym, delta, stratum, example_count, metrics, device_class=0):
@@ -48,10 +49,11 @@ class VirtualMaskedSum(Accumulator):
         slice_index = get_slice_index(pseudonym, parameters.slice_count)
         update_id = f"{self.report_count:032x}"
         metric_factor = self._metric_factors.get((stratum, device_class), MAX_METRIC_FACTOR)
+        spans = self._control_span, self._tensor_spans
         try:
             arguments = self._base_vector, delta, slice_index, weight, metrics or {}
             update = encoding.encode_vector(
-                parameters, *arguments, self._generator, metric_factor, self._control_span
+                parameters, *arguments, self._generator, metric_factor, *spans
             )
         except encoding.UnusableUpdateError as error:
             if error.cause is None:

@@ -76,15 +76,15 @@ def run_cases(request, tmp_path):
     else:
         command = [require_program("node"), Path(__file__).with_name("create_reports.mjs")]
     base_file = tmp_path / "base"
-    base_file.write_bytes(encode_tensors(BASE))
 
-    def run_client(cases):
+    def run_client(cases, base=BASE):
+        base_file.write_bytes(encode_tensors(base))
         for index, case in enumerate(item for item in cases if "delta" in item):
             directory = tmp_path / str(case["device"] or index)
             directory.mkdir(exist_ok=True)
             (directory / "secure.key").write_bytes(DEVICE_KEY.private_bytes_raw())
             trained_file, delta = tmp_path / f"trained-{index}", case.pop("delta")
-            trained = {name: np.asarray(BASE[name] + delta[name]) for name in BASE}
+            trained = {name: np.asarray(base[name] + delta[name]) for name in base}
             trained_file.write_bytes(encode_tensors(trained))
             case |= {"base_file": base_file, "trained_file": trained_file, "directory": directory}
             case |= {"metrics": METRICS, "example_count": 10}
@@ -128,6 +128,7 @@ def test_report_unmasks_to_the_words_of_the_python_encoder(run_cases):
         {"exact": ExactValues(((0, 40), (70, 300)), 1e6), "tensor_scales": {"counter": 0.5}},
         {"is_private": True, "slice_count": 3, "clip_norm": 0.5},
         {"tensor_scales": {"counter": 0.1, "weight": 3.0}, "frozen_tensors": ("scalar",)},
+        {"tensor_scales": {"counter": 100.0, "\uff21": 0.5}, "has_trained_density": True},
     ]
     pairs = [(create_descriptor(**changes), DELTA) for changes in variants]
     pairs.append((create_descriptor(is_normalized=True), {k: 0 * v for k, v in DELTA.items()}))
@@ -185,6 +186,18 @@ def check_limbs(parameters, limbs, expected_limbs):
     noise = ((values - expected) / (2**-24 * magnitudes))[expected != 0]
     assert -1.001 < noise.min() < -0.5
     assert 0.5 < noise.max() < 1.001
+
+
+def test_dither_of_a_large_counter_covers_one_count(run_cases):
+    descriptor = create_descriptor(
+        exact=ExactValues(((0, 2),), 8.0), tensor_scales={"counter": 2**-24}
+    )
+    base = BASE | {"counter": np.array([10**12, -(10**9)])}
+    cases = [create_case(descriptor, DELTA | {"counter": np.array([5, 5])}) for _ in range(30)]
+    limbs = [open_report(descriptor, result)[2][-4:] for result in run_cases(cases, base)]
+    counts = decode_limbs(np.concatenate(limbs)) * 12 * 2**24
+    assert 4.499 < counts.min() < 4.75
+    assert 5.25 < counts.max() < 5.501
 
 
 def test_values_below_one_word_survive_on_average(run_cases):

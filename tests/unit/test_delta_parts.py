@@ -219,8 +219,8 @@ def test_secure_step_is_the_mean_if_installed_and_current_apps_send_controls(
     encode_vector, indices = secure_encoding.encode_vector, itertools.cycle(range(DEVICE_COUNT))
 
     def encode_by_release(*arguments):
-        # Release 0.5.0 has no `control_span`, which is the last argument.
-        return encode_vector(*arguments[: -1 if next(indices) < installed_count else None])
+        # Release 0.5.0 has no `control_span` and `spans`, which are the last arguments.
+        return encode_vector(*arguments[: -2 if next(indices) < installed_count else None])
 
     monkeypatch.setattr(secure_encoding, "encode_vector", encode_by_release)
     job = create_secure_job()

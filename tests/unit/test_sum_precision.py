@@ -52,7 +52,7 @@ class InProcessJob:
         arguments = record, self.manifest, self.config, record.version, self.content
         self.set_latest(publication.derive_rollback(*arguments))
 
-    def publish_round(self, deltas, example_counts):
+    def publish_round(self, deltas, example_counts, masked_metrics=None):
         config, round_id = self.config, self.manifest.round_id + 1
         state, cell_counts = self.manifest.learning_state, {(STRATUM, 0): config.cohort_size}
         plan = derive_plan(
@@ -70,7 +70,7 @@ class InProcessJob:
             key = f"{index:032x}"
             if plan.secure:
                 flat_delta = flatten_update(total.parameters, delta)
-                total.add_delta(key, key, flat_delta, STRATUM, count, {})
+                total.add_delta(key, key, flat_delta, STRATUM, count, masked_metrics)
             else:
                 fields = {"pseudonym": key, "update_id": key, "stratum": STRATUM}
                 update = parser.parse_update(memoryview(save(delta)))
@@ -171,6 +171,13 @@ def test_large_counter_does_not_clip_the_update():
     job = InProcessJob({"w": np.zeros(2, np.float32), "count": np.zeros(1, np.int64)}, 2)
     job.publish_round([{"w": np.float32([1, 2]), "count": np.float32([5e6])}] * 2, [1, 3])
     assert (job.model["w"].tolist(), job.model["count"].tolist()) == ([1, 2], [5_000_000])
+
+
+@pytest.mark.parametrize("count", [2**23, 10**9, -(10**15)])
+def test_secure_job_adds_the_mean_to_a_large_counter(count):
+    job = InProcessJob({"w": np.zeros(2, np.float32), "count": np.full(8, count)}, 6, **SECURE)
+    job.publish_round([{"w": np.float32([1, 2]), "count": np.full(8, 5, np.float32)}] * 6, [1] * 6)
+    assert job.model["count"].tolist() == [count + 5] * 8
 
 
 def test_outlier_of_a_normalized_round_does_not_corrupt_statistics():
@@ -343,6 +350,22 @@ def test_example_count_limit_that_erases_deltas_is_a_violation(settings):
     assert find_precision_violation(config) is None
     reason = find_precision_violation(structs.replace(config, max_example_count=10**8))
     assert "max_example_count" in reason
+
+
+@pytest.mark.parametrize("has_lost_sum", [False, True])
+@pytest.mark.parametrize("device_count", [10, 24])
+@pytest.mark.parametrize(("accuracy", "loss"), [(0.002, 6.2), (1e-5, 11.5), (0, 9.0), (0.3, 3.0)])
+def test_secure_job_detects_an_untrained_start(has_lost_sum, device_count, accuracy, loss):
+    values = np.random.default_rng(0).normal(0, 0.3, (1 + device_count, 100, 16)).astype("f4")
+    settings = SECURE | {"optimizer": {"kind": "adaptive"}, "max_example_count": 50}
+    job = InProcessJob({"w": values[0]}, device_count, **settings)
+    if has_lost_sum:
+        job.set_latest(
+            publication.derive_base_repeat(job.latest.record, job.latest.blobs, job.config)
+        )
+    deltas = [{"w": 0.01 * item} for item in values[1:]]
+    job.publish_round(deltas, [1] * device_count, {"accuracy": accuracy, "loss": loss})
+    assert job.manifest.starts_untrained == (loss > 4)
 
 
 def test_trained_tensor_that_resembles_a_mask_stays_trained():

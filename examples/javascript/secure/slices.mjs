@@ -15,11 +15,13 @@ const NORM_TOLERANCE = 1 + 2 ** -12;
 const MAX_WORD_RMS = 2 ** 22;
 // A weight that is smaller by more would put its device below the last bit of the others' noise.
 const MAX_EXACT_WEIGHT = 2 ** 32;
+// An integer of any size has a precision of 1, which the dither of this magnitude covers.
+const MAX_INTEGER_MAGNITUDE = 2 ** 23;
 // A plan with another field may need another encoding, and a wrong report ruins the whole sum.
 const PLAN_FIELDS = (
   "segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private exact " +
   "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges " +
-  "training max_summed_norm has_metric_factors"
+  "training max_summed_norm has_metric_factors has_trained_density"
 ).split(" ");
 
 const sumValues = (values) => values.reduce((total, value) => total + value, 0);
@@ -57,8 +59,44 @@ function parsePlan(descriptor) {
   return plan;
 }
 
+const listSummedNames = (plan, tensors) =>
+  sortNames(tensors.keys()).filter((name) => !plan.frozen_tensors.includes(name));
+
+const isScaled = (plan, name) => Object.hasOwn(plan.tensor_scales, name);
+const getScale = (plan, name) => (isScaled(plan, name) ? Math.fround(plan.tensor_scales[name]) : 1);
+
+/** Returns the name and the view of each tensor in a vector of `flattenTensors`. */
+function splitVector(plan, tensors, vector) {
+  let stop = 0;
+  return listSummedNames(plan, tensors).map((name) => {
+    const start = stop;
+    stop += tensors.get(name).values.length;
+    return [name, vector.subarray(start, stop)];
+  });
+}
+
+function limitIntegerMagnitudes(plan, tensors, vector) {
+  for (const [name, part] of splitVector(plan, tensors, vector)) {
+    if (tensors.get(name).dtype === "F32") continue;
+    const limit = Math.abs(MAX_INTEGER_MAGNITUDE * getScale(plan, name));
+    part.set(part.map((value) => Math.min(Math.abs(value), limit)));
+  }
+}
+
+function measureDensity(plan, tensors, vector) {
+  let [square, magnitude, count] = [0, 0, 0];
+  for (const [name, part] of splitVector(plan, tensors, vector)) {
+    if (plan.has_trained_density && isScaled(plan, name)) continue;
+    square += computeProduct(part, part);
+    magnitude = part.reduce((total, value) => total + Math.abs(value), magnitude);
+    count += part.length;
+  }
+  if (!(square > 0 && count >= MIN_VALUE_COUNT)) return 0;
+  return roundToThousandths(Math.min(1, magnitude / Math.sqrt(square * count)));
+}
+
 function flattenTensors(plan, tensors) {
-  const names = sortNames(tensors.keys()).filter((name) => !plan.frozen_tensors.includes(name));
+  const names = listSummedNames(plan, tensors);
   const count = sumValues(names.map((name) => tensors.get(name).values.length));
   checkSafety(
     count === sumValues(plan.segments.map(([length]) => length)),
@@ -67,9 +105,7 @@ function flattenTensors(plan, tensors) {
   const vector = new Float32Array(count);
   let index = 0;
   for (const name of names) {
-    const scale = Object.hasOwn(plan.tensor_scales, name)
-      ? Math.fround(plan.tensor_scales[name])
-      : 1;
+    const scale = getScale(plan, name);
     for (const value of tensors.get(name).values) vector[index++] = Number(value) * scale;
   }
   return vector;
@@ -87,15 +123,10 @@ function selectSlice(plan, { descriptor, slice_index: sliceIndex }, vector) {
   return values;
 }
 
-function measureDelta(delta, base) {
+function measureDelta(delta, base, density) {
   const [square, baseSquare] = [computeProduct(delta, delta), computeProduct(base, base)];
   if (!Number.isFinite(square))
     throw new DeviceRefusal("non_finite_update", "the update holds NaN or infinity");
-  const magnitude = delta.reduce((total, value) => total + Math.abs(value), 0);
-  const hasDensity = square > 0 && delta.length >= MIN_VALUE_COUNT;
-  const density = hasDensity
-    ? roundToThousandths(Math.min(1, magnitude / Math.sqrt(square * delta.length)))
-    : 0;
   const ratio = Math.sqrt(square / baseSquare);
   const containsBase =
     ratio > 1 - PROJECTION_TOLERANCE &&
@@ -164,7 +195,8 @@ export async function encodeSlice(secure, base, delta, { exampleCount, metrics }
   );
   const vector = flattenTensors(plan, delta);
   const baseVector = flattenTensors(plan, base);
-  const measurement = measureDelta(vector, baseVector);
+  const measurement = measureDelta(vector, baseVector, measureDensity(plan, delta, vector));
+  limitIntegerMagnitudes(plan, base, baseVector);
   checkOutlierRule(plan.outlier_rule, measurement);
   const values = selectSlice(plan, secure, vector);
   const norm = plan.is_private ? Math.sqrt(computeProduct(values, values)) : measurement.norm;

@@ -10,6 +10,8 @@ from rookfl.tensors import FloatVector
 
 # With fewer values, an honest delta can resemble the model or noise by chance.
 _MIN_VALUE_COUNT = 256
+# Averaged values up to this fraction of the trained ones lower the density of noise by under 5%.
+_MAX_AVERAGED_FRACTION = 0.1
 _PROJECTION_TOLERANCE = 0.25
 # Relative to the norm of the base model. A larger delta can have a projection of 1 by chance.
 _MAX_WEIGHTS_NORM_RATIO = 3.0
@@ -33,6 +35,12 @@ def compute_density(l1_norm: float, norm: float, value_count: int) -> float:
     if norm > 0 and value_count >= _MIN_VALUE_COUNT:
         return round(min(1.0, l1_norm / (norm * float(value_count**0.5))), 3)
     return 0.0
+
+
+def can_hide_noise(averaged_count: int, trained_count: int) -> bool:
+    """Return whether the density must omit the averaged values, which are scaled to about zero."""
+    is_measurable = trained_count >= _MIN_VALUE_COUNT
+    return is_measurable and averaged_count > _MAX_AVERAGED_FRACTION * trained_count
 
 
 def can_contain_base(norm: float, base_norm: float) -> bool:

@@ -158,6 +158,10 @@ class Accumulator:
             control_norm = measure_update(controls, None, amplification).norm
             control_count = len(range(*plan.control_span))
         measurement = measure_update(delta, self._base, amplification, control_count)
+        if selection := delta_parts.omit_averaged_values(config, plan, delta, control_count):
+            trained, omitted_count = selection
+            density = measure_update(trained, None, amplification, omitted_count).density
+            measurement = measurement._replace(density=density)
         norm, density, base_projection, sample_norm = measurement
         if not math.isfinite(norm + control_norm):
             raise NonFiniteUpdateError("the update holds NaN or infinity")

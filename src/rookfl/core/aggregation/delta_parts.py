@@ -16,6 +16,7 @@ from rookfl.core.aggregation.sampled_rows import Delta, SampledDelta
 from rookfl.core.config import JobConfig
 from rookfl.core.optimizer_interface import Vector
 from rookfl.core.optimizers.whitening import compute_squared_norm
+from rookfl.core.outlier_verdicts import can_hide_noise
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.tensors import Schema, Tensors, iterate_slices
 from rookfl.tensors.control_variates import is_control
@@ -72,6 +73,26 @@ def split_delta(delta: Delta, span: Span) -> tuple[Delta, Delta]:
 def measure_averaged_norm(plan: RoundPlan, delta: Delta) -> float:
     spans = plan.averaged_spans
     return compute_norm(_select_values(delta.dense, spans)) if spans else 0.0
+
+
+def omit_averaged_values(
+    config: JobConfig, plan: RoundPlan, delta: Delta, control_count: int
+) -> tuple[Delta, int] | None:
+    """Return the part of `delta` that sets its density and the omitted count, or None for all."""
+    spans, size = plan.averaged_spans or (), delta.dense.size
+    count = sum(stop - start for start, stop in spans)
+    # The limits that an upgraded job has stored are for the density of all values.
+    is_supported = config.initial_rules.separates_norms
+    if not (is_supported and can_hide_noise(count, size - count - control_count)):
+        return None
+    bounds = [0, *(bound for span in spans for bound in span), size]
+    dense = _select_values(delta.dense, list(zip(bounds[::2], bounds[1::2], strict=True)))
+    samples = [
+        rows
+        for rows in delta.samples
+        if not any(start <= index < stop for index in rows.starts[:1] for start, stop in spans)
+    ]
+    return SampledDelta(dense, samples) if samples else dense, count + control_count
 
 
 def compute_trained_norm(entry: UpdateEntry) -> float:

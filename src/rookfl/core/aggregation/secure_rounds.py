@@ -160,7 +160,7 @@ def decode_sum(
             signatures,
             deviation,
             listed_tail,
-            compute_density_scale(plan, schema),
+            compute_density_scale(config, plan, schema),
         ),
         decode_limbs(limbs) * parameters.max_weight,
         _decode_mean_norm(parameters, norm_word, totals),

@@ -1,7 +1,7 @@
 """A device's delta as small integers, whose sum over devices decodes to the weighted sum."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +15,14 @@ from rookfl.core.secure.parameters import EncodingParameters, decode_parameters
 from rookfl.core.secure.rotation import rotate_values
 from rookfl.core.secure.slices import iterate_spans
 from rookfl.core.secure.tail import MAX_METRIC_FACTOR, NORM_UNIT, create_tail, encode_limbs
-from rookfl.tensors import FloatVector, IntVector, Tensors, get_schema, iterate_slices
+from rookfl.tensors import (
+    FloatVector,
+    IntVector,
+    Tensors,
+    get_schema,
+    is_float_tensor,
+    iterate_slices,
+)
 from rookfl.tensors.control_variates import is_control
 
 _CHUNK_LENGTH = 4096
@@ -30,6 +37,8 @@ MAX_WORD_RMS = 2**22
 # A delta is a multiple of its base value's precision. Without noise of that size, servers could
 # choose weights with which the low bits of an exact sum are those of one device.
 _DITHER_FRACTION = 2.0**-23
+# An integer of any size has a precision of 1, which the dither of this magnitude covers.
+_MAX_INTEGER_MAGNITUDE = 2.0**23
 # A weight that is smaller by more would put its device below the last bit of the others' noise.
 MAX_EXACT_WEIGHT = 2**32
 # Controls may have this fraction of the other tensors' norm even if the delta is then clipped,
@@ -56,6 +65,15 @@ class EncodedUpdate(NamedTuple):
     tail: IntVector
 
 
+class TensorSpan(NamedTuple):
+    """A tensor in `flatten_update`'s vector."""
+
+    stop: int
+    is_scaled: bool
+    # The dither uses no larger magnitude of a scaled base value.
+    max_magnitude: float
+
+
 def encode_update(
     descriptor: Descriptor,
     base: Tensors,
@@ -75,12 +93,15 @@ def encode_update(
     """
     parameters = decode_parameters(descriptor)
     weight = correction * min(example_count, parameters.max_example_count)
-    parts = _list_parts(parameters, base), _list_parts(parameters, delta)
-    options = metric_factor, find_control_span(parameters, delta)
+    base_parts, parts = _list_parts(parameters, base), _list_parts(parameters, delta)
+    spans = list_tensor_spans(parameters, base)
+    options = metric_factor, find_control_span(parameters, delta), spans
     if can_clear_tensors:
         base.clear()
         delta.clear()
-    return _encode_parts(parameters, *parts, slice_index, weight, metrics, generator, *options)
+    return _encode_parts(
+        parameters, base_parts, parts, slice_index, weight, metrics, generator, *options
+    )
 
 
 def find_control_span(parameters: EncodingParameters, tensors: Tensors) -> tuple[int, int] | None:
@@ -96,6 +117,18 @@ def find_control_span(parameters: EncodingParameters, tensors: Tensors) -> tuple
     names = set(filter(is_control, parameters.tensor_scales))
     spans = [span for name, span in iterate_slices(schema) if name in names]
     return (spans[0].start, spans[-1].stop) if spans else None
+
+
+def list_tensor_spans(parameters: EncodingParameters, base: Tensors) -> list[TensorSpan]:
+    """Return one item for each part of `_list_parts`."""
+    spans, stop, scales = [], 0, parameters.tensor_scales
+    for name in sorted(base.keys() - set(parameters.frozen_tensors)):
+        if (tensor := base[name]).size:
+            stop += tensor.size
+            limit = _MAX_INTEGER_MAGNITUDE * scales.get(name, 1.0)
+            limit = math.inf if is_float_tensor(tensor) else abs(limit)
+            spans.append(TensorSpan(stop, name in scales, limit))
+    return spans
 
 
 def flatten_update(parameters: EncodingParameters, tensors: Tensors) -> FloatVector:
@@ -123,10 +156,13 @@ def encode_vector(
     generator: np.random.Generator,
     metric_factor: int = MAX_METRIC_FACTOR,
     control_span: tuple[int, int] | None = None,
+    spans: Sequence[TensorSpan] = (),
 ) -> EncodedUpdate:
-    """`base` and `delta` are from `flatten_update`."""
-    base_parts, delta_parts = (np.split(vector, control_span or ()) for vector in (base, delta))
-    arguments = slice_index, weight, metrics, generator, metric_factor, control_span
+    """`base` and `delta` are from `flatten_update`. Without `spans`, they are one float tensor."""
+    spans = spans or [TensorSpan(delta.size, False, math.inf)]
+    stops = [span.stop for span in spans[:-1]]
+    base_parts, delta_parts = (np.split(vector, stops) for vector in (base, delta))
+    arguments = slice_index, weight, metrics, generator, metric_factor, control_span, spans
     return _encode_parts(parameters, base_parts, delta_parts, *arguments)
 
 
@@ -140,13 +176,17 @@ def _encode_parts(
     generator: np.random.Generator,
     metric_factor: int,
     control_span: tuple[int, int] | None,
+    spans: Sequence[TensorSpan],
 ) -> EncodedUpdate:
     """Empties `base` and `delta` as soon as it has read them."""
     _check_arguments(parameters, sum(part.size for part in delta), slice_index, weight)
     controls = _remove_controls(delta, control_span) if control_span else {}
     measurement = _measure_delta(delta, base)
+    if parameters.has_trained_density:
+        trained = (part for part, span in zip(delta, spans, strict=True) if not span.is_scaled)
+        measurement = measurement._replace(density=_measure_delta([*trained], []).density)
     delta_norm = _restore_controls(parameters, delta, controls, measurement.norm)
-    limbs = _encode_exact_values(parameters, base, delta, delta_norm, weight, generator)
+    limbs = _encode_exact_values(parameters, base, delta, spans, delta_norm, weight, generator)
     base.clear()
     if cause := outlier_verdicts.find_outlier_cause(parameters.outlier_rule, measurement):
         message = outlier_verdicts.format_outlier(parameters.outlier_rule, cause, measurement)
@@ -254,6 +294,7 @@ def _encode_exact_values(
     parameters: EncodingParameters,
     base: list[FloatVector],
     delta: list[FloatVector],
+    spans: Sequence[TensorSpan],
     norm: float,
     weight: int,
     generator: np.random.Generator,
@@ -264,7 +305,10 @@ def _encode_exact_values(
         raise MaskingError(f"max_weight is {parameters.max_weight}; the limit with exact is 2^32")
     indices = np.concatenate([np.arange(*span) for span in exact.spans])
     values = _select_values(delta, indices)
-    magnitudes = np.where(values, np.abs(_select_values(base, indices)) + np.abs(values), 0)
+    stops, _, limits = np.transpose(spans)
+    limits = limits[stops.searchsorted(indices, "right")]
+    magnitudes = np.minimum(np.abs(_select_values(base, indices)), limits)
+    magnitudes = np.where(values, magnitudes + np.abs(values), 0)
     values += (generator.random(values.size) - 0.5) * _DITHER_FRACTION * magnitudes
     return encode_limbs(values * (weight / parameters.max_weight / max(norm, exact.clip_norm)))
 

@@ -14,6 +14,7 @@ from rookfl.core.masking.descriptor import (
     Descriptor,
     MaskingError,
 )
+from rookfl.core.outlier_verdicts import can_hide_noise
 from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.records.outliers import OutlierRule
 from rookfl.core.secure.rotation import get_window_length
@@ -56,6 +57,8 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
     max_summed_norm: PositiveFloat | UnsetType = UNSET
     # Devices apply their assignment's `metric_factor`.
     has_metric_factors: bool | UnsetType = UNSET
+    # The density is that of the tensors outside `tensor_scales`.
+    has_trained_density: bool | UnsetType = UNSET
 
     @property
     def parameter_count(self) -> int:
@@ -71,8 +74,20 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
         return count_tail_words(len(self.metric_ranges)) + limb_count + bool(self.max_summed_norm)
 
 
-def compute_density_scale(plan: RoundPlan, schema: Schema) -> float | UnsetType:
+def _has_trained_density(config: JobConfig, plan: RoundPlan, schema: Schema) -> bool:
+    # Apps of release 0.5.0 measure all values, and only such a job never has one.
+    if not (plan.exact and config.initial_rules.has_exact_sums):
+        return False
+    sizes = {n: math.prod(schema[n]) for n in schema.keys() - set(plan.frozen_tensors or ())}
+    averaged_count = sum(sizes[n] for n in sizes if n in plan.tensor_scales and not is_control(n))
+    trained_count = sum(sizes[n] for n in sizes if n not in plan.tensor_scales)
+    return can_hide_noise(averaged_count, trained_count)
+
+
+def compute_density_scale(config: JobConfig, plan: RoundPlan, schema: Schema) -> float | UnsetType:
     """Return a device's density over that without the scaled controls, which it counts as zeros."""
+    if _has_trained_density(config, plan, schema):
+        return UNSET
     sizes = {n: math.prod(schema[n]) for n in schema.keys() - set(plan.frozen_tensors or ())}
     control_count = sum(sizes[n] for n in sizes if is_control(n) and n in plan.tensor_scales)
     return math.sqrt(1 - control_count / sum(sizes.values())) if control_count else UNSET
@@ -89,7 +104,7 @@ def create_encoding_parameters(
     window_length = get_window_length(get_body_length(segments))
     weights = [c.correction_weight for s in plan.strata.values() for c in s.get_classes().values()]
     rule = plan.outlier_rule
-    if rule and rule.limits and (density_scale := compute_density_scale(plan, schema)):
+    if rule and rule.limits and (density_scale := compute_density_scale(config, plan, schema)):
         limits = structs.replace(rule.limits, max_density=density_scale * rule.limits.max_density)
         rule = structs.replace(rule, limits=limits)
     return EncodingParameters(
@@ -111,6 +126,7 @@ def create_encoding_parameters(
         exact=plan.exact,
         max_summed_norm=plan.secure.max_summed_norm,
         has_metric_factors=bool(plan.secure.metric_factors) or UNSET,
+        has_trained_density=_has_trained_density(config, plan, schema) or UNSET,
     )
 
 

@@ -16,6 +16,8 @@ private const val MAX_WEIGHTS_NORM_RATIO = 3
 internal class DeltaMeasurement {
     private var valueCount = 0L
     private var square = 0.0
+    private var densityValueCount = 0L
+    private var densitySquare = 0.0
     private var magnitude = 0.0
     private var product = 0.0
     private var baseSquare = 0.0
@@ -28,8 +30,8 @@ internal class DeltaMeasurement {
 
     val density: Double
         get() =
-            if (square == 0.0 || valueCount < MIN_VALUE_COUNT) 0.0
-            else roundToThousandths(min(1.0, magnitude / sqrt(square * valueCount)))
+            if (densitySquare == 0.0 || densityValueCount < MIN_VALUE_COUNT) 0.0
+            else roundToThousandths(min(1.0, magnitude / sqrt(densitySquare * densityValueCount)))
 
     val containsBase: Boolean
         get() {
@@ -40,14 +42,24 @@ internal class DeltaMeasurement {
             return isDistinctive && isComparable && abs(projection - 1) < PROJECTION_TOLERANCE
         }
 
-    fun addBlock(delta: FloatArray, base: FloatArray, count: Int, scale: Float) {
+    fun addBlock(
+        delta: FloatArray,
+        base: FloatArray,
+        count: Int,
+        scale: Float,
+        countsInDensity: Boolean,
+    ) {
         if (valueCount == 0L) firstBaseValue = (base[0] * scale).toDouble()
         valueCount += count
+        if (countsInDensity) densityValueCount += count
         for (index in 0 until count) {
             val value = (delta[index] * scale).toDouble()
             val baseValue = (base[index] * scale).toDouble()
             square += value * value
-            magnitude += abs(value)
+            if (countsInDensity) {
+                densitySquare += value * value
+                magnitude += abs(value)
+            }
             product += value * baseValue
             baseSquare += baseValue * baseValue
             if (baseValue != 0.0) nonzeroBaseCount++

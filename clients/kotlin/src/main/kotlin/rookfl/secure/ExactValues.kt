@@ -13,6 +13,8 @@ private const val MAX_EXACT_VALUE_COUNT = 1L shl 19
 // A delta is a multiple of its base value's precision. Without noise of that size, servers could
 // choose weights with which the low bits of an exact sum are those of one device.
 private const val DITHER_FRACTION = 1.0 / (1 shl 23)
+// An integer of any size has a precision of 1, which the dither of this magnitude covers.
+private const val MAX_INTEGER_MAGNITUDE = (1 shl 23).toFloat()
 // A weight that is smaller by more would put its device below the last bit of the others' noise.
 private const val MAX_EXACT_WEIGHT = 1L shl 32
 
@@ -37,12 +39,21 @@ internal class ExactValues(fields: JSONObject, maxWeight: Long) {
     }
 
     /** [blockStart] is the index of the first value of [delta] in the joined tensors. */
-    fun addBlock(delta: FloatArray, base: FloatArray, blockStart: Long, count: Int, scale: Float) {
+    fun addBlock(
+        delta: FloatArray,
+        base: FloatArray,
+        blockStart: Long,
+        count: Int,
+        scale: Float,
+        isInteger: Boolean,
+    ) {
+        val maxMagnitude = if (isInteger) MAX_INTEGER_MAGNITUDE else Float.POSITIVE_INFINITY
         for ((start, stop) in spans) {
             for (index in max(start, blockStart) until min(stop, blockStart + count)) {
                 val offset = (index - blockStart).toInt()
                 val value = (delta[offset] * scale).toDouble()
-                val magnitude = if (value == 0.0) 0.0 else abs(base[offset] * scale) + abs(value)
+                val baseMagnitude = abs(min(abs(base[offset]), maxMagnitude) * scale)
+                val magnitude = if (value == 0.0) 0.0 else baseMagnitude + abs(value)
                 val noise = (random.nextDouble() - 0.5) * DITHER_FRACTION * magnitude
                 values[valueCount++] = value + noise
             }

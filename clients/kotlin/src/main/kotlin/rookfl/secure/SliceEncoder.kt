@@ -25,7 +25,7 @@ private const val MAX_WORD_RMS = 1 shl 22
 private val PLAN_FIELDS =
     ("segments slice_count bit_count scale rotation_seed clip_norm is_normalized is_private " +
             "max_example_count max_weight outlier_rule tensor_scales frozen_tensors metric_ranges " +
-            "training exact max_summed_norm has_metric_factors")
+            "training exact max_summed_norm has_metric_factors has_trained_density")
         .split(" ")
 
 /** Sorts by code points, as the servers do. `sorted` would compare UTF-16 units. */
@@ -146,9 +146,12 @@ internal class SliceEncoder(
         val cursor = SliceCursor(segments, sliceIndex)
         for (name in names) {
             val scale = plan.getJSONObject("tensor_scales").optDouble(name, 1.0).toFloat()
+            val isScaled = plan.getJSONObject("tensor_scales").has(name)
+            val countsInDensity = !(isScaled && plan.optBoolean("has_trained_density"))
+            val isInteger = base.getDtype(name) != "F32"
             base.readDelta(name, trained) { delta, baseBlock, count ->
-                measurement.addBlock(delta, baseBlock, count, scale)
-                exact?.addBlock(delta, baseBlock, blockStart, count, scale)
+                measurement.addBlock(delta, baseBlock, count, scale, countsInDensity)
+                exact?.addBlock(delta, baseBlock, blockStart, count, scale, isInteger)
                 while (cursor.index < blockStart + count) {
                     values[valueCount++] = delta[(cursor.index - blockStart).toInt()] * scale
                     cursor.advanceIndex()
