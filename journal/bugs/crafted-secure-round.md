@@ -7,6 +7,9 @@ range, and repeated outlier limits. Nearly equal models, or [over 9 sums of one]
 
 No bound on one value closes them. Honest devices get different budgets and model copies, so these cannot be bound. A device cannot tell a crafted
 model, range or limit from a real one. A limit on retries is void, because servers choose the version numbers. Only noise that the devices
-add hides one of them in every sum, and that is a new mechanism with its own cost in accuracy. None of this was implemented.
+add hides one of them in every sum, and that is a new mechanism with its own cost in accuracy. It was not implemented.
+
+One change was tried: devices clamped a metric to its range, so that all 150 counted. The others then add multiples of their known
+weights, and the sum's remainder gave the one device's loss of 7.123 to nine decimals.
 
 The test, of the metric range, is `test_narrow_metric_range_does_not_reveal_a_device` in `tests/unit/test_privacy_limits.py`.
