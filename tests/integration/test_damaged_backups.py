@@ -161,6 +161,22 @@ async def test_backup_spares_the_temporary_file_of_an_archive(create_job, tmp_pa
     assert archive.read_blob(job.job_id, 1, digest) == b"a"
 
 
+async def test_backup_deletes_the_temporary_file_of_an_interrupted_archive(
+    create_job, tmp_path, monkeypatch
+):
+    job, archive = await create_job(1, 1), DirectoryArchive(tmp_path)
+
+    def interrupt_write(descriptor):
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(os, "fsync", interrupt_write)
+        archive.write_blob(job.job_id, 1, sha256(b"a").hexdigest(), b"a")
+    [path] = tmp_path.glob("blobs/.*/*")
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    assert not path.exists()
+
+
 async def test_manifests_that_are_archived_during_a_backup_are_not_missed(create_job, tmp_path):
     job, directory = await create_job(1, 1), tmp_path / "backup"
     await publish_versions(job, 5)

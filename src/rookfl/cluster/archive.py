@@ -1,5 +1,6 @@
 """A directory of archived manifests. It has the layout of a backup, and may be one."""
 
+import contextlib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -7,7 +8,9 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifest
 from rookfl.storage.blobs import BlobStore
 from rookfl.system.errors import ClusterError
+from rookfl.system.file_lock import lock_file
 
+_LOCK_FILE = "archive.lock"
 _COORDINATOR_FILES = ("attempts.sqlite3", "etcd/data/member")
 
 
@@ -31,21 +34,22 @@ def read_unlisted_manifests(
                 yield blob_id, decode_manifest(content)
 
 
-class _ArchiveStore(BlobStore):
-    """A concurrent backup empties the default temporary directory."""
-
-    def __init__(self, directory: Path) -> None:
-        super().__init__(directory)
-        self._temporary_directory = directory / ".archiving"
+def delete_abandoned_files(directory: Path, store: BlobStore) -> None:
+    """Delete temporary files unless an archive is writing one. The caller excludes backups."""
+    with contextlib.suppress(BlockingIOError), lock_file(directory / _LOCK_FILE, should_wait=False):
+        store.delete_temporary_files()
 
 
 class DirectoryArchive:
     def __init__(self, directory: Path) -> None:
         check_archive_directory(directory)
-        self._store = _ArchiveStore(directory / "blobs")
+        self._directory = directory
+        self._store = BlobStore(directory / "blobs")
 
     def read_blob(self, job_id: str, version: int, digest: str) -> bytes | None:
         return self._store.read_blob(BlobId(job_id, version, digest))
 
     def write_blob(self, job_id: str, version: int, digest: str, content: bytes) -> None:
-        self._store.write_blob(BlobId(job_id, version, digest), content)
+        self._directory.mkdir(parents=True, exist_ok=True)
+        with lock_file(self._directory / _LOCK_FILE, is_shared=True):
+            self._store.write_blob(BlobId(job_id, version, digest), content)

@@ -16,7 +16,11 @@ import msgspec
 from msgspec import Struct, structs
 
 from rookfl.client.operator import OperatorClient
-from rookfl.cluster.archive import check_archive_directory, read_unlisted_manifests
+from rookfl.cluster.archive import (
+    check_archive_directory,
+    delete_abandoned_files,
+    read_unlisted_manifests,
+)
 from rookfl.cluster.missing_blobs import (
     MAX_RESTORED_KEPT_COUNT,
     describe_blobs,
@@ -137,7 +141,7 @@ async def _write_locked_backup(
     # A coordinator up to 0.5.0 omits a record with a damaged key.
     if any(record.version != index for index, record in enumerate(backup.versions)):
         raise ClusterError(f"the source's versions of job {job.job_id!r} are not consecutive")
-    store.delete_temporary_files()
+    delete_abandoned_files(directory, store)
     path = directory / f"{job.job_id}.json"
     saved = read_backup(directory, job.job_id) if path.exists() else None
 
