@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import shutil
 import struct
 
 import aiohttp
@@ -196,3 +197,45 @@ async def test_raised_revision_of_an_obsolete_job_record_costs_no_version(job, t
     await salvage_jobs(config, tmp_path)
     saved = read_backup(tmp_path, job.job_id)
     assert (saved.backup.versions, saved.job.state) == (records, "stopped")
+
+
+async def stop_and_lose_revisions(job, *keys):
+    """Lose etcd's log, every deletion, and the last revision of each key in `keys`.
+
+    A free page can likewise keep a value whose deletion is compacted.
+    """
+    await asyncio.to_thread(job.cluster.stop)
+    directory = MemberDirectory(config := read_coordinator_config(job))
+    [log], path = (
+        directory.log_directory.glob("*.wal"),
+        directory.etcd_data_directory / "member/snap/db",
+    )
+    log.unlink()
+    content = re.sub(rb"(?s)(\0{6}.._\0{7}.t)\n", b"\\1\0", path.read_bytes())
+    for key in keys:
+        pattern = rb"(?s)(\0{6}.._\0{7}.)\n." + (config.etcd_prefix + key).encode()
+        revision = max(re.findall(pattern, content))
+        content = content.replace(revision + b"\n", revision + b"\0")
+    path.write_bytes(content)
+
+
+async def test_job_whose_deletion_is_lost_is_not_saved(job, tmp_path):
+    directory = get_job_directory(job, job.cluster.coordinator_names[0])
+    shutil.copytree(directory, tmp_path / "copy")
+    await delete_job(job)
+    await stop_and_lose_revisions(job, "changes/keys/" + JOB_PREFIX + job.job_id)
+    shutil.copytree(tmp_path / "copy", directory, dirs_exist_ok=True)
+
+    saved, errors = await salvage_jobs(read_coordinator_config(job), tmp_path / "backup")
+    assert saved == [] and job.job_id not in "".join(errors)
+
+
+async def test_record_of_a_deleted_job_does_not_replace_a_lost_one(job, tmp_path):
+    await delete_job(job)
+    await job.create(create_config(1, 1), {"a": [7, 8], "b": [9]})
+    records = await publish_versions(job, 5)
+    await stop_and_lose_revisions(job, format_version_key(job.job_id, 0))
+
+    [saved], _ = await salvage_jobs(read_coordinator_config(job), tmp_path)
+    assert [item.digests for item in saved.backup.versions] == [item.digests for item in records]
+    assert saved.missing_blobs == []

@@ -33,10 +33,12 @@ from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY, get_head, read_audit_page
 from rookfl.storage.state.evaluations import (
     format_evaluation_key,
+    format_evaluation_prefixes,
     get_retained_ids,
     read_evaluations,
 )
 from rookfl.storage.state.snapshot import Snapshot, update_snapshot
+from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, format_tombstone_key
 from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.system.errors import ClusterError
 
@@ -87,7 +89,10 @@ async def salvage_jobs(
                 # Blobs can outlast the deletion of a job, but version records cannot.
                 entry, prefix = job_entries.get(job_id), records.format_version_prefix(job_id)
                 if entry or database.is_damaged or await store.transact(Transaction(prefix)):
-                    jobs[job_id], is_intact = _select_job_record(job_id, entry, database)
+                    job, is_intact = _select_job_record(job_id, entry, database)
+                    if database.is_damaged and await _apply_tombstone(job, database, blobs):
+                        continue
+                    jobs[job_id] = job
                     if not is_intact:
                         errors.append(
                             f"the record of job {job_id!r} is damaged, so its newest intact copy "
@@ -165,6 +170,29 @@ def _select_job_record(
         else:
             return job, entry is not None and candidate.value == entry.value
     raise ValueError(reason)
+
+
+async def _apply_tombstone(job: Job, database: DatabaseFile, blobs: BlobStore) -> bool:
+    """Discard the records of the deleted jobs with this ID. Return whether `job` is one of them."""
+    job_id = job.job_id
+    reply = await database.run_transaction(Transaction(format_tombstone_key(job_id)))
+    try:
+        [entry] = reply.entries
+        tombstone = records.decode_record(entry.value, Tombstone)
+    except ValueError:
+        return False
+    if job.generation == tombstone.next_generation:
+        prefixes = records.format_version_prefix(job_id), *format_evaluation_prefixes(job_id)
+        database.discard_entries(prefixes, entry.revision)
+    # A tombstone has no checksum, so its generation alone must not cost a job.
+    deleted_version = tombstone.last_versions.get(compute_lineage_digest(job), -1)
+    if job.generation >= tombstone.next_generation or job.latest.version > deleted_version:
+        return False
+    if job.last_round_id > tombstone.last_round_id:
+        return False
+    if blobs.has_generation(job_id, tombstone.next_generation):
+        raise ValueError("it has blobs, but only the record of a deleted job with its ID")
+    return True
 
 
 def _list_damaged_keys(jobs: Iterable[Job], database: DatabaseFile) -> Iterator[str]:

@@ -49,7 +49,7 @@ class DatabaseFile(MetadataStore):
     """The latest readable value of each key under `prefix`. The constructor blocks."""
 
     def __init__(self, path: Path, prefix: str) -> None:
-        # If True, a key can be absent or have an earlier value.
+        # If True, a key can be absent, have an earlier value, or be present after its deletion.
         self.is_damaged, revisions = True, {}
         with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
             self._descriptor, self._size = file.fileno(), path.stat().st_size
@@ -92,6 +92,14 @@ class DatabaseFile(MetadataStore):
         keys = ((number ^ mask).to_bytes(len(encoded), "big") for mask in (0, *masks))
         items = (item for other in keys for item in self._histories.get(other, ()))
         return sorted(items, key=lambda item: -item.revision)
+
+    def discard_entries(self, prefixes: tuple[str, ...], before_revision: int) -> None:
+        """Apply a deletion that a damaged file may lack. `list_revisions` is not affected."""
+        self._entries = [
+            entry
+            for entry in self._entries
+            if entry.revision >= before_revision or not entry.key.startswith(prefixes)
+        ]
 
     def _decode_key(self, key: bytes) -> str | None:
         try:
