@@ -44,6 +44,17 @@ def read_progress(self, job, read=recovery.BlobRecovery._read_progress):
 
 recovery.BlobRecovery._read_progress = read_progress
 """
+LOSS_BEFORE_FIRST_PROGRESS = """
+import pathlib, shutil
+
+def advance_progress(self, *arguments, advance=recovery.BlobRecovery._advance_progress):
+    if (trigger := pathlib.Path(__file__).with_name("lost_directory")).exists():
+        shutil.move(trigger.read_text(), trigger.with_name("lost"))
+        trigger.unlink()
+    advance(self, *arguments)
+
+recovery.BlobRecovery._advance_progress = advance_progress
+"""
 BLOCKING_SYNC = """
 import os, pathlib, time
 
@@ -104,6 +115,20 @@ async def test_directory_that_is_lost_while_its_progress_is_saved_is_refilled(
     await publish_versions(job, 1)
     await wait_until(lambda: not trigger.exists() and (directory / "progress").exists())
     assert list_intact_blobs(directory) >= expected
+
+
+async def test_directory_that_is_lost_before_its_first_progress_is_refilled(
+    create_cluster, transport, tmp_path
+):
+    cluster = create_cluster(aggregator_count=2)
+    job, name = Job(cluster, transport), cluster.coordinator_names[0]
+    code, trigger = DISABLED_SCRUB + LOSS_BEFORE_FIRST_PROGRESS, tmp_path / "code/lost_directory"
+    await restart_with_code(cluster, name, trigger.parent, code)
+    directory = get_job_directory(job, name)
+    trigger.write_text(str(directory))
+    await job.create(create_config(1, 1))
+    await wait_until(lambda: not trigger.exists() and (directory / "progress").exists())
+    assert list_intact_blobs(directory) == list_intact_blobs(trigger.with_name("lost")) != set()
 
 
 async def test_copy_whose_progress_is_ahead_of_its_blobs_is_refilled(

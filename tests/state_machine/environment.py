@@ -71,7 +71,11 @@ class MemoryDisk:
     def read_progress(self, job_id, generation):
         return self.blobs.get(BlobId(job_id, -2, "progress", generation), b"")
 
-    def write_progress(self, job_id, generation, content):
+    def stage_progress(self, job_id, generation, content):
+        self.write_blob(BlobId(job_id, -2, "staged", generation), content)
+
+    def commit_progress(self, job_id, generation):
+        content = self.blobs.pop(BlobId(job_id, -2, "staged", generation))
         self.write_blob(BlobId(job_id, -2, "progress", generation), content)
 
     def retain_blobs(self, job_id, version, digests, generation=0):

@@ -25,6 +25,7 @@ COMPRESSED_SUFFIX = ".gz"
 
 _IDENTITY_FILE = ".identity"
 _PROGRESS_FILE = "progress"
+_STAGED_PROGRESS_FILE = "progress.next"
 _STAT_BLOCK_SIZE = 512
 
 
@@ -126,16 +127,22 @@ class BlobStore:
         (self._directory / _IDENTITY_FILE).unlink(missing_ok=True)
 
     def read_progress(self, job_id: str, generation: int) -> bytes:
-        """Return the content of the last `write_progress`, or no bytes."""
+        """Return the content of the last `commit_progress`, or no bytes."""
         try:
             return (self._get_job_directory(job_id, generation) / _PROGRESS_FILE).read_bytes()
         except OSError:
             return b""
 
-    def write_progress(self, job_id: str, generation: int, content: bytes) -> None:
+    def stage_progress(self, job_id: str, generation: int, content: bytes) -> None:
         """The file is in the job's directory, so it is lost together with the blobs."""
         self._generations.setdefault(job_id, set()).add(generation)
-        self._write_file(self._get_job_directory(job_id, generation) / _PROGRESS_FILE, content)
+        directory = self._get_job_directory(job_id, generation)
+        self._write_file(directory / _STAGED_PROGRESS_FILE, content)
+
+    def commit_progress(self, job_id: str, generation: int) -> None:
+        """Raises `FileNotFoundError` if the job's directory was lost since `stage_progress`."""
+        directory = self._get_job_directory(job_id, generation)
+        (directory / _STAGED_PROGRESS_FILE).replace(directory / _PROGRESS_FILE)
 
     def _write_file(self, path: Path, content: Buffer) -> None:
         for directory in (self._temporary_directory, path.parent):

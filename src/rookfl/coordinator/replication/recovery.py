@@ -230,10 +230,10 @@ class BlobRecovery:
                 return progress
         return _Progress(job.salt_digest, 0, 0, job.retained, self._disk_identity)
 
-    def _advance_progress(self, job: Job, previous: _Progress, target: _Progress) -> None:
+    def _advance_progress(self, job: Job, previous: _Progress) -> None:
         """Blocks. If the file is no longer `previous`, the blobs that it covered are lost too."""
         if self._read_progress(job) == previous:
-            self._store.write_progress(job.job_id, job.generation, msgspec.json.encode(target))
+            self._store.commit_progress(job.job_id, job.generation)
 
     async def _save_progress(self) -> None:
         """Advance each file only over blobs that are on the disk now, whatever memory says."""
@@ -245,10 +245,14 @@ class BlobRecovery:
                 target = self._get_progress(job)
                 if progress == target or progress.disk_identity != target.disk_identity:
                     continue
+                if not self._has_caught_up(job):
+                    continue
                 try:
+                    arguments = job.job_id, job.generation, msgspec.json.encode(target)
+                    await asyncio.to_thread(self._store.stage_progress, *arguments)
                     await self._update_blobs(job, progress)
                     if self._has_caught_up(job):
-                        await asyncio.to_thread(self._advance_progress, job, progress, target)
+                        await asyncio.to_thread(self._advance_progress, job, progress)
                 except Exception as error:
                     # Without the file, the next start only checks more versions.
                     logger.debug("cannot save the progress of job %s: %r", job.job_id, error)
