@@ -11,7 +11,7 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
-from testkit.jobs import Job, decode_values
+from testkit.jobs import Job, create_config, decode_values
 from testkit.waiting import wait_until
 from tests.integration import test_privacy
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
@@ -153,3 +153,56 @@ async def test_cyclic_release_of_a_version_without_its_manifest_is_refused(creat
 
     with pytest.raises(RefusalError, match="whose model the cluster lacks"):
         await restore_job(job.operator, job.job_id, tmp_path, 0, 99, (), 9, served_release=1)
+
+
+async def restore_first_of_cyclic_jobs(create_job, directory):
+    """The restored job has released its version 0, and then versions 1 and 2 of the absent one.
+
+    `directory / "old"` has a backup of the absent job without those two.
+    """
+    job, source = await create_job(1, 1, {"a": [7, 8], "b": [9]}), await create_job(1, 1)
+    await back_up_job(job.operator, source.job_id, directory / "old")
+    await publish_versions(source, 2)
+    await job.operator.release_version(job.job_id, 0)
+    for version in (1, 2):
+        await job.operator.release_version(job.job_id, version, source_job_id=source.job_id)
+    await job.operator.release_version(source.job_id, 0, source_job_id=job.job_id)
+    for item in (job, source):
+        await back_up_job(job.operator, item.job_id, directory)
+    for item, number in (job, 3), (job, 4), (job, 5), (source, 1):
+        await job.operator.withdraw_release(item.job_id, number)
+    for item in (job, source):
+        await delete_job(item)
+    await restore_job(job.operator, job.job_id, directory, 0, 99, (), 9, served_release=3)
+    return job, source
+
+
+async def assert_withdrawal_serves_own_model(job, number=10):
+    await job.operator.withdraw_release(job.job_id, number)
+    client = job.devices[0].client
+    content = await client.download_model((await client.get_release()).model)
+    assert decode_values(content)["b"] == [9]
+
+
+async def test_withdrawal_between_cyclic_restores_skips_the_absent_job(create_job, tmp_path):
+    job, source = await restore_first_of_cyclic_jobs(create_job, tmp_path)
+    await assert_withdrawal_serves_own_model(job)
+    await restore_job(job.operator, source.job_id, tmp_path, 2, 99, (), 9, served_release=1)
+
+
+async def test_new_job_cannot_take_the_id_of_an_absent_source(create_job, tmp_path):
+    _, source = await restore_first_of_cyclic_jobs(create_job, tmp_path)
+    with pytest.raises(RefusalError, match="restore that job, or use another job ID"):
+        await source.create(create_config(1, 1))
+
+
+async def test_source_is_not_restored_without_a_served_model(create_job, tmp_path):
+    job, source = await restore_first_of_cyclic_jobs(create_job, tmp_path)
+    arguments = job.operator, source.job_id, tmp_path / "old", 2, 99
+    with pytest.raises(RefusalError, match="whose model this restore lacks"):
+        await restore_job(*arguments)
+
+    other = await create_job(1, 1, {"a": [0, 0], "b": [0]})
+    await job.operator.release_version(job.job_id, 0, source_job_id=other.job_id)
+    await restore_job(*arguments)
+    await assert_withdrawal_serves_own_model(job, 11)

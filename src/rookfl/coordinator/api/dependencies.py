@@ -16,6 +16,7 @@ from rookfl.coordinator.api.targeting import (
     get_reservation,
     list_protections,
 )
+from rookfl.core.records.releases import list_pinned_models
 from rookfl.core.rounds import dependencies
 from rookfl.core.rounds.dependencies import Dependency
 from rookfl.core.rounds.jobs import Job
@@ -46,6 +47,8 @@ async def prepare_job_write(
     later_job_ids: Collection[str] = (),
 ) -> RelatedWrites:
     """Check what `job` newly depends on. The caller has derived `job` from `view.snapshot`."""
+    if not (before or is_restore or job.job_id in view.snapshot.jobs):
+        _check_job_id(view.snapshot.jobs.values(), job.job_id)
     initial_snapshot, added = view.snapshot, _list_required(job)
     added = [item for item in added if before is None or item not in _list_required(before)]
     reservation = get_reservation(job)
@@ -94,6 +97,18 @@ async def read_fenced_snapshot(view: ClusterView) -> tuple[Snapshot, RelatedWrit
 
 def _list_required(job: Job) -> list[Dependency]:
     return [item for item in dependencies.list_dependencies(job) if item.is_required]
+
+
+def _check_job_id(jobs: Iterable[Job], job_id: str) -> None:
+    """A new job would lack the released models, and could never be deleted for their restore."""
+    for job in jobs:
+        for model in list_pinned_models(job.releases):
+            if model.job_id == job_id != job.job_id:
+                raise RefusalError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"job {job.job_id!r} has released version {model.version} of an earlier job "
+                    f"{job_id!r}; restore that job, or use another job ID",
+                )
 
 
 def _check_model(

@@ -1,5 +1,6 @@
 """The operator commands that change what devices are served as a job's release."""
 
+import contextlib
 from collections.abc import Callable, Iterable
 
 from msgspec import UNSET, structs
@@ -23,7 +24,7 @@ from rookfl.core.records.releases import (
 )
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import list_routed_jobs
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
 from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.evaluations import get_retained_ids, read_evaluation, read_evaluations
@@ -108,14 +109,36 @@ class ReleaseCommands:
     ) -> None:
         # A withdrawal is urgent, so it must not depend on reading the models of other jobs.
         flagged = await self._find_flagged_releases(job_id, None)
+        skipped = {*flagged, *await self._find_absent_models(job_id)}
 
         def change(history: History) -> History:
             unix_time = self._view.get_unix_time()
-            return releases.withdraw_release(history, request.release, unix_time, flagged)
+            return releases.withdraw_release(history, request.release, unix_time, skipped)
 
         command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"
         await self._commit_history(job_id, command, description, change, operator)
+
+    async def _find_absent_models(self, job_id: str) -> list[str]:
+        """Return the digests of released models whose job is not restored, or lacks them since."""
+        job, snapshot = await self._view.get_job(job_id), self._view.snapshot
+
+        async def is_absent(model: ReleasedModel) -> bool:
+            if (source := snapshot.jobs.get(model.job_id)) is None:
+                return model.job_id not in snapshot.unreadable_jobs
+            if model.version > source.latest.version:
+                return True
+            # A lost page of version records must not prevent a withdrawal.
+            with contextlib.suppress(UnavailableError):
+                record = await self._replicator.versions.read_version(source, model.version)
+                if record.is_lost or record.model_digest != model.digest:
+                    return True
+            return not source.retained.has_model(model.version)
+
+        models = {
+            item for item in releases.list_pinned_models(job.releases) if item.job_id != job_id
+        }
+        return [model.digest for model in models if await is_absent(model)]
 
     async def _find_flagged_releases(
         self, job_id: str, read_blob: BlobReader | None

@@ -58,6 +58,16 @@ async def remove_missing_releases(
             return False
         return await has_blob(replicator, source.create_blob_id(model.version, model.digest))
 
+    for other in view.snapshot.jobs.values():
+        for release in list_served_releases(other.releases):
+            model = release.model
+            if model and model.job_id == job.job_id != other.job_id and not await has_model(model):
+                raise RefusalError(
+                    ErrorCode.INVALID_REQUEST,
+                    f"job {other.job_id!r} serves {releases.describe_release(release)}, whose "
+                    "model this restore lacks; use a backup that has it, with --pin if its policy "
+                    "omits it, or withdraw that release first",
+                )
     history = job.releases
     missing_models = {model for model in list_pinned_models(history) if not await has_model(model)}
     for release in reversed(history):
