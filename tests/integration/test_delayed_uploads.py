@@ -91,6 +91,23 @@ async def test_nonce_is_sent_only_after_the_whole_body(create_job):
     assert "?" in reply.json["url"] and is_sent.is_set()
 
 
+async def test_stalled_upload_without_its_nonce_ends_with_the_round(create_job):
+    async def iterate_stalled():
+        yield BODY[:-1]
+        is_sent.set()
+        await asyncio.Future()
+
+    job, is_sent = await create_job(1, 1), asyncio.Event()
+    [device] = await job.open_round()
+    headers = device.create_headers()
+    await send_refused_upload(device, headers, "future_base")
+    arguments = device.assignment.update_url, device.token, headers, iterate_stalled
+    request = asyncio.create_task(send_request(job.transport, "PUT", *arguments, is_retried=False))
+    await is_sent.wait()
+    await device.upload_values(DELTA)
+    assert (await request).status in (409, 503)
+
+
 async def test_every_one_of_many_refusals_rules_out_a_delayed_upload(create_job):
     job = await create_job(1, 1)
     [device] = await job.open_round()

@@ -85,6 +85,7 @@ class UpdateService:
         self._arrivals = arrivals
         self._key_holders = key_holders
         self._transfers: dict[Shard, dict[str, Transfer]] = {}
+        self._discard_timeouts: dict[asyncio.Timeout, Shard] = {}
         self._hold_limit = create_hold_limit()
         self._reachability = DeviceReachability(view)
         view.events.listeners.append(lambda _: self.close_late_transfers())
@@ -146,7 +147,7 @@ class UpdateService:
             # No await separates this check from the start of the transfer, which a refusal ends.
             if url := self._find_nonce_url(outcome, ticket, upload.update_id, upload.nonce):
                 # Some clients read no reply until the body is sent, and a proxy would cut them off.
-                await discard_body(upload.body, outcome.context.max_update_size)
+                await self._discard_upload(outcome, upload.body)
                 raise RetryableError(ErrorCode.WRONG_NODE, _NONCE_MESSAGE, url)
             await self._receive_update(outcome, ticket, upload)
             outcome = await self._resolve_ticket(ticket, waits_for_transfer=True)
@@ -366,7 +367,20 @@ class UpdateService:
         if transfer := self._transfers.get(shard, {}).pop(pseudonym, None):
             transfer.close()
 
+    async def _discard_upload(self, shard: Shard, body: Body) -> None:
+        """Like a transfer, it ends once `shard` stops accepting, and so releases its memory."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                self._discard_timeouts[timeout] = shard
+                try:
+                    await discard_body(body, shard.context.max_update_size)
+                finally:
+                    del self._discard_timeouts[timeout]
+
     def close_late_transfers(self) -> None:
+        for timeout, shard in self._discard_timeouts.items():
+            if not shard.is_accepting and timeout.when() is None:
+                timeout.reschedule(0)
         for shard in [shard for shard in self._transfers if not shard.is_accepting]:
             for transfer in self._transfers.pop(shard).values():
                 transfer.interrupt_requests()
