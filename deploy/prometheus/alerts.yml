@@ -15,7 +15,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach an etcd majority."
       - alert: RookflNodeNotReady
-        expr: max by (node) (rookfl_cluster_node_ready) == 0
+        # The coordinators do not report a node that was never admitted.
+        expr: |
+          max by (node) (rookfl_cluster_node_ready) == 0
+          or max by (node) (rookfl_node_info and on (instance) rookfl_node_ready == 0)
         for: 5m
         labels: {severity: warning}
         annotations:

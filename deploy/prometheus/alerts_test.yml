@@ -63,3 +63,20 @@ tests:
         eval_time: 45m
         exp_samples:
           - {labels: "{}", value: 22}
+
+  - name: an aggregator that is refused for its cluster.key never registers
+    interval: 1m
+    input_series:
+      - {series: rookfl_leader, values: 1x10}
+      - {series: 'rookfl_node_info{instance="a",node="aggregator-0"}', values: 1x10}
+      - {series: 'rookfl_node_ready{instance="a"}', values: 1x10}
+      - {series: 'rookfl_cluster_node_ready{node="aggregator-0"}', values: 1x10}
+      - {series: 'rookfl_node_info{instance="b",node="aggregator-1"}', values: 1x10}
+      - {series: 'rookfl_node_ready{instance="b"}', values: 0x10}
+      # It logs its error before the first scrape.
+      - {series: 'rookfl_log_records_total{instance="b",level="error"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="RookflNodeNotReady",node="aggregator-1"}', value: 1}

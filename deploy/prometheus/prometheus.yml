@@ -23,3 +23,25 @@ scrape_configs:
           - aggregator-0.example.com:443
           - aggregator-1.example.com:443
           - aggregator-2.example.com:443
+
+# With key holders, uncomment the rest. Each token is `secrets/monitoring.token` of that holder.
+#   - job_name: rookfl-k0
+#     scheme: https
+#     tls_config: {ca_file: rookfl-ca.pem}
+#     authorization: {credentials_file: k0-monitoring.token}
+#     static_configs: [{targets: ["k0.example.org:9000"], labels: {job: rookfl}}]
+#   - job_name: rookfl-k1
+#     scheme: https
+#     tls_config: {ca_file: rookfl-ca.pem}
+#     authorization: {credentials_file: k1-monitoring.token}
+#     static_configs: [{targets: ["k1.example.org:9000"], labels: {job: rookfl}}]
+#   - job_name: rookfl-k2
+#     scheme: https
+#     tls_config: {ca_file: rookfl-ca.pem}
+#     authorization: {credentials_file: k2-monitoring.token}
+#     static_configs: [{targets: ["k2.example.org:9000"], labels: {job: rookfl}}]
+#   - job_name: rookfl-k3
+#     scheme: https
+#     tls_config: {ca_file: rookfl-ca.pem}
+#     authorization: {credentials_file: k3-monitoring.token}
+#     static_configs: [{targets: ["k3.example.org:9000"], labels: {job: rookfl}}]

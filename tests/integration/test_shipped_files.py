@@ -21,6 +21,7 @@ from testkit.jobs import (
     list_update_ids,
     send_request,
 )
+from testkit.key_holders import HolderCluster
 from tests.integration.proxies import (
     DEPLOY_DIRECTORY,
     copy_shipped_file,
@@ -40,6 +41,13 @@ def run_prometheus(directory, cluster):
     names += [f"aggregator-{index}.example.com:443" for index in range(3)]
     targets = [urlsplit(url).netloc for url in cluster.operator_urls + cluster.device_urls]
     replacements = dict(zip(names, targets, strict=True)) | {"15s": "2s"}
+    for index, name in enumerate(cluster.key_holder_names):
+        config = cluster.read_holder_config(name)
+        replacements |= {f"k{index}.example.org:9000": urlsplit(config.listener.url).netloc}
+        replacements |= {"\n#   ": "\n  "}
+        directory.mkdir(exist_ok=True)
+        token = (cluster.directory / name / "secrets/monitoring.token").read_text()
+        (directory / f"k{index}-monitoring.token").write_text(token)
     copy_shipped_file("prometheus/prometheus.yml", directory, replacements)
     copy_shipped_file("prometheus/alerts.yml", directory, {})
     (directory / "rookfl-ca.pem").write_text(cluster.ca_file.read_text())
@@ -81,16 +89,27 @@ async def test_round_behind_both_proxies_on_etcd_3_5_is_scraped(tmp_path):
         assert await job.wait_for_values(1) == {"a": [2, 3], "b": [11]}
         assert await job.get_update_ids(1) == list_update_ids(receipts)
 
-        async def query_values(query):
-            reply = await send_request(
-                job.transport, "GET", f"{url}/api/v1/query?query={query}", None
-            )
-            return [item["value"][1] for item in reply.json["data"]["result"]]
+        await wait_for_samples(job.transport, url, "up", ["1"] * 6)
+        await wait_for_samples(job.transport, url, "max(rookfl_job_version)", ["1"])
 
-        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            for query, expected in [("up", ["1"] * 6), ("max(rookfl_job_version)", ["1"])]:
-                while await query_values(query) != expected:  # noqa: ASYNC110
-                    await asyncio.sleep(0.2)
+
+async def wait_for_samples(transport, url, query, expected):
+    async def query_values():
+        query_url = f"{url}/api/v1/query?query={query}"
+        reply = await send_request(transport, "GET", query_url, None, is_retried=False)
+        return reply.status == 200 and [item["value"][1] for item in reply.json["data"]["result"]]
+
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while await query_values() != expected:  # noqa: ASYNC110
+            await asyncio.sleep(0.2)
+
+
+async def test_key_holders_are_scraped_with_their_own_tokens(tmp_path, transport):
+    options = {"use_tls": True, "use_key_holders": True, "aggregator_count": 3}
+    with HolderCluster.create(tmp_path / "cluster", **options) as cluster:
+        async with run_prometheus(tmp_path / "prometheus", cluster) as url:
+            query = 'rookfl_key_holder_info{job="rookfl"}'
+            await wait_for_samples(transport, url, query, ["1"] * 4)
 
 
 @pytest.mark.parametrize("run_proxy", [run_nginx, run_haproxy])
