@@ -16,6 +16,7 @@ from msgspec import structs
 from rookfl.cluster.local import choose_loopback_address
 from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import create_etcd_arguments
 from rookfl.protocol.errors import UnavailableError
@@ -376,6 +377,17 @@ async def test_disk_of_release_0_5_waits_for_its_only_witness_after_a_reboot(
     assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, simulate_reboot)
 
 
+async def test_disk_of_release_0_5_waits_after_a_reboot_with_an_earlier_clock(create_group, caplog):
+    def simulate_reboot(directory):
+        touch_log_files(directory)
+        unix_time = time.time() - 3600
+        patch.setattr(psutil, "boot_time", lambda: unix_time - 60)
+        patch.setattr(time, "time", lambda: unix_time)
+
+    with pytest.MonkeyPatch.context() as patch:
+        assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, simulate_reboot)
+
+
 @mark_known_bug("old-disk-of-release-0-5-is-trusted")
 async def test_old_disk_without_a_sign_of_copying_waits_for_its_only_witness(create_group, caplog):
     is_trusted = await is_old_disk_of_release_0_5_trusted(create_group, caplog, touch_log_files)
@@ -461,8 +473,78 @@ async def test_read_does_not_continue_from_a_damaged_key(damaged_pair):
         await create_store(damaged_pair, 0).transact(Transaction([single_key_pages]))
 
 
-@mark_known_bug("two-members-cannot-outvote-damage", is_deterministic=False)
 async def test_damaged_one_of_two_members_is_not_read(damaged_pair):
     value = await create_store(damaged_pair, 0).read_value("state/original")
-    with expect_bug():
-        assert value == b"A" * 48
+    assert value == b"A" * 48
+
+
+async def store_durably(group, puts):
+    """etcd reads from its write buffer until the next commit begins."""
+    for values in puts, {"first-sentinel": b""}, {"second-sentinel": b""}:
+        await create_store(group, 0).transact(Transaction((), puts=values))
+        for index in range(len(group.configs)):
+            path = group.get_directory(index).etcd_data_directory / "member/snap/db"
+            await wait_until(lambda p=path, v=values: min(v).encode() in p.read_bytes())
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_damaged_key_of_one_of_two_members_hides_no_job(create_group, is_restarted):
+    group, key = await create_group(2), "state/jobs/paused"
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {key: b"record"})
+        change_stored_value(group, 0, f"test/{key}".encode())
+        if is_restarted:
+            await group.kill_members(0)
+            await group.start_members(0)
+        for index in range(2):
+            keys = Transaction([KeyRange("state/", "state0", 0)])
+            assert await create_store(group, index).transact(keys) == {key: b""}
+            assert await create_store(group, index).read_value(key) == b"record"
+
+
+async def test_checksums_are_deleted_with_their_records(create_group):
+    group, puts = await create_group(2), {f"state/shards/{n}": b"1" for n in range(100)}
+    async with aiohttp.ClientSession() as group.store_session:
+        store = create_store(group, 0)
+        assert await store.transact(Transaction("state/", puts=puts)) == puts
+        assert await store.transact(Transaction("checksums/", puts={"state/leader": b"1"}))
+        deletion = Transaction("checksums/", {}, {}, ["state/shards/"], ["state/leader"])
+        assert await store.transact(deletion) == {}
+
+
+async def test_two_equally_damaged_of_five_members_are_outvoted(create_group, monkeypatch):
+    """A damaged leader's snapshot gives a second member the same damage."""
+    monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
+    group, value = await create_group(5), b"A" * 48
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"original": value})
+        for index in range(2):
+            change_stored_value(group, index, value)
+        assert await create_store(group, 0).read_value("original") == value
+
+    async def find_peer_urls():
+        return group.configs[0].etcd_endpoints[1:]
+
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        member = group.configs[0].etcd_member
+        await divergence.wait_for_divergence(group.session, member, find_peer_urls)
+
+
+async def test_damaged_member_of_an_external_etcd_is_reported(create_group, monkeypatch, caplog):
+    monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
+    group, value = await create_group(), b"A" * 48
+    config = structs.replace(group.configs[0], etcd_member=None, etcd_prefix="test/")
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"original": value})
+    change_stored_value(group, 1, value)
+
+    task = asyncio.create_task(divergence.monitor_external_members(config))
+    try:
+        await wait_until(lambda: "has a damaged database" in caplog.text)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+    reports = {(r.levelname, r.args) for r in caplog.records if "has a damaged database" in r.msg}
+    assert reports == {("ERROR", (config.etcd_endpoints[1],))}

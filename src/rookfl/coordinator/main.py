@@ -27,6 +27,7 @@ from rookfl.core.aggregation.kernels import compile_kernels
 from rookfl.core.aggregation.packing import compile_packing
 from rookfl.core.optimizers.dispatch import compile_optimizers
 from rookfl.core.privacy.noise import compile_sampler
+from rookfl.etcd_supervisor.divergence import monitor_external_members
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response, serve_routes
@@ -131,6 +132,8 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
         ):
             if member:
                 task_group.create_task(member.run())
+            else:
+                task_group.create_task(monitor_external_members(config))
             if isinstance(guard, AddressGuard):
                 task_group.create_task(guard.run(runtime.session, runtime.peer_token))
             if webhook:

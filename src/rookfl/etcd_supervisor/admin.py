@@ -69,10 +69,12 @@ class EtcdAdmin:
     async def get_status(self) -> MemberStatus:
         return await self._call_gateway("maintenance/status", {}, MemberStatus)
 
-    async def read_page(self, first_key: bytes, key_count: int, revision: int) -> KeyPage:
+    async def read_page(
+        self, first_key: bytes, key_count: int, revision: int, end_key: bytes = b"\0"
+    ) -> KeyPage:
         """Read the member's own data. Fails unless it has `revision`."""
-        keys = {"key": b64encode(first_key).decode(), "range_end": "AA==", "limit": key_count}
-        request = keys | {"revision": revision, "serializable": True}
+        keys = {"key": b64encode(first_key).decode(), "range_end": b64encode(end_key).decode()}
+        request = keys | {"limit": key_count, "revision": revision, "serializable": True}
         return await self._call_gateway("kv/range", request, KeyPage)
 
     async def establish_cluster_id(self, proposed_id: str) -> str:

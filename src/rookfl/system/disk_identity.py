@@ -1,5 +1,6 @@
 """Tells a directory from a copy or an earlier state of it."""
 
+import time
 from pathlib import Path
 
 import psutil
@@ -19,4 +20,6 @@ def read_disk_identity(path: Path) -> str:
 def is_written_since_boot(path: Path) -> bool:
     """Return False after a reboot, and for a copy that has kept the modification time."""
     status = path.stat()
-    return status.st_mtime_ns == status.st_ctime_ns and status.st_mtime > psutil.boot_time()
+    # A future time shows that the clock was set back, and the boot time with it.
+    is_current = psutil.boot_time() < status.st_mtime <= time.time()
+    return status.st_mtime_ns == status.st_ctime_ns and is_current

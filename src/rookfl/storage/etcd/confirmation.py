@@ -1,4 +1,4 @@
-"""Confirms a member's reply with a second member, because etcd's database has no checksums."""
+"""Confirms a member's reply with a majority, because etcd's database has no checksums."""
 
 import asyncio
 import contextlib
@@ -18,43 +18,48 @@ class FutureRevisionError(UnavailableError):
 class ReplyConfirmer:
     def __init__(self, timeout_seconds: float) -> None:
         self._timeout_seconds = timeout_seconds
-        self._preferred_index = 0
-        self._suspended_until = -math.inf
+        self._preferred_indices: set[int] = set()
+        # Until that time, a reply needs only as many confirmations as preceded the last timeout.
+        self._suspended_until, self._reachable_count = -math.inf, 0
 
     async def is_contradicted(
         self, compare_reply: Callable[[int], Awaitable[bool]], indices: Sequence[int]
     ) -> bool:
-        """Return whether one of the members at `indices` has other data, and none has the same.
+        """Return whether more of the members at `indices` have other data than the same.
 
         A node that reaches only one member must keep working, so silence contradicts nothing.
         """
-        loop, has_difference = asyncio.get_running_loop(), False
+        loop, agreeing, differing = asyncio.get_running_loop(), set[int](), set[int]()
 
         async def confirm_reply(index: int) -> int:
-            nonlocal has_difference
             delay_seconds = _RETRY_SECONDS
             while True:
                 with contextlib.suppress(FutureRevisionError):
                     if await compare_reply(index):
                         return index
-                    has_difference = True
+                    differing.add(index)
                     raise UnavailableError(f"etcd member {index} has other data")
                 await asyncio.sleep(delay_seconds)
                 delay_seconds *= 2
 
+        required_count = (len(indices) + 1) // 2
         if loop.time() < self._suspended_until:
-            return False
-        indices = sorted(indices, key=lambda index: index != self._preferred_index)
+            required_count = min(required_count, self._reachable_count)
+        indices = sorted(indices, key=lambda index: index not in self._preferred_indices)
         try:
             # The node's next heartbeat waits for this.
             async with asyncio.timeout(self._timeout_seconds / 4):
-                self._preferred_index, *_ = await call_hedged(
-                    confirm_reply, indices, hedge_seconds=self._timeout_seconds / 16
-                )
-            return False
+                while len(agreeing) < required_count:
+                    remaining = [index for index in indices if index not in agreeing | differing]
+                    hedge_seconds = self._timeout_seconds / 16
+                    agreeing.update(
+                        await call_hedged(confirm_reply, remaining, hedge_seconds=hedge_seconds)
+                    )
         except TimeoutError:
-            if not has_difference:
+            if not differing:
                 self._suspended_until = loop.time() + self._timeout_seconds
+                self._reachable_count = len(agreeing)
         except UnavailableError:
             pass
-        return has_difference
+        self._preferred_indices = agreeing or self._preferred_indices
+        return len(differing) > len(agreeing)

@@ -14,6 +14,12 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.etcd.checksum_keys import (
+    CHECKSUM_PREFIX,
+    SHARED_PREFIXES,
+    add_checksum_writes,
+    compute_checksum,
+)
 from rookfl.storage.etcd.confirmation import FutureRevisionError, ReplyConfirmer
 from rookfl.storage.etcd.transactions import (
     Entry,
@@ -24,7 +30,7 @@ from rookfl.storage.etcd.transactions import (
     get_prefix_end,
 )
 from rookfl.storage.hedging import call_all, call_hedged
-from rookfl.storage.state.records import CHANGE_PREFIX, MAX_TRANSACTION_SIZE, STATE_PREFIX
+from rookfl.storage.state.records import MAX_TRANSACTION_SIZE
 from rookfl.system.notifications import wait_for_event
 
 _ATTEMPT_COUNT = 6
@@ -102,6 +108,7 @@ class EtcdStore(MetadataStore):
         self._changes_read_at = -math.inf
 
     async def run_transaction(self, transaction: Transaction) -> Reply:
+        transaction = add_checksum_writes(transaction, len(self._endpoints))
         ranges = [*transaction.read_ranges, _FAILURE_COUNT_RANGE]
         loop = asyncio.get_running_loop()
         started_at = loop.time()
@@ -117,16 +124,10 @@ class EtcdStore(MetadataStore):
             unconfirmed = [
                 result for result in results[:-1] if is_late or _may_be_damaged(*result, header)
             ]
-            if len(self._endpoints) == 2:
-                # No majority could settle a difference, and every job needs these ranges.
-                prefixes = STATE_PREFIX, CHANGE_PREFIX
-                unconfirmed = [
-                    item for item in unconfirmed if not item[0].start.startswith(prefixes)
-                ]
             if failure_count != self._last_failure_count:
                 unconfirmed.append(results[-1])
             others = [other for other in range(len(self._endpoints)) if other != index]
-            compare_reply = partial(self._compare_ranges, unconfirmed, header)
+            compare_reply = partial(self._compare_ranges, unconfirmed, header, index)
             if unconfirmed and await self._confirmer.is_contradicted(compare_reply, others):
                 _logger.warning("etcd member %s has other data than the rest", header.member_id)
                 self._preferred_index = (index + 1) % len(self._endpoints)
@@ -183,19 +184,52 @@ class EtcdStore(MetadataStore):
         return items
 
     async def _compare_ranges(
-        self, results: Sequence[tuple[KeyRange, list[_KeyValue]]], header: _Header, index: int
+        self,
+        results: Sequence[tuple[KeyRange, list[_KeyValue]]],
+        header: _Header,
+        source_index: int,
+        index: int,
     ) -> bool:
         async def compare_range(result: tuple[KeyRange, list[_KeyValue]]) -> bool:
             key_range, items = result
             other_items = await self._read_range(index, key_range, header)
-            if key_range is _FAILURE_COUNT_RANGE and len(self._endpoints) == 2:
-                counts = [
-                    sum(int(item.version) for item in found) for found in (items, other_items)
-                ]
-                return counts[0] <= counts[1]
-            return other_items == items
+            if other_items == items or len(self._endpoints) != 2:
+                return other_items == items
+            if not (
+                key_range is _FAILURE_COUNT_RANGE or key_range.start.startswith(SHARED_PREFIXES)
+            ):
+                return False
+            # A member that has skipped a write has outdated records with valid checksums.
+            count, other_count = [await count_failures(i) for i in (source_index, index)]
+            if count != other_count or key_range is _FAILURE_COUNT_RANGE:
+                return count <= other_count
+            # No checksum covers `version`, which no reader of these ranges uses.
+            known = {(item.key, item.mod_revision, item.value) for item in items}
+            lacked_items = [i for i in other_items if (i.key, i.mod_revision, i.value) not in known]
+            return not await self._has_checksum(source_index, key_range, header, lacked_items)
+
+        async def count_failures(index: int) -> int:
+            items = await self._read_range(index, _FAILURE_COUNT_RANGE, header)
+            return sum(int(item.version) for item in items)
 
         return all(await call_all(compare_range, results))
+
+    async def _has_checksum(
+        self, index: int, key_range: KeyRange, header: _Header, items: Collection[_KeyValue]
+    ) -> bool:
+        """Return whether the member's own checksum keys show that it has stored one of `items`."""
+        start, end = (CHECKSUM_PREFIX + key for key in (key_range.start, key_range.end))
+        found = await self._read_range(index, KeyRange(start, end, 4), header)
+        checksums = {(item.key, item.mod_revision): item.value for item in found}
+        for item in items:
+            key = item.key.decode(errors="replace").removeprefix(self._prefix)
+            checksum_key = f"{self._prefix}{CHECKSUM_PREFIX}{key}".encode()
+            checksum = checksums.get((checksum_key, item.mod_revision))
+            if checksum and (
+                not key_range.max_value_size or checksum == compute_checksum(key, item.value)
+            ):
+                return True
+        return False
 
     def request_choice(self, avoided_hosts: Collection[str]) -> None:
         """Choose the endpoint again, because etcd's leader is moving or a host is impaired."""

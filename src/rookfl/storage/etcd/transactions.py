@@ -49,6 +49,10 @@ class Transaction:
             return [KeyRange(prefix, get_prefix_end(prefix), get_max_value_size(prefix))]
         return prefix
 
+    @property
+    def spare_write_count(self) -> int:
+        return _MAX_WRITE_COUNT - len(self.puts) - len(self.delete_prefixes) - len(self.delete_keys)
+
     def check_size(self) -> None:
         """etcd's own refusal would look like an outage, and stop the node's heartbeats."""
         for key, value in self.puts.items():
@@ -58,7 +62,7 @@ class Transaction:
         if size > MAX_TRANSACTION_SIZE:
             message = f"the transaction has {size} bytes; the limit is {MAX_TRANSACTION_SIZE}"
             raise OversizedRecordError(message)
-        write_count = len(self.puts) + len(self.delete_prefixes) + len(self.delete_keys)
+        write_count = _MAX_WRITE_COUNT - self.spare_write_count
         if len(self.expected) > _MAX_COMPARISON_COUNT or write_count > _MAX_WRITE_COUNT:
             raise OversizedRecordError(
                 f"the transaction has {len(self.expected)} comparisons and {write_count} writes; "
