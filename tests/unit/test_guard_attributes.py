@@ -1,9 +1,14 @@
 """The guard's tests of attribute values that are spread over locales and app versions."""
 
+import numpy as np
 import pytest
 
 from rookfl.core.config import JobConfig
-from testkit.known_bugs import expect_bug, mark_known_bug
+from rookfl.core.quality.histograms import create_histograms
+from rookfl.core.records.evaluation import add_metric_sums
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.rounds import transitions
+from rookfl.storage.state.records import JOB_PREFIX, decode_job, encode_record, get_max_value_size
 from tests.unit.test_guard import draw_fleet_rounds, find_regression
 
 CONFIG = JobConfig(stratum_attributes=("tier",))
@@ -171,14 +176,75 @@ def test_noisy_app_version_does_not_keep_a_unit_that_it_joined_by_chance():
     assert find_regression(rounds, CONFIG) is None
 
 
-@mark_known_bug("guard-misses-group-without-comparison")
 def test_harm_to_an_app_version_that_is_alone_in_its_locales_is_found():
     rounds = [
         [("en", 2, 1, "2.0")] * 276 + [(f"l{index % 6}", loss, 1, "1.0") for index in range(24)]
         for loss in [2] * 4 + [20] * 4
     ]
-    with expect_bug():
-        assert find_regression(rounds)
+    regression = find_regression(rounds)
+    assert (regression.locale, regression.last_good_version) == ("app_version=1.0", 3)
+
+
+def draw_isolated_rounds(sizes_by_round, get_value, seed=0):
+    """App version 1.0 is alone in its locales. `get_value` takes a locale's index and a version."""
+    generator = np.random.default_rng(seed)
+    for version, sizes in enumerate(sizes_by_round):
+        yield [("en", 0.4, 1, "2.0")] * 400 + [
+            (f"l{index}", get_value(index, version) * generator.lognormal(0, 0.1), 1, "1.0")
+            for index, size in enumerate(sizes)
+            for _ in range(generator.binomial(2 * size, 0.5))
+        ]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("metric", "factors"),
+    [
+        ("loss", [1] * 4 + [10] * 4),
+        ("accuracy", [1] * 4 + [0.1] * 4),
+        ("loss", 1.06 ** np.arange(30)),
+    ],
+)
+def test_harm_to_an_isolated_group_is_found_while_its_locales_vary(metric, factors, seed):
+    def get_value(index, version):
+        return (0.3 + 0.03 * index) * factors[version]
+
+    rounds = draw_isolated_rounds([[3] * 9] * len(factors), get_value, seed)
+    assert find_regression(rounds, metric=metric).locale == "app_version=1.0"
+
+
+@pytest.mark.parametrize("metric", ["loss", "accuracy"])
+@pytest.mark.parametrize("night_size", [0, 1])
+def test_shift_between_the_locales_of_an_isolated_group_is_no_regression(night_size, metric):
+    sizes = [4] * 5 + [night_size] * 5
+    sizes_by_round = ([sizes] * 6 + [[2] * 10] * 6 + [sizes[::-1]] * 6) * 2
+    rounds = draw_isolated_rounds(sizes_by_round, lambda index, _: 0.1 if index < 5 else 0.7)
+    assert find_regression(rounds, metric=metric) is None
+
+
+@pytest.mark.parametrize("attribute_count", [1, 3])
+def test_harm_to_a_spread_value_is_found_among_many_values(attribute_count):
+    config = JobConfig(stratum_attributes=("a", "b", "c")[-attribute_count:])
+
+    def create_round(loss):
+        for index in range(8):
+            for value in range(30):
+                values = [(value + step * index) % 30 for step in (2, 1, 0)][-attribute_count:]
+                stratum = "/".join([f"l{index}/0", *map(str, values)])
+                yield from [(stratum, loss if value == 9 else 1)] * 2
+
+    regression = find_regression(map(create_round, [1] * 2 + [10] * 3), config)
+    assert (regression.locale, regression.last_good_version) == ("attributes.c=9", 1)
+
+
+def test_harm_to_noisy_small_app_versions_is_not_taken_for_another_unit():
+    rounds = [
+        [("en/0/high", loss, 1, "2.0") for loss in (0.5, 2)] * 138
+        + [("en/0/low", factor * x, 1, f"1.{index}") for index in range(6) for x in (0.5, 2)] * 2
+        for factor in [1] * 4 + [20] * 4
+    ]
+    regression = find_regression(rounds, CONFIG)
+    assert (regression.locale, regression.last_good_version) == ("attributes.tier=low", 3)
 
 
 def test_app_version_that_returns_with_another_unit_is_no_regression():
@@ -191,3 +257,21 @@ def test_app_version_that_returns_with_another_unit_is_no_regression():
         for units in [{"1.8": 1, "1.9": 1}] * 2 + [{"1.9": 1}] * 2 + [{"1.8": 0.02, "1.9": 1}] * 6
     ]
     assert find_regression(rounds + rounds[2:4] * 2, CONFIG) is None
+
+
+def test_references_of_the_most_pools_fit_in_the_job_record():
+    names = "abcd"
+    config = JobConfig(
+        stratum_attributes=tuple("xyz"),
+        metrics=dict.fromkeys(names, (0, 100)),
+        metric_goals=dict.fromkeys(names, "min"),
+    )
+    histograms = {}
+    for index in range(32 * 33):
+        stratum = f"l{index // 33}/0" + f"/{index % 33}" * 3
+        add_metric_sums(histograms, create_histograms(config, stratum, 1, dict.fromkeys(names, 1)))
+    record = VersionRecord(0, 0, "", "", 0, None, None)
+    job = transitions.apply_guard(transitions.create_job("job", "", config, record, 0), histograms)
+    assert len(job.metric_trends["a"].references) == 128
+    assert len(encode_record(job)) < get_max_value_size(JOB_PREFIX) / 2
+    assert decode_job(encode_record(job)).metric_trends == job.metric_trends

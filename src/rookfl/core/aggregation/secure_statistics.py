@@ -1,6 +1,7 @@
 """What the sum of a secure round's tails shows, in the forms that a plain round has."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from statistics import fmean
 
@@ -8,6 +9,8 @@ from msgspec import UnsetType
 
 from rookfl.core.aggregation.clipping import select_ordinary_updates
 from rookfl.core.config import JobConfig
+from rookfl.core.devices.selection import get_locale
+from rookfl.core.quality.locale_mix import LOCALE_COUNTS_KEY
 from rookfl.core.records.evaluation import (
     INVALID_KEY,
     POOLED_STRATUM,
@@ -130,6 +133,8 @@ def get_guard_histograms(manifest: Manifest) -> MetricSums:
             for index, count in enumerate(counts)
             if count
         }
+    counts = Counter(get_locale(entry.stratum) for entry in manifest.updates)
+    histograms[LOCALE_COUNTS_KEY] = {key: MetricSum(count, 0, 0) for key, count in counts.items()}
     return histograms
 
 

@@ -8,6 +8,7 @@ worse.
 """
 
 import math
+import struct
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -19,8 +20,10 @@ from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
+from rookfl.core.quality import locale_mix
 from rookfl.core.quality.histograms import (
     MIN_TESTED_SHARE,
+    PoolMeans,
     TrimmedMean,
     UnitMembers,
     Units,
@@ -55,9 +58,16 @@ _MAX_CHANCE_FRACTION = 0.1
 # limited. One round uses only a part, since its groups differ from those of the next.
 _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
-_MAX_ATTRIBUTE_GROUP_COUNT = 48
-# Of the name of an attribute value's test over all locales, and of the key of its mean of ratios.
-_POOLED_SUFFIX, _RATIO_SUFFIX = "|pooled", "|ratio"
+# Of the name of an attribute value's test over all locales.
+_POOLED_SUFFIX = "|pooled"
+# The four numbers of a `_Reference`.
+_PACKED_REFERENCE = struct.Struct("<4f")
+# By sign: an absent locale counts as this multiple of its pool's best mean, which is optimistic.
+_ABSENT_FACTORS = {1: 2, -1: 0}
+# A mix is replaced if its absent locales have this multiple of the others' weight.
+_MAX_ABSENT_ODDS = 1.25
+# After a larger shift between a secure job's locales, the tails of earlier rounds are discarded.
+_MAX_SMOOTHED_SHIFT = 0.03
 # The name of the test of all groups' tails.
 _TAIL_GROUP = "the worst devices"
 
@@ -114,6 +124,8 @@ class _Reference(Struct, frozen=True, array_like=True):
     recent_variance: float = 0.0
     # From `advance_tail_shares`. The groups of a link class or attribute value have none.
     tail_shares: tuple[int, ...] = ()
+    # Of a pool: the packed references of its ratio and its standardized mean, and the latter's mix.
+    pool_state: bytes = b""
 
 
 class MetricTrend(Struct, frozen=True):
@@ -125,7 +137,9 @@ class MetricTrend(Struct, frozen=True):
     last_steady: _Measurement
     last_best: _Measurement
     worse_round_count: int = 0
-    unit_members: UnitMembers = msgspec.field(default_factory=dict)
+    unit_members: UnitMembers = msgspec.field(default_factory=dict, name="units")
+    # Of a secure job, whose histograms have no locales: those of the rounds in `tail_shares`.
+    locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
 
 
 def advance_trends(
@@ -136,6 +150,8 @@ def advance_trends(
         return {}, None
     advanced: dict[str, MetricTrend] = {}
     regressions: list[Regression] = []
+    locale_sums = histograms.get(locale_mix.LOCALE_COUNTS_KEY, {})
+    locale_counts = {locale: item.device_count for locale, item in locale_sums.items()}
     for name, sign in config.metric_signs.items():
         minimum, maximum = config.metrics[name]
         definition = sign, minimum, maximum
@@ -148,7 +164,9 @@ def advance_trends(
             fraction = compute_trimmed_mean(config, sign, histograms[name].values()).fraction
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
-            trend, found = _advance_trend(config, trend, name, means, histogram, units, current)
+            trend, found = _advance_trend(
+                config, trend, name, means, histogram, units, current, locale_counts
+            )
             members = measured_members if trend.last_steady == current else members
             advanced[name] = structs.replace(trend, unit_members=members)
             regressions += filter(None, [found])
@@ -194,6 +212,7 @@ def _advance_trend(
     histogram: Mapping[str, MetricSum],
     units: Units,
     current: _Measurement,
+    locale_counts: Mapping[str, int],
 ) -> tuple[MetricTrend, Regression | None]:
     """Return the next trend, and the regression if the worsening is sustained."""
     sign, minimum, maximum = trend.definition
@@ -204,12 +223,12 @@ def _advance_trend(
     reference_count = min(max(reference_count, _MIN_REFERENCE_COUNT), _MAX_REFERENCE_COUNT)
     known = _find_references(trend, metric, means)
     partition_keys, tested_groups = list(known), _list_tested_groups(means, known)
-    attribute_group_count = min(_MAX_ATTRIBUTE_GROUP_COUNT, reference_count - len(means))
+    attribute_group_count = reference_count - len(means)
     distributions = {key: _create_distribution(config, sign, offset, m) for key, m in means.items()}
     tails = {
         k: TailHistory(r.recent_level, r.tail_shares) for k, r in known.items() if r.tail_shares
     }
-    means, ratios = dict(means), {}
+    means, pools = dict(means), {}
     for group, attribute_means in compute_attribute_means(
         config, sign, histogram, attribute_group_count, offset, units, means
     ).items():
@@ -220,46 +239,53 @@ def _advance_trend(
         if keys := [key for key in own if key in trend.references]:
             known |= {key: trend.references[key] for key in keys}
             tested_groups[group] = keys
-        for name, (mean, ratio) in attribute_means.pooled.items():
-            # The second separator tells the pool from a locale of its name.
-            key = f"{prefix}|{name}"
-            means[key], ratios[key + _RATIO_SUFFIX] = mean, ratio
-            if {key, key + _RATIO_SUFFIX} <= trend.references.keys():
-                known |= {item: trend.references[item] for item in (key, key + _RATIO_SUFFIX)}
+        for name, pool in attribute_means.pooled.items():
+            key = f"|{zlib.crc32((prefix + name).encode()):x}"
+            means[key], pools[key] = pool.mean, pool
+            if key in trend.references and trend.references[key].pool_state:
+                known[key] = trend.references[key]
                 tested_groups[group + _POOLED_SUFFIX] = [key]
     counts = {key: mean.device_count for key, mean in means.items()}
     levels = {key: _compute_level(sign, offset, mean) for key, mean in means.items()}
-    levels |= {key: _compute_level(sign, 0, ratio) for key, ratio in ratios.items()}
     changes = {key: _compute_change(reference, *levels[key]) for key, reference in known.items()}
-    for ratio_key in ratios.keys() & changes.keys():
-        key = ratio_key.removesuffix(_RATIO_SUFFIX)
-        changes[key] = _combine_pool_changes(changes[key], changes[ratio_key])
     overall = _average_changes({key: changes[key] for key in partition_keys}, counts)
     references = {}
     for key, (level, variance) in levels.items():
         if key in known:
             references[key] = _advance_reference(known[key], level, variance)
         else:
-            # Otherwise each new app version would discard the slow decline so far.
-            best_level = level + _compute_noise(variance) - max(0.0, overall.total_increase)
-            references[key] = _Reference(level, best_level, level, variance)
+            references[key] = _create_reference(level, variance, overall.total_increase)
+    pool_changes = {}
+    for key, pool in pools.items():
+        state = known[key].pool_state if key in known else b""
+        state, pool_changes[key] = _advance_pool(config, sign, offset, pool, state, overall)
+        references[key] = structs.replace(references[key], pool_state=state)
+    shifted_share = locale_mix.compute_shifted_share(trend.locale_shares, locale_counts)
+    tail_rate = 1.0 if shifted_share > _MAX_SMOOTHED_SHIFT else _WORSENING_RATE
     for key, distribution in distributions.items():
         level = references[key].recent_level
-        shares = advance_tail_shares(distribution, level, tails.get(key), _WORSENING_RATE)
+        shares = advance_tail_shares(distribution, level, tails.get(key), tail_rate)
         references[key] = structs.replace(references[key], tail_shares=shares)
 
     # By tested group. None stands for all of them.
     verdicts: dict[str | None, _Verdict] = {None: _test_change(overall, _OVERALL_LIMITS)}
     for group, keys in tested_groups.items():
         own_changes = {key: changes[key] for key in keys}
-        verdicts[group] = _test_change(_average_changes(own_changes, counts), _LOCALE_LIMITS)
+        change = _average_changes(own_changes, counts)
+        if keys[0] in pools:
+            verdicts[group] = _test_pool_changes(change, pool_changes[keys[0]])
+        else:
+            verdicts[group] = _test_change(change, _LOCALE_LIMITS)
     is_worse, is_steady = compare_tails(
         ((distributions[key], history) for key, history in tails.items()),
         sum(bucket.device_count for bucket in histogram.values()),
+        # No shift explained the first worse round, so a later one must not end the series.
+        0.0 if trend.worse_round_count else shifted_share,
     )
     verdicts[_TAIL_GROUP] = _Verdict(is_worse, is_worse, is_steady, is_steady)
     worse_groups = [group for group, verdict in verdicts.items() if verdict.is_worse]
     references |= {key: item for key, item in trend.references.items() if key not in references}
+    locale_shares = locale_mix.advance_locale_shares(trend.locale_shares, locale_counts, tail_rate)
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
@@ -268,6 +294,7 @@ def _advance_trend(
         current if all(verdict.is_best for verdict in verdicts.values()) else trend.last_best,
         trend.worse_round_count + 1 if worse_groups else 0,
         trend.unit_members,
+        trend.locale_shares if worse_groups else locale_shares,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
@@ -358,6 +385,55 @@ def _compute_change(reference: _Reference, level: float, variance: float) -> _Ch
     return _Change(last, recent, total, variance, reference.recent_variance)
 
 
+def _advance_pool(
+    config: JobConfig, sign: int, offset: float, pool: PoolMeans, state: bytes, overall: _Change
+) -> tuple[bytes, list[_Change]]:
+    """Return the next `pool_state`, and the changes that no shift between locales can cause.
+
+    One is that of the ratio, which needs other devices in the pool's locales. The other is that of
+    the mean at a fixed mix of locales, which needs the same locales in both rounds.
+    """
+    ratio_level, changes = _compute_level(sign, 0, pool.ratio), []
+    ratio = _create_reference(*ratio_level, overall.total_increase)
+
+    def measure_buckets(buckets: Iterable[MetricSum]) -> tuple[float, float]:
+        return _compute_level(sign, offset, compute_trimmed_mean(config, sign, buckets))
+
+    mix = locale_mix.encode_mix(pool.histogram)
+    buckets, _ = locale_mix.standardize_buckets(pool.histogram, mix)
+    standardized = _create_reference(*measure_buckets(buckets))
+    if state:
+        packed, old_mix = state[: 2 * _PACKED_REFERENCE.size], state[2 * _PACKED_REFERENCE.size :]
+        old_ratio, old = (_Reference(*item) for item in _PACKED_REFERENCE.iter_unpack(packed))
+        changes.append(_compute_change(old_ratio, *ratio_level))
+        ratio = _advance_reference(old_ratio, *ratio_level)
+        buckets, absent_weight = locale_mix.standardize_buckets(pool.histogram, old_mix)
+        if absent_weight < _MAX_ABSENT_ODDS * sum(bucket.weight for bucket in buckets):
+            fraction = _ABSENT_FACTORS[sign] * (math.exp(-sign * old.best_level) - offset)
+            value = round(min(max(fraction, 0), 1) * 2 ** get_fraction_bits(config))
+            level, variance = measure_buckets(buckets)
+            bound, _ = measure_buckets(
+                [*buckets, MetricSum(0, absent_weight, absent_weight * value)]
+            )
+            changes.append(_compute_change(old, bound, variance))
+            # A round below this level is the best so far, and sets the mix.
+            min_level = old.best_level - _compute_noise(variance)
+            if level > min_level:
+                standardized = (
+                    _advance_reference(old, bound, variance) if bound > min_level else old
+                )
+                mix = old_mix
+    references = (structs.astuple(item)[:4] for item in (ratio, standardized))
+    return b"".join(_PACKED_REFERENCE.pack(*item) for item in references) + mix, changes
+
+
+def _test_pool_changes(mean: _Change, others: Iterable[_Change]) -> _Verdict:
+    """A pool is worse if `mean` and one of `others` show it."""
+    verdicts = [_test_change(_combine_pool_changes(mean, item), _LOCALE_LIMITS) for item in others]
+    sudden, worse, steady, best = zip(*verdicts, strict=True)
+    return _Verdict(any(sudden), any(worse), all(steady), all(best))
+
+
 def _combine_pool_changes(mean: _Change, ratio: _Change) -> _Change:
     """Return the increases that both show.
 
@@ -404,6 +480,12 @@ def _test_change(change: _Change, limits: _Limits) -> _Verdict:
 
 def _compute_noise(variance: float) -> float:
     return _STANDARD_ERROR_COUNT * math.sqrt(variance)
+
+
+def _create_reference(level: float, variance: float, total_increase: float = 0.0) -> _Reference:
+    """Without the fleet's `total_increase`, each new app version would discard a slow decline."""
+    best_level = level + _compute_noise(variance) - max(0.0, total_increase)
+    return _Reference(level, best_level, level, variance)
 
 
 def _advance_reference(reference: _Reference, level: float, variance: float) -> _Reference:

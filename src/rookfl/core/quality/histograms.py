@@ -15,6 +15,7 @@ from msgspec.structs import astuple
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale, split_stratum
+from rookfl.core.quality.locale_mix import scale_weights
 from rookfl.core.records.evaluation import POOLED_STRATUM, MetricSum, MetricSums, get_fraction_bits
 from rookfl.core.records.outliers import POOLED_APP_VERSION, UNKNOWN_APP_VERSION
 
@@ -30,17 +31,22 @@ _MAX_UNIT_RATIO = 1.25
 MIN_TESTED_SHARE = 0.03
 # An attribute value is pooled over its locales if their own means cover less of its reports.
 _MIN_COVERED_SHARE = 0.75
+# The attribute values share this many groups, but each gets at least one.
+_ATTRIBUTE_GROUP_COUNT = 48
 # Of the app versions whose unit is stored with a metric's trend.
 _MAX_UNIT_MEMBER_COUNT = 48
 # An app version with this many reports, surely within this factor of its unit, is confirmed in it.
 _MIN_CONFIRMED_COUNT, _MAX_CONFIRMED_RATIO = 3, 1.7
+# Any other keeps its unit up to this multiple of its reports in the round that set the unit.
+_MAX_GROWTH_FACTOR = 2
 _APP_VERSION_PREFIX = "app_version="
 
 Histogram = Mapping[str, MetricSum]
 # By app version: its name or that of the pool of small ones, and the name of its unit.
 Units = Mapping[str, tuple[str, str]]
-# By the name of a unit: the checksums of its app versions' names, inverted unless confirmed.
-UnitMembers = dict[str, list[int]]
+# By the name of a unit: the checksums of its app versions' names, inverted unless confirmed, and
+# their numbers of reports in the round that set the unit.
+UnitMembers = dict[str, list[tuple[int, int]]]
 
 
 class TrimmedMean(NamedTuple):
@@ -53,12 +59,19 @@ class TrimmedMean(NamedTuple):
     buckets: Sequence[MetricSum]
 
 
+class PoolMeans(NamedTuple):
+    mean: TrimmedMean
+    # The mean of each value's ratio to the rest of its locale.
+    ratio: TrimmedMean
+    histogram: Histogram
+
+
 class AttributeMeans(NamedTuple):
     """The means of one link class or attribute value, by group."""
 
     by_locale: dict[str, TrimmedMean]
-    # The mean over all locales, and that of each value's ratio to the rest of its locale.
-    pooled: dict[str, tuple[TrimmedMean, TrimmedMean]]
+    # Over all locales.
+    pooled: dict[str, PoolMeans]
 
 
 def create_histograms(
@@ -96,8 +109,7 @@ def scale_histograms(histograms: MetricSums, factors: Mapping[str, int]) -> Metr
 
     def scale_bucket(key: str, bucket: MetricSum) -> MetricSum:
         factor = factors["/".join([get_locale(key), *_get_attributes(key)])]
-        total = bucket.total * (factor if bucket.weight else factor**2)
-        return MetricSum(bucket.device_count, bucket.weight * factor, total)
+        return scale_weights(bucket, factor)
 
     return {
         name: {key: scale_bucket(key, bucket) for key, bucket in histogram.items()}
@@ -110,8 +122,9 @@ def identify_units(
 ) -> tuple[Units, UnitMembers, UnitMembers]:
     """Return this round's units, their members, and the members that its means imply.
 
-    A confirmed app version has its earlier unit in this round, so that harm is not taken for
-    another unit. A unit keeps the earlier name of its largest app version, a confirmed one first.
+    An app version has its earlier unit in this round, so that harm is not taken for another unit.
+    An unconfirmed one may have joined it by chance, and loses it by growing, which would move the
+    unit's means. A unit keeps the earlier name of its largest app version, a confirmed one first.
     """
     histogram = _merge_attributes(histogram)
     units, sizes = _find_units(config, sign, histogram), Counter[str]()
@@ -120,7 +133,9 @@ def identify_units(
     # A small version has the unit of its pool, which must not apply once it has a mean of its own.
     checksums = {key: zlib.crc32(f"{name}/{key}".encode()) for key, (name, _) in units.items()}
     current = {checksums[version]: units[version][1] for version, _ in sizes.most_common()}
-    stored = {item: name for name, items in members.items() for item in items}
+    stored = {item: name for name, items in members.items() for item, _ in items}
+    stored_sizes = {max(item, ~item): size for items in members.values() for item, size in items}
+    current_sizes = {checksums[version]: size for version, size in sizes.items()}
     previous = {max(item, ~item): name for item, name in stored.items()}
     names: dict[str, str] = {}
     for checksum, unit in sorted(current.items(), key=lambda item: item[0] not in stored):
@@ -131,18 +146,26 @@ def identify_units(
         names.setdefault(unit, next(name for name in options if name not in names.values()))
     named = {checksum: names[unit] for checksum, unit in current.items()}
     named |= {checksum: name for checksum, name in previous.items() if checksum not in named}
-    retained = named | {checksum: name for checksum, name in stored.items() if checksum >= 0}
+    retained_sizes = {
+        item: size
+        for item, size in stored_sizes.items()
+        if item in stored
+        or current_sizes.get(item, 0)
+        <= max(_MAX_GROWTH_FACTOR * size, config.min_metric_group_size)
+    }
+    retained = named | {checksum: previous[checksum] for checksum in retained_sizes}
     close = {checksums[version] for version in _list_close_versions(config, sign, histogram, units)}
 
-    def create_members(unit_names: Mapping[int, str]) -> UnitMembers:
+    def create_members(unit_names: Mapping[int, str], counts: Mapping[int, int]) -> UnitMembers:
         result: UnitMembers = {}
         for item, name in itertools.islice(unit_names.items(), _MAX_UNIT_MEMBER_COUNT):
             is_confirmed = stored.get(item) == name or (item in close and named[item] == name)
-            result.setdefault(name, []).append(item if is_confirmed else ~item)
+            result.setdefault(name, []).append((item if is_confirmed else ~item, counts[item]))
         return result
 
     units = {key: (name, retained[checksums[key]]) for key, (name, _) in units.items()}
-    return units, create_members(retained), create_members(named)
+    retained_members = create_members(retained, current_sizes | retained_sizes)
+    return units, retained_members, create_members(named, stored_sizes | current_sizes)
 
 
 def _list_close_versions(
@@ -243,9 +266,7 @@ def compute_attribute_means(
         total = bucket.total + offset * (bucket.weight << get_fraction_bits(config))
         return MetricSum(bucket.device_count, bucket.weight, math.ceil(total / (fraction + offset)))
 
-    def compute_pool_means(
-        pool: Histogram, get_name: Callable[[str], str]
-    ) -> tuple[TrimmedMean, TrimmedMean]:
+    def compute_pool_means(pool: Histogram, get_name: Callable[[str], str]) -> PoolMeans:
         # A pool that dominates a locale would move that locale's mean along with its own.
         others = dict(merged)
         for key, bucket in _merge_attributes(pool).items():
@@ -256,26 +277,25 @@ def compute_attribute_means(
         }
         ratios = (divide_bucket(fractions[get_name(key)], bucket) for key, bucket in pool.items())
         mean = compute_trimmed_mean(config, sign, pool.values())
-        return mean, compute_trimmed_mean(config, sign, ratios)
+        return PoolMeans(mean, compute_trimmed_mean(config, sign, ratios), pool)
 
     means = {}
     for name in names:
         if name.startswith(_APP_VERSION_PREFIX):
-            if max_group_count // len(names) >= 2:
-                pool_means = compute_pool_means(parts[name], get_locale)
-                means[name] = AttributeMeans({}, {POOLED_STRATUM: pool_means})
+            pool_means = compute_pool_means(parts[name], get_locale)
+            means[name] = AttributeMeans({}, {POOLED_STRATUM: pool_means})
             continue
         groups = _list_large_groups(parts[name], get_group, config.min_metric_group_size)
         keys = sorted(groups, key=lambda key: -_count_devices(groups[key]))
-        group_count, pooled = max_group_count // len(names), {}
+        group_count, pooled = max(1, min(max_group_count, _ATTRIBUTE_GROUP_COUNT) // len(names)), {}
         covered_count = sum(_count_devices(groups[key]) for key in keys[:group_count])
-        if covered_count < _MIN_COVERED_SHARE * sizes[name] and group_count >= 2:
+        if covered_count < _MIN_COVERED_SHARE * sizes[name]:
             pools = _list_large_groups(parts[name], get_pool, config.min_metric_group_size)
             for key in sorted(pools, key=lambda key: -_count_devices(pools[key]))[:1]:
                 pooled[key] = compute_pool_means(pools[key], get_group)
         by_locale = {
             key: compute_trimmed_mean(config, sign, groups[key].values())
-            for key in keys[: group_count - 2 * len(pooled)]
+            for key in keys[: group_count - len(pooled)]
         }
         means[name] = AttributeMeans(by_locale, pooled)
     return means

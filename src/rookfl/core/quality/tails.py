@@ -74,9 +74,12 @@ def advance_tail_shares(
 
 
 def compare_tails(
-    groups: Iterable[tuple[Distribution, TailHistory]], device_count: int
+    groups: Iterable[tuple[Distribution, TailHistory]], device_count: int, shifted_share: float
 ) -> TailVerdict:
-    """`device_count` includes the reports of groups without a history."""
+    """`device_count` includes the reports of groups without a history.
+
+    `shifted_share` of the reports have replaced those of other locales, and may be in any tail.
+    """
     current, recent = np.zeros((2, 2, len(_TAIL_LEVELS)))
     for distribution, history in groups:
         group_share = distribution.device_count / device_count
@@ -86,4 +89,5 @@ def compare_tails(
         recent += group_share * history.shares
     error = np.sqrt(np.abs(current * (1 - current) + recent * (1 - recent)) / device_count)
     lower_bound = float((current - recent - _STANDARD_ERROR_COUNT * error).min(axis=0).max())
+    lower_bound -= shifted_share
     return TailVerdict(lower_bound > _MAX_FALSE_SHARE, lower_bound <= _MAX_GOOD_INCREASE)

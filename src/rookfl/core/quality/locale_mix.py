@@ -1,0 +1,88 @@
+"""Separates a change of a metric from a shift between locales that have no mean of their own.
+
+Only the locales' shares are stored, because a small locale's mean would reveal a few devices.
+"""
+
+import math
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+
+import numpy as np
+
+from rookfl.core.devices.selection import get_locale
+from rookfl.core.records.evaluation import MetricSum
+
+# Among a secure round's histograms: the number of its updates by locale. No metric has this name.
+LOCALE_COUNTS_KEY = "/locales"
+
+# A mix has 16 bits per locale: a hash of its name, and its weight relative to the largest.
+_HASH_RADIX, _MAX_SHARE = 4096, 15
+_MAX_MIX_LOCALE_COUNT = 24
+_MAX_SHARE_LOCALE_COUNT = 48
+# Each factor of a weight is an integer of at least this size, which bounds its rounding error.
+_MIN_FACTOR = 1024
+
+
+def encode_mix(histogram: Mapping[str, MetricSum]) -> bytes:
+    """Return the relative weights of the largest locales of `histogram`."""
+    weights = Counter[int]()
+    for key, bucket in histogram.items():
+        weights[_hash_locale(key)] += bucket.weight
+    largest = weights.most_common(_MAX_MIX_LOCALE_COUNT)
+    words = [
+        locale_hash + _HASH_RADIX * math.ceil(_MAX_SHARE * weight / largest[0][1])
+        for locale_hash, weight in largest
+    ]
+    return np.array(words, "<u2").tobytes()
+
+
+def standardize_buckets(
+    histogram: Mapping[str, MetricSum], mix: bytes
+) -> tuple[list[MetricSum], int]:
+    """Return `histogram` with the weights of `mix`, and the weight of the locales that it lacks."""
+    parts = defaultdict[int, list[MetricSum]](list)
+    for key, bucket in histogram.items():
+        parts[_hash_locale(key)].append(bucket)
+    unit_weight = _MIN_FACTOR * sum(item.weight for item in histogram.values())
+    buckets, absent_weight = [], 0
+    for word in np.frombuffer(mix, "<u2").tolist():
+        share, locale_hash = divmod(word, _HASH_RADIX)
+        weight = share * unit_weight
+        if locale_weight := sum(item.weight for item in parts[locale_hash]):
+            buckets += [scale_weights(item, weight // locale_weight) for item in parts[locale_hash]]
+        else:
+            absent_weight += weight
+    return buckets, absent_weight
+
+
+def scale_weights(bucket: MetricSum, factor: int) -> MetricSum:
+    """The total of a bucket without a weight is a sum of squared weights."""
+    total = bucket.total * (factor if bucket.weight else factor**2)
+    return MetricSum(bucket.device_count, bucket.weight * factor, total)
+
+
+def compute_shifted_share(shares: Mapping[str, float], counts: Mapping[str, int]) -> float:
+    """Return the total variation distance of `counts` from `shares`, less its sampling bias."""
+    if not (shares and (total := sum(counts.values()))):
+        return 0.0
+    listed = np.array([(share, counts.get(key, 0) / total) for key, share in shares.items()])
+    recent, current = np.vstack([listed, np.maximum(0, 1 - listed.sum(axis=0))]).T
+    mean = np.minimum(1, (recent + current) / 2)
+    bias = np.sqrt(2 / math.pi * mean * (1 - mean) / total)
+    return max(0.0, float((np.abs(current - recent) - bias).sum()) / 2)
+
+
+def advance_locale_shares(
+    shares: Mapping[str, float], counts: Mapping[str, int], rate: float
+) -> dict[str, float]:
+    """Return the recent shares of the largest locales. `counts` has the weight `rate`."""
+    advanced = {key: (1 - rate) * share for key, share in shares.items()}
+    unit = (rate if shares else 1) / max(1, sum(counts.values()))
+    for key in sorted(counts):
+        advanced[key] = advanced.get(key, 0) + unit * counts[key]
+    return dict(sorted(advanced.items(), key=lambda item: -item[1])[:_MAX_SHARE_LOCALE_COUNT])
+
+
+def _hash_locale(key: str) -> int:
+    return zlib.crc32(get_locale(key).encode()) % _HASH_RADIX
