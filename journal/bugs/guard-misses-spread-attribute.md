@@ -11,7 +11,7 @@ mean of each value's ratio to its locale's mean must worsen too. The ratio alone
 The same tester read that the references were named after the first app version of their unit, so that `1.10` after `1.9` reset them. A unit now keeps its
 name, also after [that version retires](retired-app-version-resets-attribute-references.md).
 
-Cost: a pooled group uses two of the 48 references for attributes, so none is pooled if more than 24 values have 3% of the reports.
+Cost: a pooled group uses one of the [references for attributes](many-attribute-values-disable-pooled-tests.md).
 The pooled test is less sensitive if the locales' levels differ widely. The recorded runs were not replayed.
 
 `tests/unit/test_guard_attributes.py` shows both.

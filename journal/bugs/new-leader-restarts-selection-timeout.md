@@ -9,8 +9,8 @@ while the leader changed every 25 s.
 
 **Fix.** The leader stores the wait in the selecting round every 3 s. Its successor continues it if the quorum returns within the timeout.
 It still waits five node timeouts, because a round that opened with the first returning devices would have a bare quorum.
+The wait after which an evaluation that lacks devices fails had the same fault, and held up training. The leader stores its start once.
 
 **Cost and limits.** Such a selection writes the job's record up to 7 more times by default. It needs format 5.
-A new leader still restarts the wait after which it fails an evaluation that lacks devices.
 
-**Tests.** `tests/state_machine/test_selection_timeout.py`.
+**Tests.** `tests/state_machine/test_selection_timeout.py` and `tests/state_machine/test_evaluation_restarts.py`.

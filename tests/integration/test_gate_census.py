@@ -1,6 +1,7 @@
 """A gate compares its cohort with the devices that check in, on a real cluster."""
 
 import asyncio
+import itertools
 
 import pytest
 from msgspec import UNSET, json, structs
@@ -8,6 +9,7 @@ from msgspec import UNSET, json, structs
 from rookfl.cli.job.evaluations import print_evaluation
 from rookfl.client import Gate, RefusalError, TrainingResult
 from rookfl.core.config import TargetingConfig
+from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS
 from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, CheckIn
 from rookfl.protocol.disclosure import redact_evaluation
 from testkit.jobs import Device, Job, send_request
@@ -66,3 +68,36 @@ async def test_gate_refuses_a_cohort_that_omits_half_of_the_fleet(create_job, ca
     gate = Gate(min_locale_share=0.6)
     status = await operator.release_version(job_id, 0, gate=gate, evaluation_id=1, **options)
     assert status.releases[-1].evaluation_id == 1
+
+
+async def test_gate_refuses_while_untargeted_devices_sleep_through_a_restart(cluster, create_job):
+    targeting = TargetingConfig(excluded_app_versions=("2",))
+    entry = await create_job(
+        2,
+        2,
+        {"b": [0]},
+        min_metric_group_size=2,
+        targeting=targeting,
+        check_in_period_seconds=UNSET,
+    )
+    await entry.operator.pause_job(entry.job_id)
+    await refresh_aggregators(entry)
+    url = f"{cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
+    body = json.encode(CheckIn(app_version="2"))
+    async with asyncio.timeout(120):
+        for index in itertools.count():
+            token = Device(entry, str(index)).token
+            response = await send_request(entry.transport, "POST", url, token, body=body)
+            if response.json["retry"]["max_seconds"] > 3 * MAX_RETURN_SECONDS:
+                break
+    name = next(name for name in cluster.node_names if cluster.get_role(name) == "aggregator")
+    await asyncio.to_thread(cluster.stop_node, name)
+    await asyncio.to_thread(cluster.start)
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": 2})
+
+    rounds = asyncio.gather(*(device.client.run_round(score_model) for device in entry.devices))
+    with pytest.raises(RefusalError, match=r"gate_failed.* has restarted or failed"):
+        await entry.operator.release_version(entry.job_id, 0, gate=Gate())
+    await rounds

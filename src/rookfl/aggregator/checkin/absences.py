@@ -3,13 +3,25 @@
 from collections.abc import Iterable
 
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import Absences, estimate_work_end, list_sharing_jobs
+from rookfl.core.rounds.nodes import ReturnTimes
+from rookfl.core.rounds.routed_evaluations import (
+    Absences,
+    estimate_work_end,
+    get_return_seconds,
+    has_finished_slots,
+    list_sharing_jobs,
+)
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 # Devices choose the groups.
 _MAX_JOB_GROUP_COUNT = 1024
+# Of `Heartbeat.return_times`.
+_MAX_LISTED_JOB_COUNT = 32
+# A selection still reads a past return time while the last devices become candidates.
+_EXPIRY_SECONDS = 10.0
 
 
 class AbsenceTracker:
@@ -26,7 +38,11 @@ class AbsenceTracker:
         self._retry_times: dict[str, float] = {}
         # By routed job: until when its new devices may be in the rounds of their earlier jobs.
         self._takeover_times: dict[str, float] = {}
+        # By job ID: the fields of `ReturnTimes` with these names.
+        self._omitted_times: dict[str, float] = {}
+        self._uncounted_times: dict[str, float] = {}
         view.events.job_listeners.append(self._update_job)
+        view.events.listeners.append(self._update_heartbeat)
 
     def record_jobs(self, job_ids: Iterable[str]) -> None:
         group = frozenset(job_id for job_id in job_ids if job_id in self._view.snapshot.jobs)
@@ -37,8 +53,17 @@ class AbsenceTracker:
         """Call for a delay that is longer than the period of the job's training."""
         _extend_time(self._return_times, job_id, self._view.clock.get_time() + seconds)
 
-    def record_retry(self, job_id: str, seconds: float) -> None:
-        _extend_time(self._retry_times, job_id, self._view.clock.get_time() + seconds)
+    def record_exclusion(self, job: Job, seconds: float) -> None:
+        """Like `record_delay`, for a device that `job` cannot use."""
+        self.record_delay(job.job_id, seconds)
+        if _has_conditions(job):
+            _extend_time(self._omitted_times, job.job_id, self._view.clock.get_time() + seconds)
+
+    def record_retry(self, job: Job, seconds: float) -> None:
+        return_time = self._view.clock.get_time() + seconds
+        _extend_time(self._retry_times, job.job_id, return_time)
+        if job.is_secure and job.targeting and job.targeting.entry_job:
+            _extend_time(self._omitted_times, job.targeting.entry_job, return_time)
 
     def report_absences(self, job_id: str) -> Absences:
         job = self._view.snapshot.jobs.get(job_id)
@@ -51,6 +76,37 @@ class AbsenceTracker:
             self._retargeted_times.get(job_id, 0.0),
             self._continued_times.get(job_id, 0.0),
         )
+
+    def _update_heartbeat(self, snapshot: Snapshot) -> None:
+        """Devices sleep through a restart, so each process continues the times of the last one."""
+        omitted, uncounted = self._omitted_times, self._uncounted_times
+        columns = self._retargeted_times, self._continued_times, omitted, uncounted
+        heartbeat = snapshot.heartbeats.get(self._view.node.name)
+        if heartbeat and heartbeat.instance != self._view.node.instance:
+            self._assume_longest_delays(snapshot.jobs.values(), heartbeat.cluster_time)
+            for job_id, row in heartbeat.return_times.items():
+                _extend_time(self._return_times, job_id, row.omitted)
+                for times, time in zip(columns, row._replace(uncounted=row.omitted), strict=True):
+                    _extend_time(times, job_id, time)
+        expired_time = max(0.0, self._view.clock.get_time() - _EXPIRY_SECONDS)
+        for times in columns:
+            for job_id in [key for key, time in times.items() if time <= expired_time]:
+                del times[job_id]
+        rows = {
+            key: ReturnTimes(*(max(times.get(key, 0.0), times.get("", 0.0)) for times in columns))
+            for key in sorted({key for times in columns for key in times})
+        }
+        job_ids = sorted(rows, key=lambda job_id: -max(rows[job_id]))
+        if unlisted := [rows.pop(job_id) for job_id in job_ids[_MAX_LISTED_JOB_COUNT:]]:
+            rows[""] = ReturnTimes(*map(max, zip(*unlisted, strict=True)))
+        self._view.status.return_times = rows
+
+    def _assume_longest_delays(self, jobs: Iterable[Job], sent_at: float) -> None:
+        """A heartbeat omits the delays that the settings bound. Only a later change reads them."""
+        for job in jobs:
+            _extend_time(self._retry_times, job.job_id, sent_at + 2 * job.max_period_seconds)
+            if has_finished_slots(job):
+                _extend_time(self._return_times, job.job_id, sent_at + get_return_seconds(job, ()))
 
     def _list_named_ids(self, job_id: str, entry_id: str | None) -> set[str]:
         own_ids = {job_id, entry_id}

@@ -45,7 +45,7 @@ class CheckInPacer:
 
     def get_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         window = self._compute_retry_window(job, slots)
-        self._absences.record_retry(job.job_id, window.max_seconds)
+        self._absences.record_retry(job, window.max_seconds)
         return window
 
     def _compute_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
@@ -80,7 +80,7 @@ class CheckInPacer:
         self._excluded_return_times[job.job_id] = now + seconds
         if seconds > window.max_seconds:
             window = RetryWindow(0.75 * seconds, 1.25 * seconds)
-            self._absences.record_delay(job.job_id, window.max_seconds)
+            self._absences.record_exclusion(job, window.max_seconds)
         return window
 
     def get_assigned_retry_window(self, job: Job, slots: Slots) -> RetryWindow:

@@ -14,6 +14,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.pipeline import get_selection_purpose
 from rookfl.core.rounds.routed_evaluations import (
+    MAX_RETURN_SECONDS,
     Absences,
     get_return_seconds,
     list_routed_jobs,
@@ -45,8 +46,9 @@ async def call_aggregators(
                 replies[node.instance] = await transport.call(node.peer_url, node_request)
 
     nodes = [node for node in view.snapshot.live_nodes.values() if node.role == "aggregator"]
-    # A set-aside one redirects its devices, and would delay every call.
-    nodes = [node for node in nodes if node.instance not in view.snapshot.set_aside_instances]
+    if not isinstance(request, peers.GetCensus):
+        # A set-aside one redirects its candidates, and would delay every call.
+        nodes = [node for node in nodes if node.instance not in view.snapshot.set_aside_instances]
     await asyncio.gather(*map(call, nodes))
     needs_reply = isinstance(request, peers.GetCandidates | peers.GetAbsences | peers.GetCensus)
     if nodes and needs_reply and not replies:
@@ -59,10 +61,7 @@ class CandidateCollector:
         self._view = view
         self._transport = transport
         self._job_id = job_id
-        self._loop = asyncio.get_running_loop()
         self._had_candidates = False
-        # An evaluation's ID, and since when only devices that cannot evaluate have filled a quorum.
-        self._training_delayed_since: dict[int, float] = {}
 
     def expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
         if job.selecting_round is None or self._view.clock.get_time() < job.earliest_selection_time:
@@ -106,43 +105,54 @@ class CandidateCollector:
         named_ids = {job_id for report in reports for job_id in report.job_ids}
         jobs = list_sharing_jobs(snapshot.jobs, job, named_ids)
         times = [report.retargeted_return_time for report in reports]
+        started_at = job.selecting_round.phase_started_at if job.selecting_round else 0.0
+        for heartbeat in snapshot.heartbeats.values():
+            stored = heartbeat.get_return_times(job.job_id)
+            times += [stored.retargeted, stored.continued if jobs else 0.0]
+            time = stored.uncounted if heartbeat.instance in snapshot.live_nodes else stored.omitted
+            # Only a gate needs these devices, so a later time does not fail the evaluation.
+            if time <= started_at + MAX_RETURN_SECONDS:
+                times.append(time)
         if jobs:
             # Without other jobs all devices sleep alike, so those that have returned are a sample.
             times += [report.continued_return_time for report in reports]
         return jobs, max(times, default=0.0)
 
-    async def gather_census(self) -> list[SampledDevice]:
-        """Return a uniform sample of the job's devices. Every aggregator must have format 5."""
+    async def gather_census(self) -> list[SampledDevice] | None:
+        """Return a uniform sample of the job's devices, or None if it would lack sleeping ones.
+
+        Every aggregator must have format 5.
+        """
         replies = await call_aggregators(self._view, self._transport, peers.GetCensus(self._job_id))
+        for heartbeat in self._view.snapshot.heartbeats.values():
+            stored = heartbeat.get_return_times(self._job_id)
+            time = stored.uncounted if heartbeat.instance in replies else stored.omitted
+            if self._view.clock.get_time() < time:
+                return None
         return merge_samples(map(_CENSUS_DECODER.decode, replies.values()))
 
     async def find_evaluator_shortage(
         self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int, is_shared: bool
-    ) -> str | None:
-        """Return a reason once training has waited too long for devices that can evaluate.
+    ) -> tuple[str, float] | None:
+        """If training waits for devices that can evaluate, return why, and for how long it may.
 
         `is_shared` is true if other jobs can use the same devices.
         """
-        config, number = job.config, job.pending_evaluations[0].evaluation_id
-        since = self._training_delayed_since.pop(number, self._loop.time())
+        config = job.config
         if evaluator_count >= config.quorum:
             return None
         routed_jobs = list_routed_jobs(snapshot.jobs.values(), job.job_id)
         if evaluator_count and (is_shared or not job.is_running):
             # The waiting devices train no other job.
-            self._training_delayed_since = {number: since}
             seconds = config.selection_timeout_seconds + get_return_seconds(job, routed_jobs)
-            reason = format_candidate_shortage(config, evaluator_count)
-            return reason if self._loop.time() >= since + seconds else None
+            return format_candidate_shortage(config, evaluator_count), seconds
         if not job.is_running:
             return None
         count = len(await self.gather_candidates(snapshot, selecting.round_id, False))
         if count < config.quorum:
             return None
-        self._training_delayed_since = {number: since}
-        if self._loop.time() < since + config.selection_timeout_seconds:
-            return None
-        return (
+        reason = (
             f"{evaluator_count} of {count} waiting devices have an app that can evaluate; "
             f"the quorum is {config.quorum}"
         )
+        return reason, config.selection_timeout_seconds

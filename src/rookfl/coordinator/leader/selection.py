@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import Mapping
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.coordinator.evaluations.queue import find_evaluation_failure
 from rookfl.coordinator.leader.candidates import CandidateCollector
@@ -16,13 +16,14 @@ from rookfl.core.devices.slots import SlotSet
 from rookfl.core.formats import get_format_rules
 from rookfl.core.quality.census import encode_fleet_groups, list_underrepresented_groups
 from rookfl.core.quality.groups import create_dimensions, encode_dimensions
-from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.quality import UNCOUNTED_GROUP, FleetEvaluation, FleetGroup
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.quorum_timer import QuorumTimer
 from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS, are_devices_pending
 from rookfl.core.rounds.secure_rounds import choose_invited_count
+from rookfl.core.rounds.shortage_timer import ShortageTimer
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
 from rookfl.storage.state.snapshot import Snapshot
@@ -57,10 +58,12 @@ class CohortSelector:
         self._offered_slots: tuple[int, list[int]] = 0, []
         self._wait_reported_at = 0.0
         self._quorum_timer: QuorumTimer | None = None
+        # Of only the current selection, by the IDs of its round and evaluation.
+        self._shortage_timers: dict[tuple[int, int], ShortageTimer] = {}
 
     def reset_timeout(self) -> None:
         """Call when the selection has ended or was cancelled."""
-        self._quorum_timer = None
+        self._quorum_timer, self._shortage_timers = None, {}
 
     async def select_cohort(self, snapshot: Snapshot, job: Job, selecting: Round) -> Cohort | None:
         """For a job without live rounds. After a timeout, a quorum is enough."""
@@ -147,7 +150,9 @@ class CohortSelector:
             return cohort
         members = [candidates[pseudonym] for pseudonym in cohort.decode_members()]
         sample = await self._collector.gather_census()
-        groups = list_underrepresented_groups(job.config, job.job_id, members, sample)
+        groups = [FleetGroup(UNCOUNTED_GROUP, 1.0, 0)]
+        if sample is not None:
+            groups = list_underrepresented_groups(job.config, job.job_id, members, sample)
         return structs.replace(cohort, underrepresented_groups=encode_fleet_groups(groups))
 
     async def _is_sample_complete(
@@ -175,12 +180,36 @@ class CohortSelector:
                 and are_devices_pending(job, sharing_jobs, selecting, now, CANDIDATE_HOLD_SECONDS)
             ):
                 return False
-            reason = await self._collector.find_evaluator_shortage(
+            shortage = await self._collector.find_evaluator_shortage(
                 snapshot, job, selecting, count, bool(sharing_jobs)
             )
+            timer = self._get_shortage_timer(job, selecting, evaluation.evaluation_id, now)
+            if timer.observe_shortage(shortage[1] if shortage else None, now) and shortage:
+                reason = shortage[0]
+            elif job.config.rules.stores_quorum_wait:
+                start_time = timer.stored_time
+                wait = UNSET if start_time is None else (evaluation.evaluation_id, start_time)
+                if wait != selecting.evaluator_wait:
+                    selecting = structs.replace(selecting, evaluator_wait=wait)
+                    job = structs.replace(job, selecting_round=selecting)
+                    await self._writer.commit_job(snapshot, job)
+                    return False
         if reason:
             await self._writer.fail_evaluation(snapshot, job, evaluation, reason)
         return not reason
+
+    def _get_shortage_timer(
+        self, job: Job, selecting: Round, evaluation_id: int, now: float
+    ) -> ShortageTimer:
+        key, wait = (selecting.round_id, evaluation_id), selecting.evaluator_wait
+        if key not in self._shortage_timers:
+            timer = ShortageTimer(
+                wait[1] if wait and wait[0] == evaluation_id else None,
+                now + job.config.selection_timeout_seconds,
+                _RETURN_TIMEOUT_FACTOR * self._view.timeout_seconds,
+            )
+            self._shortage_timers = {key: timer}
+        return self._shortage_timers[key]
 
     async def _gather_candidates(
         self, snapshot: Snapshot, job: Job, selecting: Round

@@ -7,6 +7,7 @@ from statistics import NormalDist
 from rookfl.core.config import JobConfig
 from rookfl.core.records.quality import (
     ALL_DEVICES,
+    UNCOUNTED_GROUP,
     Estimate,
     FleetEvaluation,
     FleetGroup,
@@ -82,6 +83,12 @@ def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
     """Describe the large groups of the fleet that have too few invitations for a test."""
     if not (evaluation.underrepresented_groups and evaluation.metrics):
         return []
+    if any(group.name == UNCOUNTED_GROUP for group in evaluation.underrepresented_groups):
+        return [
+            "the share of untargeted and secure devices is unknown, because an aggregator that "
+            "sent them away has restarted or failed; repeat the evaluation once they have "
+            "returned, within 20 minutes or two check-in periods of the secure job"
+        ]
     invited_count = next(iter(evaluation.metrics.values())).counts[ALL_DEVICES].invited_count
     min_size = max(1, _compute_min_size(gate.min_locale_share, invited_count))
     return [

@@ -17,6 +17,8 @@ LOCALE_DIMENSION = "locale"
 JOB_DIMENSION = "job"
 # The group of the devices that no evaluation can invite. Its value lists their `omission_cause`.
 OMITTED_DIMENSION = "omitted"
+# It has the `fleet_share` 1, and shows that the census lacked sleeping devices.
+UNCOUNTED_GROUP = f"{OMITTED_DIMENSION}=unknown"
 
 
 class EvaluatedModel(Struct, frozen=True):

@@ -87,6 +87,8 @@ class Round(ExtensibleRecord, frozen=True):
     outlier_counts: tuple[OutlierCount, ...] = ()
     # In a selection: a lower bound of the time for which the candidates have filled a quorum.
     quorum_wait_seconds: float | UnsetType = UNSET
+    # In a selection: an evaluation's ID, and the cluster time since which it has lacked devices.
+    evaluator_wait: tuple[int, float] | UnsetType = UNSET
 
     @property
     def product(self) -> str:

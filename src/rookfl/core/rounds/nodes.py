@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from msgspec import Struct
@@ -35,6 +36,18 @@ class Node(Struct, frozen=True):
         """The nodes of one host share its link."""
         host = urlsplit(self.peer_url).hostname or ""
         return "localhost" if host.startswith("127.") or host == "::1" else host
+
+
+class ReturnTimes(NamedTuple):
+    """The cluster times by which the devices that an aggregator sent away return to one job."""
+
+    # See `Absences`.
+    retargeted: float = 0.0
+    continued: float = 0.0
+    # The devices that no evaluation can invite, and that sleep longer than the others.
+    omitted: float = 0.0
+    # Those of them that an earlier process sent away. The census lacks them until they return.
+    uncounted: float = 0.0
 
 
 class Heartbeat(Struct, frozen=True):
@@ -71,6 +84,11 @@ class Heartbeat(Struct, frozen=True):
     redirect_counts: dict[str, int] = {}
     # The whole `[coordinators]` table, if the cluster has an external etcd.
     coordinator_urls: dict[str, str] | None = None
+    # By job ID. The empty ID has a bound for all jobs that are not listed.
+    return_times: dict[str, ReturnTimes] = {}
+
+    def get_return_times(self, job_id: str) -> ReturnTimes:
+        return self.return_times.get(job_id, self.return_times.get("", ReturnTimes()))
 
 
 def create_instance(node_name: str, nonce: str) -> str:

@@ -267,6 +267,7 @@ def _end_selection(
         now,
         wait_reason=None,
         quorum_wait_seconds=UNSET,
+        evaluator_wait=UNSET,
         invited_count=invited_count,
         evaluation_id=pipeline.get_next_evaluation_id(job),
         selection_seconds=0.0 if job.live_rounds else _get_idle_seconds(job, selecting, now),

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from rookfl.core.config import FORMAT_VERSION
 from rookfl.core.records.health import UNREACHABLE, WITHOUT_KEY_HOLDERS, NodeHealth
-from rookfl.core.rounds.nodes import Heartbeat
+from rookfl.core.rounds.nodes import Heartbeat, ReturnTimes
 
 # Every node reads every heartbeat, so its size must not grow with the number of jobs.
 _MAX_LISTED_JOB_COUNT = 64
@@ -40,6 +40,7 @@ class LocalStatus:
     is_unreachable: bool = False
     redirect_times: dict[str, float] = field(default_factory=dict)
     redirect_counts: dict[str, int] = field(default_factory=dict)
+    return_times: dict[str, ReturnTimes] = field(default_factory=dict)
     upload_url: str | None = None
     cluster_key_id: str | None = None
     # The node updates these collections in place.
@@ -79,4 +80,5 @@ class LocalStatus:
             coordinator_names=sorted(self.coordinator_names) or None,
             coordinator_urls=dict(self.coordinator_urls) or None,
             health=self.health,
+            return_times=self.return_times,
         )

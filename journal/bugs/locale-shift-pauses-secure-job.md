@@ -1,0 +1,22 @@
+# A shift between locales pauses a healthy secure job
+
+Status: fixed
+
+A developer (a model) reproduced a reported lead. When locales with a tenfold loss rose from 0 to 22% of the reports, the guard paused the job for "the worst devices".
+
+**Cause.** A secure round has one histogram for all locales, so the [test of the tail](guard-misses-undeclared-minority.md) took the new locales for harmed devices.
+
+**Fix.** The manifest lists each update's locale. A shift can add to a tail at most the total variation distance between the locales' shares, so the test subtracts that distance.
+After a shift of over 3 points, it compares with only the last round, so that the distance does not accumulate.
+
+| 200 generated runs with 300 to 3,000 reports | Alarms before | After |
+|---|---|---|
+| Healthy, with that shift | 191 | 0 |
+| Healthy, without a shift | 0 | 0 |
+| A tenfold loss on a random fifth | 179 | 171 |
+| The same, while the locales shift by up to 3 points per round | 179 | 149 |
+
+**Limits.** Harm to no more devices than have just shifted gives the same sums as the shift, and this test misses it.
+The test of the mean is unchanged: it pauses for a shift that raises the trimmed mean by a quarter, because a discount there would hide harm to the whole fleet.
+
+**Tests.** `tests/unit/test_guard_secure.py`.

@@ -1,0 +1,147 @@
+"""An evaluation's selection after restarts of its nodes, on the virtual clock."""
+
+import asyncio
+import random
+
+import pytest
+
+from rookfl.core.config import SecureAggregationConfig, TargetingConfig
+from rookfl.core.quality.gate import list_missing_groups
+from rookfl.core.records.releases import Gate
+from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, CheckIn
+from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
+from rookfl.storage.state.evaluations import read_evaluation
+from tests.state_machine.schedule import CONFIG, create_job
+from tests.state_machine.scoring_fleet import ScoringFleet
+from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, OTHER_ID, SPANISH_TARGETING
+from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.test_round_survival import (
+    JOB_ID,
+    get_leader,
+    read_snapshot,
+    restart_hosts,
+    wait_until,
+)
+from tests.state_machine.test_selection_timeout import WAITING_CONFIG, start_devices
+
+
+def run_scoring_fleet(check_fleet):
+    run_scenario(lambda environment: check_fleet(ScoringFleet(environment, random.Random(0))), 3000)
+
+
+def add_devices(fleet, count, locale):
+    fleet.add_group(count, locale, encodings=(MASKED_ENCODING, MASKED_EXACT_ENCODING))
+    fleet.base_losses[locale] = {f"{locale}/{index}": 1 for index in range(count)}
+
+
+async def create_paused_entry(fleet, **settings):
+    await fleet.create_job(ENTRY_ID, 20, **settings)
+    await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
+
+
+async def restart_aggregators(fleet):
+    await restart_hosts(fleet.environment, fleet.environment.get_hosts("aggregator"))
+
+
+async def run_evaluation(fleet, number=1):
+    await fleet.start_evaluation(ENTRY_ID, str(number))
+    view = fleet.environment.get_hosts("coordinator")[0].view
+    await wait_until(lambda: not view.snapshot.jobs[ENTRY_ID].pending_evaluations)
+    evaluation = await read_evaluation(view.store, await view.read_job(ENTRY_ID), number)
+    assert evaluation.state == "completed"
+    return evaluation
+
+
+def test_gate_counts_the_secure_devices_that_slept_through_a_restart():
+    async def check_fleet(fleet):
+        fleet.environment.get_hosts("coordinator")[0].view.status.has_key_holders = True
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        settings = {"secure_aggregation": SecureAggregationConfig(), "max_example_count": 8}
+        await fleet.create_job(
+            OTHER_ID, 200, targeting=SPANISH_TARGETING, check_in_period_seconds=1000, **settings
+        )
+        add_devices(fleet, 20, "es")
+        await asyncio.sleep(10)
+        await restart_aggregators(fleet)
+        add_devices(fleet, 180, "en")
+        assert list_missing_groups(Gate(), await run_evaluation(fleet))
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("fault", ["restart", "crash"])
+def test_gate_refuses_until_the_untargeted_devices_of_a_lost_census_have_returned(fault):
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, targeting=TargetingConfig(locales=("en",)))
+        *_, host = fleet.environment.get_hosts("aggregator")
+        for index in range(1600):
+            reply = await host.service.check_ins.check_in(ENTRY_ID, str(index), CheckIn("es"))
+        await asyncio.sleep(1)
+        if fault == "restart":
+            await restart_aggregators(fleet)
+        else:
+            host.process.kill()
+        add_devices(fleet, 20, "en")
+        [failure] = list_missing_groups(Gate(), await run_evaluation(fleet))
+        assert "has restarted or failed" in failure
+        for task in fleet.tasks.values():
+            task.cancel()
+        await asyncio.sleep(reply.retry.max_seconds)
+        add_devices(fleet, 20, "en")
+        assert list_missing_groups(Gate(), await run_evaluation(fleet, 2)) == []
+
+    run_scoring_fleet(check_fleet)
+
+
+def test_evaluation_waits_for_a_census_that_is_complete_soon():
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, targeting=TargetingConfig(locales=("en",)))
+        add_devices(fleet, 1200, "es")
+        await asyncio.sleep(5)
+        await restart_aggregators(fleet)
+        add_devices(fleet, 30, "en")
+        group = (await run_evaluation(fleet)).underrepresented_groups[0]
+        # The standard deviation is 0.002.
+        assert group.fleet_share == pytest.approx(1200 / 1230, abs=0.008)
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("restarts_first", [False, True])
+def test_evaluation_waits_for_the_devices_of_an_ended_route_after_a_restart(restarts_first):
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=2)
+        await fleet.create_job(
+            OTHER_ID, 200, targeting=SPANISH_TARGETING, check_in_period_seconds=70
+        )
+        add_devices(fleet, 40, "es")
+        add_devices(fleet, 20, "en")
+        await asyncio.sleep(5)
+        if restarts_first:
+            await restart_aggregators(fleet)
+        await fleet.commands.set_state(OTHER_ID, "stop", "stopped")
+        await asyncio.sleep(2)
+        if not restarts_first:
+            await restart_aggregators(fleet)
+        evaluation = await run_evaluation(fleet)
+        # The standard deviation is 1.7.
+        assert len(fleet.assigned_ids[evaluation.round_id]["es"]) == pytest.approx(13.3, abs=5.2)
+
+    run_scoring_fleet(check_fleet)
+
+
+def test_evaluation_without_devices_fails_although_each_leader_fails_before_the_timeout():
+    async def check_cluster(environment):
+        await create_job(environment, JOB_ID, WAITING_CONFIG)
+        request = EvaluationRequest(VersionReference(0))
+        await get_leader(environment).service.evaluations.start_evaluation(JOB_ID, "key", request)
+        start_devices(environment, range(CONFIG.cohort_size))
+        for _ in range(2):
+            assert get_leader(environment).view.snapshot.jobs[JOB_ID].pending_evaluations
+            await asyncio.sleep(23)
+            await restart_hosts(environment, [get_leader(environment)])
+        job = read_snapshot(environment).jobs[JOB_ID]
+        evaluation = await read_evaluation(get_leader(environment).view.store, job, 1)
+        assert "have an app that can evaluate" in (evaluation.failure_reason or "")
+
+    run_scenario(check_cluster)
