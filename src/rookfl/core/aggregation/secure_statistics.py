@@ -133,8 +133,8 @@ def get_guard_histograms(manifest: Manifest) -> MetricSums:
             for index, count in enumerate(counts)
             if count
         }
-    counts = Counter(get_locale(entry.stratum) for entry in manifest.updates)
-    histograms[LOCALE_COUNTS_KEY] = {key: MetricSum(count, 0, 0) for key, count in counts.items()}
+    sizes = Counter(get_locale(entry.stratum) for entry in manifest.updates)
+    histograms[LOCALE_COUNTS_KEY] = {key: MetricSum(count, 0, 0) for key, count in sizes.items()}
     return histograms
 
 
