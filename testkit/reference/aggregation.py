@@ -243,7 +243,13 @@ class ReferenceModel:
         factors = self._get_factors(plan)
         indices = slice(None) if factors.all() else factors != 0
         rule, base = plan.outlier_rule, self._parent[indices] * factors[indices]
-        return lambda entry, delta, norm: check_verdict(rule, entry, delta[indices], norm, base)
+        is_trained = factors[indices] == 1
+        count = np.count_nonzero(is_trained)
+        is_masked = self._config.initial_rules.separates_norms and count >= 256
+        mask = is_trained if is_masked and base.size - count > 0.1 * count else None
+        return lambda entry, delta, norm: check_verdict(
+            rule, entry, delta[indices], norm, base, mask
+        )
 
     def _set_parent(self, model: bytes) -> None:
         self._tensors = dict(sorted(safetensors.numpy.load(model).items()))

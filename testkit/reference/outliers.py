@@ -37,13 +37,19 @@ def check_verdict(
     delta: np.ndarray,
     norm: float,
     base: np.ndarray,
+    density_mask: np.ndarray | None,
 ) -> list[str]:
     """Return an error if the scaled `delta` does not justify that `entry` counts or is rejected."""
     if rule is None:
         return []
     limits, density, projection = rule.limits, 0.0, 0.0
-    if delta.size >= 256 and norm > 0:
-        density = np.abs(delta).sum(dtype=np.float64) / (norm * math.sqrt(delta.size))
+    values, values_norm = delta, norm
+    if density_mask is not None:
+        # The `norm` of a sample is an estimate, which its values do not determine.
+        averaged_square = np.square(delta[~density_mask], dtype=np.float64).sum()
+        values, values_norm = delta[density_mask], math.sqrt(max(0, norm**2 - averaged_square))
+    if values.size >= 256 and values_norm > 0:
+        density = np.abs(values).sum(dtype=np.float64) / (values_norm * math.sqrt(values.size))
     # The threads of a BLAS product would spin in every worker process.
     base_norm = math.sqrt(np.einsum("i,i->", base, base))
     if base_norm / 2 < norm < 3 * base_norm and np.count_nonzero(base) >= 256 and np.ptp(base):

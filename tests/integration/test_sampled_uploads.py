@@ -8,7 +8,7 @@ from msgspec import structs
 
 from rookfl.client.training import encode_delta
 from rookfl.protocol.device import Missing
-from rookfl.tensors import encode_tensors
+from rookfl.tensors import decode_tensors, encode_tensors
 from testkit.jobs import Job, create_config
 from testkit.reference.aggregation import ReferenceModel
 from testkit.reference.samples import describe_upload
@@ -76,3 +76,23 @@ async def test_job_without_sampling_refuses_a_sample(cluster, transport):
     assignment = structs.replace(phone.assignment, row_fractions=(0.5, 0.5))
     reply = await phone.send_upload(encode_delta(create_delta(0), assignment))
     reply.assert_refusal(422, "invalid_encoding", "accepts no sampled rows")
+
+
+async def test_density_of_a_sample_omits_large_statistics(cluster, transport):
+    job, sent_updates, tensors = Job(cluster, transport), {}, decode_tensors(MODEL)
+    statistics = {"m.running_mean": np.full(sum(x.size for x in tensors.values()), 0.1, "f4")}
+    settings = {"upload_encoding": "int4", "close_tail_fraction": 0.2, "reject_outliers": True}
+    config = create_config(4, 4, min_row_fraction=1 / 16, **settings)
+    base = encode_tensors(tensors | statistics)
+    await job.create(config, base)
+    await open_round(job, await invite_cohort(job, "phone"))
+    for seed, (phone, fraction) in enumerate(zip(job.devices, [1 / 16, 0.2, 0.5, 1], strict=True)):
+        assignment = structs.replace(phone.assignment, row_fractions=(fraction, fraction))
+        body = encode_delta(create_delta(seed) | statistics, assignment)
+        sent_updates[update_id := secrets.token_hex(16)] = describe_upload(1, body)
+        await phone.client.upload_update(assignment, body, 1, update_id)
+    await job.wait_for_values(1)
+    manifest = await job.operator.get_manifest(job.job_id, 1)
+    model = await job.operator.get_model(job.job_id, 1)
+    comparison = ReferenceModel(config, base).compare_version(manifest, model, sent_updates)
+    assert comparison.is_verified, comparison
