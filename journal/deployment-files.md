@@ -23,5 +23,5 @@ downloads are in a private directory, and `dpkg-deb --extract` unpacks the resul
 The chart renders an inventory, and `deployment generate` turns that into Secrets. Rendering node
 files and certificates in templates would have been a second generator, with no rotation. One
 StatefulSet per node would give each pod only its own key, but an upgrade would restart all of them at
-once. So there is one per role, and its pods can read each other's TLS keys; their other secrets are
-equal anyway.
+once. So there is one per role, and [a sidecar](bugs/pods-read-other-tls-keys.md) gives each node only its own
+files.

@@ -5,6 +5,7 @@ A private /etc/hosts takes the role of the cluster's DNS, and directories that o
 
 import asyncio
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -55,6 +56,18 @@ def project_secrets(cluster, volume, output_directory):
                 path.write_bytes(files[item["key"]].read_bytes())
 
 
+def start_copy_container(container, pod_name, directory):
+    """Each volume is the subdirectory of `directory` with its name."""
+    paths = {mount["mountPath"]: directory / mount["name"] for mount in container["volumeMounts"]}
+    for path in paths.values():
+        path.mkdir(parents=True, exist_ok=True)
+    command = [
+        re.sub(r"/etc/[\w-]+", lambda match: os.fspath(paths[match[0]]), argument)
+        for argument in container["command"]
+    ]
+    return subprocess.Popen(command, env=os.environ | {"POD_NAME": pod_name})
+
+
 class Pods:
     def __init__(self, directory, cluster, specs):
         self._directory, self._cluster, self._specs = directory, cluster, specs
@@ -70,17 +83,20 @@ class Pods:
         (self._directory / "hosts").write_text("\n".join([*self._host_entries.values(), ""]))
 
         pod = self._specs[name]["template"]["spec"]
-        [container] = pod["containers"]
+        [init_container], [container, _] = pod["initContainers"], pod["containers"]
         [volume] = [volume for volume in pod["volumes"] if "projected" in volume]
         mount_paths = {mount["name"]: mount["mountPath"] for mount in container["volumeMounts"]}
         assert mount_paths["data"] == "/var/lib/rookfl"
-        config_directory, data_directory = (self._directory / name / v for v in ("config", "data"))
-        project_secrets(self._cluster, volume, config_directory)
+        config_directory, data_directory = (
+            self._directory / name / v for v in ("node-files", "data")
+        )
+        project_secrets(self._cluster, volume, self._directory / name / volume["name"])
+        assert start_copy_container(init_container, name, self._directory / name).wait() == 0
         data_directory.mkdir(exist_ok=True)
         command = [*self._network.get_command_prefix(namespace), "unshare", "--mount"]
         command += ["sh", "-c", MOUNT_SCRIPT, data_directory, sys.executable, "-m", "rookfl"]
         for argument in container["args"]:
-            argument = argument.replace(mount_paths[volume["name"]], os.fspath(config_directory))
+            argument = argument.replace(mount_paths["node-files"], os.fspath(config_directory))
             command.append(argument.replace("$(POD_NAME)", name))
         self.processes[name] = subprocess.Popen(command)
         probe = container["readinessProbe"]["httpGet"]

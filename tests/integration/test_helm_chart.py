@@ -1,15 +1,17 @@
 """The Helm chart: its linter, and its rendered pods as processes."""
 
+import contextlib
 import subprocess
 import sys
+from functools import partial
 
 import yaml
 
 from rookfl.cluster.directory import ClusterDirectory
 from rookfl.cluster.inventory import Inventory, write_deployment
 from rookfl.system.serialization.config_files import read_config
-from testkit.known_bugs import expect_bug, mark_known_bug
-from tests.integration.chart_pods import CHART_ARGUMENTS
+from testkit.waiting import wait_until
+from tests.integration.chart_pods import CHART_ARGUMENTS, start_copy_container
 from tests.programs import require_program
 
 
@@ -36,7 +38,7 @@ def render_coordinator_pod(*options):
 
 
 def test_changed_values_reach_the_running_pods():
-    [container] = render_coordinator_pod("--set=minQuorum=3000")["spec"]["containers"]
+    [container, _] = render_coordinator_pod("--set=minQuorum=3000")["spec"]["containers"]
     assert "--min-quorum=3000" in container["args"]
     assert render_coordinator_pod() == render_coordinator_pod()
     assert render_coordinator_pod("--set=bindAddress=::") != render_coordinator_pod()
@@ -61,11 +63,41 @@ def test_pods_get_the_tokens_of_the_inventorys_key_holders(tmp_path):
     assert len({holder.token_file for holder in config.key_holders} & paths) == 4
 
 
-@mark_known_bug("pods-read-other-tls-keys")
-def test_pod_mounts_only_its_own_tls_key():
-    pod = render_coordinator_pod()["spec"]
-    [mount] = [m for m in pod["containers"][0]["volumeMounts"] if m["name"] == "node-files"]
-    sources = pod["volumes"][1]["projected"]["sources"]
-    keys = [item["key"] for source in sources for item in source["secret"]["items"]]
-    with expect_bug():
-        assert keys.count("node.key") == 1 or "subPathExpr" in mount
+async def test_pod_mounts_only_its_own_tls_key(tmp_path):
+    pod = render_coordinator_pod("--set=coordinator.tlsSecretName=public")["spec"]
+    [init_container], [container, watch_container] = pod["initContainers"], pod["containers"]
+    [volume] = [volume for volume in pod["volumes"] if "emptyDir" not in volume]
+    assert volume["name"] not in [mount["name"] for mount in container["volumeMounts"]]
+    sources, name = volume["projected"]["sources"], "fl-coordinator-1"
+    paths = {item["path"] for source in sources for item in source["secret"]["items"]}
+    own_paths = {path for path in paths if path.startswith((f"{name}/", "public/"))}
+    assert f"{name}/secrets/node.key" in own_paths
+
+    def project_files(version, paths):
+        """As the kubelet does."""
+        root = tmp_path / volume["name"]
+        for path in paths:
+            (root / version / path).parent.mkdir(parents=True, exist_ok=True)
+            (root / version / path).write_text(version + path)
+            if not (link := root / path.partition("/")[0]).is_symlink():
+                link.symlink_to(f"..data/{link.name}")
+        (root / "..next").symlink_to(version)
+        (root / "..next").replace(root / "..data")
+
+    def has_only_files(version, paths):
+        root, expected = tmp_path / "node-files", [version + path for path in sorted(paths)]
+        with contextlib.suppress(FileNotFoundError):
+            contents = {path.read_text() for path in root.rglob("*") if path.is_file()}
+            return sorted(contents) == expected == [(root / p).read_text() for p in sorted(paths)]
+
+    project_files("..1", paths)
+    assert start_copy_container(init_container, name, tmp_path).wait() == 0
+    assert has_only_files("..1", own_paths)
+    with start_copy_container(watch_container, name, tmp_path) as process:
+        try:
+            retired_paths = {f"{name}/secrets/peer.token.accepted"}
+            for version in ("..2", "..3"):
+                project_files(version, paths - retired_paths)
+                await wait_until(partial(has_only_files, version, own_paths - retired_paths))
+        finally:
+            process.terminate()

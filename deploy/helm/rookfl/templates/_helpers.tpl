@@ -6,3 +6,23 @@
 coordinator: {count: {{ .Values.coordinator.replicas }}, port: 7000}
 aggregator: {count: {{ len .Values.aggregator.urls }}, port: 8000}
 {{- end }}
+
+{{/* A container that gives the node only its own files. It has no listener. */}}
+{{- define "rookfl.copyContainer" -}}
+- name: {{ .mode }}-files
+  image: {{ .root.Values.image | quote }}
+  command: [sh, -c, {{ .root.Files.Get "files/copy-files.sh" | quote }}, sh, {{ .mode }}]
+  env:
+    - name: POD_NAME
+      valueFrom:
+        fieldRef: {fieldPath: metadata.name}
+  resources:
+    limits: {cpu: 50m, memory: 32Mi}
+  securityContext:
+    allowPrivilegeEscalation: false
+    readOnlyRootFilesystem: true
+    capabilities: {drop: [ALL]}
+  volumeMounts:
+    - {name: role-files, mountPath: /etc/rookfl-role, readOnly: true}
+    - {name: node-files, mountPath: /etc/rookfl}
+{{- end }}

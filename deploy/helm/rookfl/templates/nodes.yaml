@@ -66,6 +66,8 @@ spec:
             - topologyKey: {{ $.Values.topologyKey }}
               labelSelector:
                 matchLabels: {{ $labels }}
+      initContainers:
+        {{- include "rookfl.copyContainer" (dict "root" $ "mode" "copy") | nindent 8 }}
       containers:
         - name: {{ $role }}
           image: {{ required "image is required" $.Values.image | quote }}
@@ -96,10 +98,11 @@ spec:
             - {name: node-files, mountPath: /etc/rookfl, readOnly: true}
             - {name: data, mountPath: /var/lib/rookfl}
             - {name: tmp, mountPath: /tmp}
+        {{- include "rookfl.copyContainer" (dict "root" $ "mode" "watch") | nindent 8 }}
       volumes:
         - {name: tmp, emptyDir: {}}
-        # A pod template cannot select a Secret by pod, so each pod has the files of its whole role.
-        - name: node-files
+        # A pod template cannot select a Secret by pod, so the node's container never mounts this.
+        - name: role-files
           projected:
             defaultMode: 0440
             sources:
@@ -132,6 +135,7 @@ spec:
                     - {key: tls.crt, path: public/tls.crt}
                     - {key: tls.key, path: public/tls.key}
               {{- end }}
+        - {name: node-files, emptyDir: {medium: Memory}}
   volumeClaimTemplates:
     - metadata:
         name: data
