@@ -17,7 +17,7 @@ from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.tensors import decode_tensors
 from testkit.deployment import run_rookfl
-from testkit.jobs import Job, encode_values
+from testkit.jobs import Device, Job, encode_values, list_update_ids
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration import released_devices, released_round
@@ -59,7 +59,7 @@ async def run_release(prefix, directory, *arguments):
 
 
 @contextlib.asynccontextmanager
-async def run_released_job(prefix, root_directory, transport):
+async def run_released_job(prefix, root_directory, transport, settings=SETTINGS):
     """Yield a job that the release has created on a cluster of its own."""
     directory = root_directory / "cluster"
     await run_release(prefix, directory, "cluster", "init")
@@ -68,7 +68,7 @@ async def run_released_job(prefix, root_directory, transport):
     model_file, config_file = root_directory / "model.safetensors", root_directory / "job.toml"
     weight = np.random.default_rng(0).normal(0, 0.3, released_devices.TARGET.shape)
     model_file.write_bytes(encode_values({"weight": weight}))
-    config_file.write_text("".join(f"{key} = {value}\n" for key, value in SETTINGS.items()))
+    config_file.write_text("".join(f"{key} = {value}\n" for key, value in settings.items()))
     with cluster:
         job = Job(cluster, transport)
         options = f"--model={model_file}", f"--config={config_file}", f"--job-id={job.job_id}"
@@ -166,6 +166,22 @@ async def test_nodes_upgrade_under_load_while_either_release_leads(
         weight = (await job.wait_for_values(latest_version))["weight"]
         assert np.mean((weight - released_devices.TARGET) ** 2) < 0.05
         assert cluster.get_process_ids().keys() == set(cluster.node_names)
+
+
+async def test_open_round_with_receipts_survives_the_upgrade_of_every_node(tmp_path, transport):
+    prefix, delta = create_release_prefix(RELEASE_COMMITS[4]), {"weight": released_devices.TARGET}
+    timeouts = {"deadline_seconds": 500.0, "selection_timeout_seconds": 500.0}
+    settings = SETTINGS | timeouts | {"cohort_size": 8, "quorum": 8}
+    async with run_released_job(prefix, tmp_path, transport, settings) as job:
+        job.devices = [Device(job, f"device-{index}") for index in range(8)]
+        devices = await job.open_round()
+        receipts = await asyncio.gather(*(device.upload_values(delta) for device in devices[:6]))
+        for name in job.cluster.node_names:
+            del job.cluster.command_prefixes[name]
+            await restart_node(job, name)
+        receipts += await asyncio.gather(*(device.upload_values(delta) for device in devices[6:]))
+        await job.wait_for_values(1)
+        assert await job.get_update_ids(1) == list_update_ids(receipts)
 
 
 async def test_released_backup_restores_and_continues(
