@@ -4,11 +4,14 @@ import asyncio
 import logging
 import re
 
+import pytest
+
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.config import JobConfig
 from rookfl.node.monitoring.logs import BURST_RECORD_COUNT, RateLimitFilter
 from rookfl.storage.state.records import decode_job
+from rookfl.system.errors import ClusterError
 from testkit.jobs import Device, Job, create_config, send_request
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
@@ -41,6 +44,28 @@ def test_rate_limit_drops_no_bounds(caplog):
         log_restore_bounds(None, job)
     [record], rate_limit = caplog.records, RateLimitFilter()
     assert all(rate_limit.filter(record) for _ in range(2 * BURST_RECORD_COUNT))
+
+
+async def test_backup_during_a_second_restore_keeps_the_job_resumable(create_job, tmp_path):
+    job = await create_job(1, 1)
+    operator, job_id = job.operator, job.job_id
+    await operator.release_version(job_id, 0)
+    await back_up_job(operator, job_id, tmp_path)
+    await operator.withdraw_release(job_id, 1)
+    await delete_job(job)
+    status = await restore_job(operator, job_id, tmp_path, 0, 99, (), 2, served_release=1)
+    url, body = f"{job.cluster.device_urls[0]}/v1/jobs/{job_id}/check-in", b'{"highest_version": 1}'
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while not (await operator.get_job(job_id)).reported_versions:
+            await send_request(job.transport, "POST", url, job.devices[0].token, None, body, False)
+
+    await operator.stop_job(job_id)
+    await operator.withdraw_release(job_id, status.releases[-1].number)
+    with pytest.raises(ClusterError, match="can be restored again"):
+        await back_up_job(operator, job_id, tmp_path)
+    await operator.delete_job(job_id)
+    status = await restore_job(operator, job_id, tmp_path, 1, 199, (), 9, served_release=1)
+    assert (status.state, status.releases[-1].model.version) == ("paused", 0)
 
 
 async def test_two_devices_pause_a_job_whose_restore_reuses_a_version(

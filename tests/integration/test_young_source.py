@@ -4,8 +4,11 @@ import numpy as np
 import pytest
 
 from rookfl.client import RefusalError
+from rookfl.cluster.archive import DirectoryArchive
 from rookfl.core.config import SourceConfig
 from testkit.jobs import Device, Job, create_config
+from testkit.waiting import wait_until
+from tests.integration.test_blob_recovery import get_job_directory, publish_versions
 
 DELTA = {"w": np.linspace(0.01, 0.02, 300, dtype=np.float32)}
 
@@ -27,3 +30,16 @@ async def test_job_inherits_the_age_of_a_young_source(create_job):
     await job.open_round()
     await job.report_updates((DELTA, 1))
     assert (await job.wait_for_values(1))["w"] == pytest.approx(2 * DELTA["w"], rel=1e-5)
+
+
+async def test_job_starts_from_a_version_whose_manifest_is_archived(create_job, tmp_path):
+    source = await create_job(1, 1, {"a": [0, 0], "b": [0]})
+    await publish_versions(source, 5)
+    await source.operator.archive_manifests(source.job_id, 2, DirectoryArchive(tmp_path))
+    for name in source.cluster.coordinator_names:
+        directory = get_job_directory(source, name) / "1"
+        await wait_until(lambda directory=directory: not any(directory.glob("*.gz")))
+    job = Job(source.cluster, source.transport)
+    config = create_config(1, 1, source=SourceConfig(source.job_id, 1))
+    await job.operator.create_job(job.job_id, config)
+    assert (await job.operator.get_manifest(job.job_id, 0)).model_age == 1

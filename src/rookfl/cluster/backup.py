@@ -168,6 +168,11 @@ async def _write_locked_backup(
             f"{path} holds private job {job.job_id!r} as it can continue with its cluster.key, "
             "and the source has restored it as stopped; use another directory"
         )
+    if saved and job.version_reports and job.state == "stopped" != saved.job.state:
+        raise ClusterError(
+            f"{path} holds job {job.job_id!r} as it can be restored again, and the source has "
+            "stopped it after devices reported a later version; use another directory"
+        )
     pruned_blobs = set[BlobId]()
 
     async def fetch_unless_lost(blob_id: BlobId) -> bytes | None:
