@@ -9,4 +9,5 @@ That transaction now compares the shard heads. After three conflicts it first de
 It costs up to four more transactions. If the coordinator fails between the last two and nobody repeats the command, the round accepts no further update,
 and closes with those that it has.
 
-The test is `test_update_count_covers_every_receipt`. The seeded schedules check every round's count, and so does P8 of the fault test.
+The test is `test_update_count_covers_every_receipt`. The seeded schedules check every round's count, and so does P8 of the fault test, which found
+0 updates for 1 receipt after a stop in a history from before the fix.

@@ -10,7 +10,7 @@ unless it names another test.
 | E1 skipped a metric weight of 0, and accepted one that was 20% low | Phones record their random draw, and each metric's total weight must be exact. |
 | E1 trusted the plan's metric factors | The reference derives them from the parent's dropout statistics, which `rookfl verify` covers. |
 | E1 trusted the plan's invited counts | P2 compares them with the round's size and with the members' check-ins. |
-| C3 and S5 accepted a needless repeat | Recorded declines must have cost the round its quorum, and fewer than three holders' keys must have been usable. The version has no update and its parent's bytes. |
+| C3 and S5 accepted a needless repeat | Recorded declines must have cost the round its quorum, fewer than three holders' keys must have been usable, and [a larger cohort](base-repeats-despite-other-devices.md) must have been tried if it could help. The version has no update and its parent's bytes. |
 | The load rolled back on a `blocked_reason` that no check read | S5 requires a round with that reason on that base, and checks it like a repeat. |
 | No fleet had new phones after a lost sum | For every other base, declining phones are replaced and no operator helps. See also `test_enough_other_devices_train_a_base_without_a_repeat`. |
 | P1 skipped the tied tensors of private jobs | They must be equal from format 5 on. |
@@ -25,6 +25,6 @@ only if the phones' own weights give the stated slice and size. The load's examp
 run lacked a difference download. After its faults, `short.toml` now keeps the load running until both have occurred, for at most 180 s.
 Its operator leaves int8 downloads, which alone have differences, only after such a download.
 
-One history on busy cores had a P11, with 49 updates of 67 timely uploads. It was not kept, and two runs on three busy cores did not repeat it. In the busier one, an upload
-took up to 8.7 s from its start to its last byte, whereas P11 counts every upload that starts 5 s before the deadline. That fits [starved cores](fault-test-stalls-on-busy-cores.md),
-and does not prove the cause. P11 is unchanged.
+One history on busy cores had a P11, with 49 updates of 67 timely uploads, and was not kept. One of three runs on three busy cores gave 42 of 67, and a P18 for that lost round.
+A tolerated fault had moved a shard 10 s before the deadline. Its new owner then answered the readers' process in 0.1 s, and the phones' process in 6.9 s (medians).
+That process was starved: its own timeouts of at most 4 s took up to 6.8 s. This belongs to [the runs on busy cores](fault-test-stalls-on-busy-cores.md), and P11 is unchanged.

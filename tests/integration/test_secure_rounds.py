@@ -419,6 +419,27 @@ async def test_enough_other_devices_train_a_base_without_a_repeat(create_job):
     assert await job.get_update_ids(1) == list_update_ids(receipts)
 
 
+@pytest.mark.parametrize("has_other_devices", [True, False])
+async def test_base_is_repeated_only_if_a_larger_cohort_cannot_help(create_job, has_other_devices):
+    job = await create_job(5, 4, reject_outliers=False, adaptive_clipping=True, max_cohort_size=10)
+    await lose_sum(job)
+    others = [Device(job, f"other-{index}") for index in range(4)]
+    job.devices[:3] = others[:3]
+    await job.open_round()
+    await job.report_updates(*create_updates(3))
+    status, _ = await job.wait_for_round_end()
+    assert (status.state, status.latest.version) == ("running", 0)
+
+    update_count = 3 + has_other_devices
+    job.devices[:update_count] = others[:update_count]
+    await job.open_round()
+    await job.report_updates(*create_updates(update_count))
+
+    await job.wait_for_values(1)
+    manifest = await job.operator.get_manifest(job.job_id, 1)
+    assert manifest.rollback_version == (None if has_other_devices else 0)
+
+
 async def test_repeated_base_never_finishes_a_job(create_job):
     job = await create_job(3, 3, max_version=1)
     await lose_sum(job)

@@ -82,6 +82,8 @@ def _find_missing_cause(index: HistoryIndex, attempt: Attempt) -> str | None:
     update_count = max(attempt.report.update_count, len(attempt.accepted_ids))
     if not update_count < index.run.config.quorum <= update_count + decline_count:
         return f"its round had {update_count} updates and {decline_count} declines"
+    if _has_enough_other_devices(index, attempt):
+        return f"a larger cohort was not tried after {update_count} updates"
     *earlier, counts = _list_stated_counts(index, attempt)
     stated = defaultdict(set)
     for item in earlier:
@@ -93,6 +95,16 @@ def _find_missing_cause(index: HistoryIndex, attempt: Attempt) -> str | None:
     if not changed_names or holder_count - len(changed_names) >= _HOLDER_QUORUM:
         return f"only the counts of {sorted(changed_names)} had changed, so a quorum was usable"
     return None
+
+
+def _has_enough_other_devices(index: HistoryIndex, attempt: Attempt) -> bool:
+    """True for a first shortage, if the largest cohort would have a quorum at its rate."""
+    config, report = index.run.config, attempt.report
+    max_size = config.max_cohort_size or 2 * config.cohort_size
+    earlier = [a.report for a in index.attempts.values() if a.round_id < attempt.round_id]
+    update_counts = [item.update_count for item in earlier if item and item.sealed_at]
+    is_first = not update_counts or update_counts[-1] >= config.quorum
+    return is_first and report.update_count * max_size >= config.quorum * report.invited_count
 
 
 def _can_repeat_base(index: HistoryIndex, attempt: Attempt) -> bool:

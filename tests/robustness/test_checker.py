@@ -916,7 +916,9 @@ REPEAT_REASON = "too many devices decline; version 1 repeats the model for anoth
 ROLLBACK_ADVICE = "too many devices decline; `rookfl job rollback --to 0` lets them train it again"
 
 
-def lose_first_sum(history, reason, decline_count=5, endorsement_count=3, max_version=None):
+def lose_first_sum(
+    history, reason, decline_count=5, endorsement_count=3, invited_count=80, max_version=None
+):
     """Return a history whose round 1 loses its sum, and whose round 2 lacks 5 updates."""
     index = HistoryIndex(history)
     run = replace(index.run, config=replace(index.run.config, max_version=max_version))
@@ -932,7 +934,8 @@ def lose_first_sum(history, reason, decline_count=5, endorsement_count=3, max_ve
         for i in range(endorsement_count)
     ]
     ended = {"round_id": 2, "phase": "abandoned", "phase_started_at": 0, "abandon_reason": reason}
-    status = {"ended_rounds": [ended | {"update_count": run.config.quorum - 5}]}
+    ended |= {"update_count": run.config.quorum - 5, "invited_count": invited_count}
+    status = {"ended_rounds": [ended]}
     events.append(Exchange(client="operator", method="GET", url="", start=0, end=0, reply=status))
     if reason != REPEAT_REASON:
         return History(events, history.manifests[:1], history.models[:1])
@@ -963,6 +966,7 @@ def test_unavoidable_repeat_passes(secure_history, endorsement_count):
         ({"decline_count": 0}, "and 0 declines"),
         ({"decline_count": 4}, "and 4 declines"),
         ({"endorsement_count": 1}, "a quorum was usable"),
+        ({"invited_count": 40}, "a larger cohort was not tried"),
     ],
 )
 def test_needless_repeat_or_block_is_caught(secure_history, changes, message):

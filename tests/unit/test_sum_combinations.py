@@ -52,13 +52,15 @@ def test_aborts_of_a_cohort_that_is_disjoint_from_the_lost_sum_are_no_declines(
     invited_at, is_inherited, is_exhausted
 ):
     job = SimpleNamespace(
-        config=SimpleNamespace(quorum=20),
+        config=SimpleNamespace(quorum=20, invitation_limit=30),
         latest=SimpleNamespace(version=3),
         base_counts=BaseCounts(3, (0, 0, 0, 0), True, is_inherited),
         ended_rounds=[
             Round(1, Phase.PUBLISHED, 2, base_version=2, invited_count=30),
             Round(2, Phase.ABANDONED, 10, base_version=3, invited_count=30),
         ],
-        active_round=Round(3, Phase.SEALED, 20, invited_at=invited_at, base_version=3),
+        active_round=Round(
+            3, Phase.SEALED, 20, invited_at=invited_at, base_version=3, invited_count=30
+        ),
     )
     assert bool(find_exhausted_base(job, Progress(19, 11))) == is_exhausted

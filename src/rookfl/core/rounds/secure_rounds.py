@@ -9,7 +9,7 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
 from rookfl.core.masking.policy import OVERLAP_REASON, SliceTotals
 from rookfl.core.records.manifest import RoundPlan
-from rookfl.core.records.rounds import Phase, Progress
+from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.records.secure import BaseCounts, ClippedSum
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.secure.parameters import create_descriptor, create_encoding_parameters
@@ -146,10 +146,21 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
         decline_count = min(decline_count, earlier_count)
     if progress.update_count + decline_count < job.config.quorum:
         return None
+    if active and not counts.is_inherited and _can_grow_to_quorum(job, active, progress):
+        return None
     return (
         f"too many devices decline version {job.latest.version}, because the key holders may have "
         "released a sum with their updates"
     )
+
+
+def _can_grow_to_quorum(job: Job, active: Round, progress: Progress) -> bool:
+    """The fleet may be too small for a larger cohort, so a lost sum gets only one such retry."""
+    quorum = job.config.quorum
+    update_counts = [item.update_count for item in job.ended_rounds if item.sealed_at]
+    has_retried = bool(update_counts) and update_counts[-1] < quorum
+    expected_count = progress.update_count * job.config.invitation_limit / active.invited_count
+    return expected_count >= quorum and not has_retried
 
 
 def choose_invited_count(job: Job) -> int:
