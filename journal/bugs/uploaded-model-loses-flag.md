@@ -10,11 +10,16 @@ A release searched only the existing jobs for a flagged version with the same di
 A deletion now writes its flagged versions' digests, with and without control variates, under `deleted-flags/` in etcd. A release, a job's creation and a restore read them.
 Each copy also gets the flag in its own record, so that its backup has it.
 An independent tester (a model) then deleted an extended copy, which unflagged that copy's copies. A deletion now also stores a flag that its job has only through `[source]`.
+Another tester deleted that copy before the alarm. The deletion of a changed copy now also stores the digest of its source.
 
-Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. With control variates, the deletion reads each retained flagged model.
+A file that was saved again with other metadata had another digest, and lost its flag too. A release now encodes the copy's tensors with the metadata of each job that has a flag, and compares that digest.
+A deletion stores each flagged model's digest without metadata.
+
+Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. The same holds for each deleted job that changed its source's model. The deletion reads each retained flagged model.
+The release of a version 0 reads one model of each other job that has a flag, and a withdrawal spends up to 5 s on that.
 A regression that is accepted after a restore is flagged again by the job's next deletion.
 
-Limits: no backup has the list, so another cluster does not recognize the file. A file that is saved with other metadata has another digest.
+Limits: no backup has the list, so another cluster does not recognize the file. Other metadata still hides a model that was pruned before its job's deletion.
 A job that has lost a page of version records on every coordinator leaves no list.
 
 `tests/integration/test_flagged_copies.py` shows uploads before and after the deletion, and both orders of backup and alarm.

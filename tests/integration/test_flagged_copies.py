@@ -4,9 +4,10 @@ import asyncio
 
 import pytest
 
-from rookfl.client import RefusalError
+from rookfl.client import OperatorClient, RefusalError
 from rookfl.cluster.backup import back_up_job, read_backup, restore_job
 from rookfl.core.settings.source import SourceConfig
+from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import create_config
 from tests.integration.test_isolation import list_version_directories, wait_for_state
@@ -67,7 +68,50 @@ async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(
     await operator.release_version(f"{job_id}-good", 0)
 
 
-async def test_deleted_extension_passes_its_flag_to_its_copies(create_job):
+@pytest.mark.parametrize("has_controls", [False, True])
+@pytest.mark.parametrize("metadata", [None, {"author": "first"}])
+async def test_file_that_is_saved_with_other_metadata_keeps_its_flag(
+    create_job, monkeypatch, tmp_path, metadata, has_controls
+):
+    create_original = OperatorClient.create_job
+
+    async def create_with_metadata(operator, job_id, config, content):
+        content = encode_tensors(decode_tensors(content), metadata)
+        return await create_original(operator, job_id, config, content)
+
+    with monkeypatch.context() as context:
+        context.setattr(OperatorClient, "create_job", create_with_metadata)
+        job = await create_flagged_job(create_job, control_variates=has_controls)
+    operator, job_id = job.operator, job.job_id
+    assert get_metadata(await operator.get_model(job_id, 3)) == (metadata or {})
+    good, flagged = [
+        decode_tensors(remove_controls(await operator.get_model(job_id, n))) for n in (1, 3)
+    ]
+
+    async def create_copy(name, model):
+        config = create_config(2, 2, control_variates=has_controls)
+        await operator.create_job(f"{job_id}-{name}", config, encode_tensors(model, {"name": name}))
+        return f"{job_id}-{name}"
+
+    copy_id, good_id = await create_copy("before", flagged), await create_copy("good", good)
+    for source_id in (copy_id, good_id):
+        await operator.release_version(good_id, 0, source_job_id=source_id)
+    await run_rounds(job, [9])
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job_id}:3"):
+        await operator.release_version(copy_id, 0)
+    assert (await operator.withdraw_release(good_id, 2)).releases[-1].model is None
+
+    await delete_job(job)
+    for flagged_id in (copy_id, await create_copy("after", flagged)):
+        with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+            await operator.release_version(flagged_id, 0)
+        await back_up_job(operator, flagged_id, tmp_path)
+        assert read_backup(tmp_path, flagged_id).job.is_flagged(0)
+    await operator.release_version(good_id, 0)
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+async def test_deleted_extension_passes_its_flag_to_its_copies(create_job, is_deleted_first):
     job = await create_flagged_job(create_job)
     operator, job_id, extended_id = job.operator, job.job_id, f"{job.job_id}-extended"
     source = SourceConfig(job_id, 3, old_vocabulary_size=1, new_vocabulary_size=2)
@@ -75,9 +119,13 @@ async def test_deleted_extension_passes_its_flag_to_its_copies(create_job):
     await operator.create_job(
         f"{job_id}-arm", create_config(2, 2, source=SourceConfig(extended_id, 0))
     )
-    await run_rounds(job, [9])
+    if not is_deleted_first:
+        await run_rounds(job, [9])
     await operator.stop_job(extended_id)
     await operator.delete_job(extended_id)
+    if is_deleted_first:
+        await operator.release_version(f"{job_id}-arm", 0)
+        await run_rounds(job, [9])
     with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
         await operator.release_version(f"{job_id}-arm", 0)
 

@@ -182,8 +182,8 @@ class JobCommands:
         if job.config.source:
             return bool(await find_flagged_original(versions, jobs, flags, job, 0))
         digests = {job.latest.model_digest}
-        if flags and job.config.control_variates:
-            content = await asyncio.to_thread(encode_tensors, model, metadata)
+        for variant in (metadata, None) if flags else ():
+            content = await asyncio.to_thread(encode_tensors, model, variant)
             digests.add(await asyncio.to_thread(compute_digest, content))
         return bool(await find_deleted_original(versions, jobs, flags, digests))
 

@@ -1,5 +1,6 @@
 """The operator commands that change what devices are served as a job's release."""
 
+import asyncio
 import contextlib
 from collections.abc import Callable, Iterable
 
@@ -33,6 +34,7 @@ from rookfl.storage.state.view import ClusterView
 _MAX_LISTED_FAILURE_COUNT = 8
 # The comparison with a staged release must be among this many of the job's last evaluations.
 _SEARCHED_EVALUATION_COUNT = 20
+_COPY_SEARCH_TIMEOUT_SECONDS = 5.0
 
 
 class ReleaseCommands:
@@ -109,6 +111,9 @@ class ReleaseCommands:
     ) -> None:
         # A withdrawal is urgent, so it must not depend on reading the models of other jobs.
         flagged = await self._find_flagged_releases(job_id, None)
+        with contextlib.suppress(UnavailableError, TimeoutError):
+            async with asyncio.timeout(_COPY_SEARCH_TIMEOUT_SECONDS):
+                flagged = await self._find_flagged_releases(job_id, self._replicator.read_blob)
         skipped = {*flagged, *await self._find_absent_models(job_id)}
 
         def change(history: History) -> History:

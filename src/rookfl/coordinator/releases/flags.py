@@ -19,8 +19,8 @@ from rookfl.core.rounds.transitions import flag_versions
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.deleted_flags import DeletedFlag
 from rookfl.storage.state.versions import VersionIndex
-from rookfl.tensors import compute_digest
-from rookfl.tensors.control_variates import remove_controls
+from rookfl.tensors import Metadata, compute_digest, encode_tensors, get_metadata, view_tensors
+from rookfl.tensors.control_variates import remove_controls, split_controls
 
 BlobReader = Callable[[BlobId], Awaitable[bytes]]
 
@@ -62,11 +62,25 @@ async def find_flagged_original(
         source and source.model_digest,
         plain_file and plain_file.digest,
     }
+    sizes = {plain_file.size} if plain_file else set()
+    flagged_versions = {key: await _read_flagged_versions(versions, x) for key, x in others.items()}
+    if read_blob and job.retained.has_model(version):
+        # A tool that saves the file again can change its metadata, and so its digest.
+        variants: list[Metadata] = [{}] if deleted_flags else []
+        for job_id, records in flagged_versions.items():
+            variants += await _read_metadata(read_blob, others[job_id], records)
+        if variants:
+            content = await read_blob(job.create_blob_id(version, record.model_digest))
+            for items in {frozenset(metadata.items()) for metadata in variants}:
+                variant = await asyncio.to_thread(_describe_variant, content, dict(items))
+                digests.add(variant.digest)
+                sizes.add(variant.size)
+    digests |= _trace_sources(deleted_flags, digests)
     for other in others.values():
         reader = read_blob
-        for flagged in await _read_flagged_versions(versions, other):
+        for flagged in flagged_versions[other.job_id]:
             flagged_file = await _find_plain_file(reader, other, flagged)
-            if flagged_file and plain_file and flagged_file.size != plain_file.size:
+            if flagged_file and sizes and flagged_file.size not in sizes:
                 # All models of a job have one size, so no further one needs to be read.
                 reader = None
             is_copy = flagged.model_digest in digests or (
@@ -88,7 +102,9 @@ async def find_deleted_original(
     digests: Collection[object],
 ) -> EvaluatedModel | None:
     """Return a flagged version that has one of `digests`, and that none of `jobs` contains."""
-    for model in (flag.model for flag in deleted_flags if not flag.digests.isdisjoint(digests)):
+    digests = {*digests, *_trace_sources(deleted_flags, digests)}
+    flags = (flag for flag in deleted_flags if flag.source_digest is None)
+    for model in (flag.model for flag in flags if not flag.digests.isdisjoint(digests)):
         restored = jobs.get(model.job_id)
         if restored is None or model.version > restored.latest.version:
             return model
@@ -113,6 +129,7 @@ async def list_flags_for_deletion(
             job = flag_versions(job, 0, 0)
         flagged = await _read_flagged_versions(replicator.versions, job)
         initial = await replicator.versions.read_version(job, 0) if flagged else None
+        links = await _list_source_links(replicator, job)
     except UnavailableError:
         # A job whose version records are lost must stay deletable, so that it can be restored.
         for index in range(job.version_page_count):
@@ -123,18 +140,46 @@ async def list_flags_for_deletion(
     if initial and not job.is_flagged(0):
         # Other jobs may share the initial model.
         by_digest.pop(initial.model_digest, None)
-    return [
+    return links + [
         DeletedFlag(
-            describe_version(job.job_id, record), await _find_plain_digest(replicator, job, record)
+            describe_version(job.job_id, record),
+            *await _find_plain_digests(replicator, job, record),
         )
         for record in by_digest.values()
     ]
+
+
+async def _list_source_links(replicator: BlobReplicator, job: Job) -> list[DeletedFlag]:
+    """The guard may flag the source of `job` after its deletion, while its copies remain."""
+    source = job.config.source
+    if source is None or job.is_flagged(0):
+        return []
+    record = await replicator.versions.read_version(job, 0)
+    if record.model_digest == source.model_digest:
+        return []
+    digests: tuple[str | None, str | None] = None, None
+    # Only an uploaded copy needs them, and a job without a flag must stay deletable.
+    with contextlib.suppress(UnavailableError):
+        digests = await _find_plain_digests(replicator, job, record)
+    return [DeletedFlag(describe_version(job.job_id, record), *digests, source.model_digest)]
+
+
+def _trace_sources(deleted_flags: Sequence[DeletedFlag], digests: Collection[object]) -> set[str]:
+    """Return the digests of the models from which deleted jobs derived one of `digests`."""
+    sources: set[str] = set()
+    while True:
+        known = {*digests, *sources}
+        found = {f.source_digest for f in deleted_flags if f.source_digest and f.digests & known}
+        if found <= sources:
+            return sources
+        sources |= found
 
 
 async def list_copy_ids(
     replicator: BlobReplicator, jobs: Iterable[Job], flags: Sequence[DeletedFlag]
 ) -> set[str]:
     """Return the IDs of the `jobs` whose version 0 has the model of one of `flags`."""
+    flags = [flag for flag in flags if flag.source_digest is None]
     digests, job_ids = {digest for flag in flags for digest in flag.digests}, set()
     for job in jobs if flags else ():
         if job.config.source and job.config.source.model_digest in digests:
@@ -142,14 +187,14 @@ async def list_copy_ids(
         # A release still compares an unreadable copy with the stored `flags`.
         with contextlib.suppress(UnavailableError):
             record = await replicator.versions.read_version(job, 0)
-            if digests & {record.model_digest, await _find_plain_digest(replicator, job, record)}:
+            if digests & {record.model_digest, *await _find_plain_digests(replicator, job, record)}:
                 job_ids.add(job.job_id)
     return job_ids
 
 
 def restore_flags(job: Job, flags: Iterable[DeletedFlag]) -> Job:
     """Add the `flags` that `job` got between its backup and its deletion."""
-    for version in sorted(flag.model.version for flag in flags):
+    for version in sorted(flag.model.version for flag in flags if flag.source_digest is None):
         if not job.is_flagged(version):
             job = flag_versions(job, version, version)
     return job
@@ -172,18 +217,54 @@ async def _find_plain_file(
     return None
 
 
-async def _find_plain_digest(
+async def _find_plain_digests(
     replicator: BlobReplicator, job: Job, record: VersionRecord
-) -> str | None:
-    """Return None unless the model has control variates, and is neither pruned nor lost."""
-    if not (job.config.control_variates and job.retained.has_model(record.version)):
-        return None
+) -> tuple[str | None, str | None]:
+    """Return the two digests of a `DeletedFlag`. A pruned or lost model has neither."""
+    if not job.retained.has_model(record.version):
+        return None, None
+    blob_id, plain_digest = job.create_blob_id(record.version, record.model_digest), None
     try:
-        return (await read_plain_file(replicator.read_blob, job, record)).digest
+        content = await replicator.read_blob(blob_id)
     except UnavailableError:
-        if await replicator.is_blob_lost(job.create_blob_id(record.version, record.model_digest)):
-            return None
+        if await replicator.is_blob_lost(blob_id):
+            return None, None
         raise
+    if job.config.control_variates:
+        metadata = get_metadata(content)
+        plain_digest = (await asyncio.to_thread(_describe_variant, content, metadata)).digest
+    return plain_digest, (await asyncio.to_thread(_describe_variant, content, {})).digest
+
+
+def _describe_variant(content: bytes, metadata: Metadata) -> ModelFile:
+    """Describe the model in `content`, with `metadata` and no control variates."""
+    model, _ = split_controls(view_tensors(content))
+    variant = encode_tensors(model, metadata)
+    return ModelFile(compute_digest(variant), len(variant))
+
+
+async def _read_metadata(
+    read_blob: BlobReader, job: Job, records: Sequence[VersionRecord]
+) -> list[Metadata]:
+    """Return the metadata of `records`. A job only adds to it, so equal sizes imply equal metadata.
+
+    The latest version stands in for pruned and unreadable ones.
+    """
+    variants: list[Metadata] = []
+    for size in sorted({record.model_size for record in records}):
+        retained = [
+            r for r in records if r.model_size == size and job.retained.has_model(r.version)
+        ]
+        for record in retained:
+            with contextlib.suppress(UnavailableError):
+                content = await read_blob(job.create_blob_id(record.version, record.model_digest))
+                break
+        else:
+            content = await read_blob(
+                job.create_blob_id(job.latest.version, job.latest.model_digest)
+            )
+        variants.append(get_metadata(content))
+    return variants
 
 
 async def _read_flagged_versions(versions: VersionIndex, job: Job) -> list[VersionRecord]:

@@ -21,10 +21,14 @@ class DeletedFlag(Struct, frozen=True, array_like=True):
     model: EvaluatedModel
     # Of the file without control variates, if the model has them and was readable.
     plain_digest: str | None = None
+    # Of the file without control variates and metadata, if the model was readable.
+    tensor_digest: str | None = None
+    # If set, `model` is a changed copy of the model with this digest, and flagged only if that is.
+    source_digest: str | None = None
 
     @property
     def digests(self) -> set[str]:
-        return {self.model.model_digest, self.plain_digest or self.model.model_digest}
+        return set(filter(None, [self.model.model_digest, self.plain_digest, self.tensor_digest]))
 
 
 async def read_deleted_flags(store: MetadataStore, job: Job | None = None) -> list[DeletedFlag]:
