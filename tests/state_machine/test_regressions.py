@@ -74,7 +74,7 @@ def test_leader_that_can_write_but_gets_no_reply_is_replaced():
 async def replicate_large_checkpoint(environment):
     """Return the names of the replicas. The first of the two targets is aggregator-1."""
     owner, *targets = environment.get_hosts("aggregator")
-    store = CheckpointStore(owner.view, Connection(environment, owner.name), None)
+    store = CheckpointStore(owner.view, Connection(environment, owner.name), None, None)
     checkpoint = PutCheckpoint(JOB_ID, 1, 0, 0, 1, "digest", bytes(16 * 2**20))
     holders = await store.replicate_checkpoint(checkpoint, [host.view.node for host in targets], 1)
     return [get_node_name(holder) for holder in holders[1:]]

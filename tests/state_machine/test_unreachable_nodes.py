@@ -4,13 +4,15 @@ import asyncio
 
 import pytest
 
-from testkit.known_bugs import expect_bug, mark_known_bug
+from rookfl.node.peers import RelayCheckpoint
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
 from tests.state_machine.test_regressions import run_scenario
 from tests.state_machine.test_round_survival import (
     JOB_ID,
     get_leader,
     open_round,
+    read_snapshot,
+    restart_hosts,
     upload_updates,
     wait_until,
 )
@@ -68,7 +70,8 @@ def test_request_that_failed_during_a_loss_of_etcd_costs_no_shard():
         await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
         # No coordinator can move the shard during this outage.
         environment.blocked_links |= {(name, ETCD) for name in environment.hosts}
-        environment.blocked_links.add((host.name, replica.name))
+        for peer in (replica, *environment.get_hosts("coordinator")):
+            environment.blocked_links.add((host.name, peer.name))
         task = asyncio.create_task(upload_updates(environment, devices[:1]))
         await wait_until(lambda: not host.view.is_connected)
         environment.blocked_links -= {(name, ETCD) for name in environment.hosts}
@@ -84,16 +87,41 @@ def test_request_that_failed_during_a_loss_of_etcd_costs_no_shard():
     run_scenario(check_cluster)
 
 
-@mark_known_bug("node-without-progress-keeps-work")
-def test_two_partitioned_failure_domains_commit_updates():
+@pytest.mark.parametrize(
+    ("unreachable_indices", "killed_index"), [([], None), ([0, 1], 0), ([1, 2], 1)]
+)
+def test_two_partitioned_failure_domains_commit_updates(unreachable_indices, killed_index):
     async def check_cluster(environment):
         devices = await open_round(environment)
         first, second, third = environment.get_hosts("aggregator")
         third.process.kill()
         environment.blocked_links |= {(first.name, second.name), (second.name, first.name)}
-        is_complete = await try_uploads(environment, devices, third.name)
-        with expect_bug():
-            assert is_complete
+        relayed_contents = []
+
+        def observe_relays(host, is_unreachable):
+            handle_peer_request = host.service.handle_peer_request
+
+            async def handle_request(request):
+                if isinstance(request, RelayCheckpoint):
+                    if is_unreachable:
+                        await asyncio.Future()
+                    relayed_contents.append(bytes(request.content))
+                return await handle_peer_request(request)
+
+            host.service.handle_peer_request = handle_request
+
+        for index, host in enumerate(environment.get_hosts("coordinator")):
+            observe_relays(host, index in unreachable_indices)
+        assert await try_uploads(environment, devices[1:], third.name)
+        assert relayed_contents
+        assert not any(JOB_ID.encode() in content for content in relayed_contents)
+
+        # Every receipt survives the loss of either domain, and the quorum needs all of them.
+        if killed_index is not None:
+            await restart_hosts(environment, [(first, second)[killed_index]])
+        assert await try_uploads(environment, devices[:1], third.name)
+        await wait_until(lambda: read_snapshot(environment).jobs[JOB_ID].ended_rounds)
+        assert read_snapshot(environment).jobs[JOB_ID].latest.version == 1
 
     run_scenario(check_cluster)
 

@@ -31,7 +31,7 @@ def test_replicas_are_spread_evenly(domains, max_count):
     snapshot, replica_counts = create_snapshot(domains), Counter()
     for node in snapshot.get_ready_nodes("aggregator").values():
         view = SimpleNamespace(node=node, snapshot=snapshot, events=SnapshotEvents())
-        store = CheckpointStore(view, None, None)
+        store = CheckpointStore(view, None, None, None)
         head = ShardHead(job_id="job", round_id=1, index=0, owner=node.instance, holders=[])
         targets = store.get_replica_targets(head)
         assert sorted(n.failure_domain for n in [node, *targets]) == sorted(set(domains))

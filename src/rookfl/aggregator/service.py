@@ -10,6 +10,7 @@ from rookfl.aggregator.checkin.multi_job import MultiJobService
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.downloads.prefetch import ModelPrefetcher
 from rookfl.aggregator.request_counters import RequestCounters
+from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.shards.manager import ShardManager
 from rookfl.aggregator.shards.reduction import SliceReducer
@@ -42,7 +43,8 @@ class Aggregator:
         caches = JobCaches(view, transport, cluster_key, ticket_keys)
         self.view = view
         self._model_parts = caches.model_parts
-        self._checkpoints = CheckpointStore(view, transport, buffers.arrays)
+        self._relay = CheckpointRelay(view, transport, cluster_key)
+        self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
         self.models = ModelService(view, caches, download_url or view.node.url)
         self._prefetcher = ModelPrefetcher(view, caches, self.models.differences, task_group)
@@ -62,6 +64,9 @@ class Aggregator:
             case peers.PutCheckpoint():
                 self._checkpoints.put_checkpoint(request)
                 return self.view.node.instance.encode()
+            case peers.RelayCheckpoint():
+                checkpoint = await asyncio.to_thread(self._relay.decrypt_checkpoint, request)
+                return await self.handle_peer_request(checkpoint)
             case peers.CloseShard():
                 shard = self.shards.close_shard(request)
                 self._arrivals.record_close(request.job_id, request.round_id)

@@ -87,6 +87,11 @@ class Coordinator:
             case peers.PutBlob():
                 await self.replicator.write_local_blob(request.blob_id, request.content)
                 return self.view.node.instance.encode()
+            case peers.RelayCheckpoint():
+                node = self.view.snapshot.live_nodes.get(request.instance)
+                if node is None or node.role != "aggregator":
+                    raise UnavailableError(f"{request.instance} is not a live aggregator")
+                return await self._transport.call(node.peer_url, request)
             case peers.AwaitCatchUp():
                 return (await self._recovery.find_lagging_job() or "").encode()
         message = f"a coordinator does not serve {type(request).__name__}"

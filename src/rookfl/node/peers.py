@@ -141,6 +141,15 @@ class PutCheckpoint(Struct, frozen=True, tag=True):
     content: memoryview
 
 
+class RelayCheckpoint(Struct, frozen=True, tag=True):
+    """To a coordinator, which passes it to the aggregator `instance` and returns its reply."""
+
+    instance: str
+    nonce: bytes
+    # An encrypted `PutCheckpoint`.
+    content: memoryview
+
+
 class GetCandidates(Struct, frozen=True, tag=True):
     """To an aggregator. The reply is a MessagePack map from pseudonym to `Candidate`.
 
@@ -225,6 +234,7 @@ PeerRequest = (
     | GetSlice
     | SumSlices
     | PutCheckpoint
+    | RelayCheckpoint
     | GetCandidates
     | GetAbsences
     | GetCensus
@@ -256,7 +266,7 @@ class HttpPeerTransport:
         size = sum(map(len, parts))
         timeout_seconds = self._timeout_seconds + size / _MIN_BYTES_PER_SECOND
         # `sock_read` starts once the kernel has the body, which may leave slowly.
-        has_content = isinstance(request, PutBlob | PutCheckpoint)
+        has_content = isinstance(request, PutBlob | PutCheckpoint | RelayCheckpoint)
         return await send_peer_request(
             self._session,
             self._peer_token,
@@ -313,7 +323,7 @@ async def send_peer_request(
 
 
 def _encode_request(request: PeerRequest) -> list[memoryview]:
-    if isinstance(request, PutBlob | PutCheckpoint):
+    if isinstance(request, PutBlob | PutCheckpoint | RelayCheckpoint):
         return encode_parts(request)
     return [memoryview(msgspec.msgpack.encode(request))]
 

@@ -2,11 +2,13 @@
 
 import asyncio
 from collections import Counter
+from functools import partial
 
 import numpy as np
 from msgspec import structs
 
 from rookfl.aggregator.array_pool import ArrayPool
+from rookfl.aggregator.shards.checkpoint_relay import CheckpointRelay
 from rookfl.core.aggregation.accumulator import get_max_checkpoint_size, pack_checkpoint
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node, get_domain_ranks
@@ -28,10 +30,15 @@ _HEDGE_BYTES_PER_SECOND = 4 * 2**20
 
 
 class CheckpointStore:
-    def __init__(self, view: ClusterView, transport: PeerTransport, arrays: ArrayPool) -> None:
+    def __init__(
+        self, view: ClusterView, transport: PeerTransport, arrays: ArrayPool, relay: CheckpointRelay
+    ) -> None:
         self._view = view
         self._transport = transport
         self._arrays = arrays
+        self._relay = relay
+        # The targets of a failed replication that have answered no direct request since.
+        self._unreachable_names: set[str] = set()
         self._checkpoints: dict[tuple[object, ...], PutCheckpoint] = {}
         # The keys of those whose job was absent from the last snapshot.
         self._orphaned_keys: set[tuple[object, ...]] = set()
@@ -88,11 +95,27 @@ class CheckpointStore:
                 raise UnavailableError(f"{node.name} has restarted")
             return node.instance
 
-        hedge_seconds = HEDGE_SECONDS + len(checkpoint.content) / _HEDGE_BYTES_PER_SECOND
-        replicas = await call_hedged(
-            put_on, targets, hedge_seconds=hedge_seconds, success_count=replica_count
-        )
+        hedge_seconds = _get_hedge_seconds(checkpoint)
+        try:
+            replicas = await call_hedged(
+                put_on, targets, hedge_seconds=hedge_seconds, success_count=replica_count
+            )
+        except UnavailableError:
+            self._unreachable_names.update(node.name for node in targets)
+            raise
         return [self._view.node.instance, *replicas]
+
+    async def _send_checkpoint(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
+        async def send_directly() -> bytes:
+            reply = await self._transport.call(node.peer_url, checkpoint)
+            self._unreachable_names.discard(node.name)
+            return reply
+
+        if node.name not in self._unreachable_names:
+            return await send_directly()
+        paths = [partial(send_directly), partial(self._relay.send_checkpoint, node, checkpoint)]
+        hedge_seconds = _get_hedge_seconds(checkpoint)
+        return (await call_hedged(lambda send: send(), paths, hedge_seconds=hedge_seconds))[0]
 
     async def _call_while_live(self, node: Node, checkpoint: PutCheckpoint) -> bytes:
         is_last_resort = node.instance in self._view.snapshot.set_aside_instances
@@ -107,7 +130,7 @@ class CheckpointStore:
             async with asyncio.timeout(None) as interruption:
                 self._view.events.listeners.append(check_liveness)
                 try:
-                    return await self._transport.call(node.peer_url, checkpoint)
+                    return await self._send_checkpoint(node, checkpoint)
                 finally:
                     self._view.events.listeners.remove(check_liveness)
         except TimeoutError:
@@ -126,6 +149,10 @@ class CheckpointStore:
             for key, item in self._checkpoints.items()
             if key not in deleted_keys and not _is_obsolete(item, snapshot)
         }
+
+
+def _get_hedge_seconds(checkpoint: PutCheckpoint) -> float:
+    return HEDGE_SECONDS + len(checkpoint.content) / _HEDGE_BYTES_PER_SECOND
 
 
 def _is_obsolete(checkpoint: PutCheckpoint, snapshot: Snapshot) -> bool:
