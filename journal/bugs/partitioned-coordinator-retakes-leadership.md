@@ -9,6 +9,6 @@ the fourth key holder was cut off from the aggregators, or had a slow link. It l
 
 **Fix.** It does not count if it would hand over to the other by `is_better_leader`, or for 10 minutes after it has resigned.
 
-**Cost and limits.** In that time, rounds have three keys. A coordinator detects its partition only as the leader, so it takes one term every 10 minutes while both faults last.
+**Cost and limits.** In that time, rounds have three keys. A coordinator detects its partition only as the leader, so it takes one term. [A later fix](sole-key-holder-path-retakes-leadership.md) ties the 10 minutes to the partition.
 
 **Test.** `tests/unit/test_key_holder_comparison.py`.

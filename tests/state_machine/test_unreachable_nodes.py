@@ -1,12 +1,22 @@
 """Aggregators that send heartbeats but cannot serve their shards, on the virtual clock."""
 
 import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from rookfl.aggregator.uploads.handler import Upload
+from rookfl.coordinator.leadership import LeadershipBalancer
+from rookfl.core.records.health import NodeHealth
+from rookfl.node.key_holders.isolation import report_isolation
 from rookfl.node.peers import RelayCheckpoint
+from rookfl.protocol.errors import RetryableError
+from tests.state_machine.devices import Device, History, SlowBody
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
 from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.test_round_gap import BODY
 from tests.state_machine.test_round_survival import (
     JOB_ID,
     get_leader,
@@ -57,6 +67,58 @@ def test_one_device_that_reaches_an_aggregator_does_not_hide_the_others():
             await host.service.updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
         await asyncio.sleep(NODE_TIMEOUT_SECONDS)
         assert host.view.snapshot.get_impairment(host.view.node) is None
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("is_sending", [True, False])
+def test_one_redirected_device_does_not_end_the_uploads_in_progress(is_sending):
+    async def upload_slowly(host, index, assignment):
+        base, updates, loop = assignment.model, host.service.updates, asyncio.get_running_loop()
+        ticket = await updates.verify_device_ticket(JOB_ID, str(index), assignment.ticket)
+        started_at = loop.time()
+        upload = Upload(
+            *(f"{index:032}", base.version, base.digest, 1, 0, SlowBody(BODY, 30)),
+            measure_silence_seconds=lambda: 0.0 if is_sending else loop.time() - started_at,
+        )
+        with contextlib.suppress(RetryableError):
+            return await updates.upload_update(ticket, upload)
+
+    async def check_cluster(environment):
+        host = environment.hosts["aggregator-2"]
+        devices = await open_round(environment, cohort_size=24, quorum=24)
+        first, *others = [item for item in devices if item[1].update_url.startswith(host.name)]
+        task = asyncio.create_task(upload_updates(environment, [first], host.name))
+        receipts = await asyncio.gather(*(upload_slowly(host, *device) for device in others))
+        assert set(map(bool, receipts)) == {is_sending}
+        # The shard moves once no upload depends on its owner.
+        assert await task
+
+    run_scenario(check_cluster)
+
+
+def test_partitioned_coordinator_with_the_key_holders_leads_only_after_its_recovery():
+    async def check_cluster(environment):
+        await open_round(environment, deadline_seconds=10)
+        partitioned = get_leader(environment)
+        for host in environment.get_hosts("coordinator"):
+            holders = [SimpleNamespace(is_ready=host is partitioned or i < 2) for i in range(4)]
+            monitor = SimpleNamespace(run=asyncio.Event().wait, list_statuses=holders.copy)
+            host.process.spawn(report_isolation(host.view, monitor))
+        history = History()
+        tasks = [asyncio.create_task(Device(environment, history, str(i)).run()) for i in range(6)]
+        for host in environment.get_hosts("aggregator"):
+            environment.blocked_links.add((partitioned.name, host.name))
+        await asyncio.sleep(40)
+        leader = read_snapshot(environment).leader
+        assert get_leader(environment) is not partitioned
+        await asyncio.sleep(40)
+        assert read_snapshot(environment).leader == leader
+
+        environment.blocked_links.clear()
+        await asyncio.sleep(20)
+        assert get_leader(environment) is partitioned
+        assert not any(task.done() for task in tasks)
 
     run_scenario(check_cluster)
 
@@ -138,5 +200,26 @@ def test_compiling_coordinator_leads_only_if_no_other_can(compiling_indices):
         await asyncio.sleep(3 * NODE_TIMEOUT_SECONDS)
         expected = [host for host in others if not host.view.status.is_compiling] or others
         assert get_leader(environment) in expected
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("is_leader_killed", [False, True])
+def test_etcd_leadership_moves_only_to_a_leader_that_sends_heartbeats(is_leader_killed, tmp_path):
+    async def check_cluster(environment):
+        await open_round(environment)
+        leader, hosts = get_leader(environment), environment.get_hosts("coordinator")
+        for host in hosts:
+            host.view.status.health = NodeHealth(commit_seconds=0.002)
+        await asyncio.sleep(1)
+        if is_leader_killed:
+            leader.process.kill()
+        follower = next(host for host in hosts if host is not leader)
+        member = mock.AsyncMock()
+        balancer = LeadershipBalancer(follower.view, member, tmp_path)
+        follower.process.spawn(balancer._move_etcd_leadership(member))
+        await asyncio.sleep(2 * NODE_TIMEOUT_SECONDS)
+        has_moved = mock.call(leader.name) in member.transfer_leadership.await_args_list
+        assert has_moved != is_leader_killed
 
     run_scenario(check_cluster)

@@ -4,9 +4,11 @@ Such devices fall back to another aggregator, which redirects them to their shar
 reads these redirects in the heartbeats, and knows how many devices have arrived.
 """
 
+import contextlib
 import logging
 import math
 from collections import OrderedDict
+from collections.abc import Callable, Iterator
 
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -38,6 +40,8 @@ class DeviceReachability:
         self._hold_end_time = -math.inf
         self._hold_seconds = _MIN_HOLD_SECONDS
         self._requests = _DeviceTimes()
+        # Of each upload in progress: the pseudonym, and its `measure_silence_seconds`.
+        self._uploads: dict[object, tuple[str, Callable[[], float]]] = {}
         # By owner.
         self._redirects: dict[str, _DeviceTimes] = {}
         # The most devices that one peer has redirected here. It does not fall during a hold.
@@ -51,6 +55,25 @@ class DeviceReachability:
             return
         self._request_time, self._first_redirect_time = self._view.clock.get_time(), math.inf
         self._hold_end_time, self._hold_seconds = -math.inf, _MIN_HOLD_SECONDS
+
+    @contextlib.contextmanager
+    def observe_upload(
+        self, pseudonym: str, measure_silence_seconds: Callable[[], float]
+    ) -> Iterator[None]:
+        """Count the device as arriving for as long as its packets do."""
+        key = object()
+        self._uploads[key] = pseudonym, measure_silence_seconds
+        try:
+            yield
+        finally:
+            del self._uploads[key]
+
+    def _record_sending_devices(self) -> None:
+        for pseudonym, measure_silence_seconds in self._uploads.values():
+            # The connection may have been closed before its request is cancelled.
+            with contextlib.suppress(OSError):
+                if measure_silence_seconds() < _EVIDENCE_SECONDS:
+                    self.record_request(pseudonym)
 
     def record_redirect(self, owner: str, pseudonym: str) -> None:
         if owner in self._redirects or len(self._redirects) < _MAX_REPORTED_OWNER_COUNT:
@@ -86,6 +109,9 @@ class DeviceReachability:
         last_time = max(filter(None, times), default=-math.inf)
         if last_time > max(self._request_time, self._hold_end_time):
             self._first_redirect_time = min(self._first_redirect_time, last_time)
+            if last_time > self._first_redirect_time + _EVIDENCE_SECONDS:
+                # Enough of these devices reset `_first_redirect_time`.
+                self._record_sending_devices()
             if last_time > self._first_redirect_time + _EVIDENCE_SECONDS:
                 logger.warning("devices do not reach this node, and it asks to be set aside")
                 self._hold_end_time, self._first_redirect_time = now + self._hold_seconds, math.inf

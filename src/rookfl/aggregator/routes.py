@@ -278,6 +278,7 @@ def _parse_upload(request: Request, device_id: str, update_id: str) -> Upload:
         metrics=_parse_metrics(request),
         app_version=_parse_app_version(request),
         nonce=_parse_nonce(request),
+        measure_silence_seconds=request.connection.stream.measure_silence_seconds,
     )
 
 

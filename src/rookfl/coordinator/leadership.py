@@ -150,13 +150,31 @@ class LeadershipBalancer:
             if leader.commit_seconds is None or leadership.find_better_leader(leader, healths):
                 continue
             try:
-                if not await member.transfer_leadership(get_node_name(instance)):
+                if not (
+                    await member.is_leader()
+                    and await self._wait_for_leader_heartbeat(instance)
+                    and await member.transfer_leadership(get_node_name(instance))
+                ):
                     continue
                 logger.info("moved etcd's leadership to %s", get_node_name(instance))
             except MembershipError as error:
                 logger.info("etcd's leadership has not moved: %s", error)
             # etcd refuses writes during a transfer, also during one that fails.
             await asyncio.sleep(_ETCD_RETRY_SECONDS)
+
+    async def _wait_for_leader_heartbeat(self, instance: str) -> bool:
+        """Return whether `instance` still leads, and has written a heartbeat since this call.
+
+        etcd replaces a failed leader before `node_timeout_seconds` shows the failure.
+        """
+        view, name = self._view, get_node_name(instance)
+        with contextlib.suppress(UnavailableError):
+            heartbeat = (await view.read()).heartbeats.get(name)
+            while instance in view.snapshot.live_nodes:
+                if view.snapshot.heartbeats.get(name) != heartbeat:
+                    return view.snapshot.leader.instance == instance
+                await view.events.changed.wait()
+        return False
 
     async def _resign_etcd_leadership(self, member: EtcdMember) -> None:
         """It needs no transaction: Raft keeps a leader so slow that every transaction times out."""

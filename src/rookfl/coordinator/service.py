@@ -23,6 +23,7 @@ from rookfl.core.rounds.nodes import Leader
 from rookfl.node import peers
 from rookfl.node.config import PLUGIN_TIMEOUT_SECONDS
 from rookfl.node.key_holders.client import KeyHolderClient
+from rookfl.node.reachability import monitor_resignation
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state import records
@@ -71,6 +72,9 @@ class Coordinator:
             task_group.create_task(self._recovery.run())
             task_group.create_task(JobMaintenance(self.view, self.replicator).run())
             task_group.create_task(self._run_elections())
+            task_group.create_task(
+                monitor_resignation(self.view, self._transport, self.replicator.count_coordinators)
+            )
             await self.view.run()
 
     async def handle_peer_request(self, request: peers.PeerRequest) -> bytes:

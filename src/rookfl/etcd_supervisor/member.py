@@ -71,7 +71,7 @@ class EtcdMember:
 
     async def transfer_leadership(self, name: str) -> bool:
         """Make the member `name` etcd's leader. Return False unless this member was the leader."""
-        if not await self._is_leader():
+        if not await self.is_leader():
             return False
         admin = self._create_admin([self._member.client_listener.url])
         for member in await admin.list_members():
@@ -85,10 +85,10 @@ class EtcdMember:
 
         Raft aborts `transfer_leadership` if a round trip exceeds the election timeout.
         """
-        self._is_resigning = await self._is_leader()
+        self._is_resigning = await self.is_leader()
         return self._is_resigning
 
-    async def _is_leader(self) -> bool:
+    async def is_leader(self) -> bool:
         if not self.is_voting:
             return False
         status = await self._create_admin([self._member.client_listener.url]).get_status()

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+from collections.abc import Callable
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Node
@@ -30,6 +32,21 @@ async def find_unreachable_peers(view: ClusterView, transport: peers.PeerTranspo
 
     await asyncio.gather(*map(probe_node, nodes))
     return unreachable
+
+
+async def monitor_resignation(
+    view: ClusterView, transport: peers.PeerTransport, count_coordinators: Callable[[], int]
+) -> None:
+    """Renew `resigned_at` while this coordinator's partition lasts, and clear it afterward."""
+    while True:
+        await asyncio.sleep(view.timeout_seconds)
+        if (resigned_at := view.status.resigned_at) == -math.inf:
+            continue
+        unreachable = await find_unreachable_peers(view, transport)
+        if is_leader_partitioned(view.snapshot, unreachable, count_coordinators()):
+            view.status.record_resignation(asyncio.get_running_loop().time())
+        elif not unreachable and view.status.resigned_at == resigned_at:
+            view.status.resigned_at = -math.inf
 
 
 def is_leader_partitioned(

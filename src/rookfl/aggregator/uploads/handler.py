@@ -66,6 +66,8 @@ class Upload:
     app_version: str = UNKNOWN_APP_VERSION
     device_id: str = ""
     nonce: str = ""
+    # Returns the time since the last packet of the request's connection.
+    measure_silence_seconds: Callable[[], float] = lambda: 0.0
 
 
 class UpdateService:
@@ -331,7 +333,10 @@ class UpdateService:
             transfers[ticket.pseudonym] = Transfer(self._buffers)
         body = TimedBody(upload.body, self._view.clock.get_time)
         try:
-            with shard.expect_update():
+            with (
+                shard.expect_update(),
+                self._reachability.observe_upload(ticket.pseudonym, upload.measure_silence_seconds),
+            ):
                 await transfers[ticket.pseudonym].receive_body(
                     upload.update_id, upload.offset, body, capacity, prepare_update
                 )

@@ -15,7 +15,7 @@ logger = logging.getLogger(__name__)
 _POLL_SECONDS = 0.5
 # Nodes notice a holder's own failure or recovery within this time of each other.
 _EVIDENCE_SECONDS = 10.0
-# For this time after a resignation, a coordinator does not report `reaches_all_key_holders`.
+# For this time after a resignation, a coordinator does not report that it reaches the holders.
 _RESIGNATION_BACKOFF_SECONDS = 600.0
 
 
@@ -29,12 +29,12 @@ async def report_isolation(view: ClusterView, monitor: KeyHolderMonitor) -> None
             await asyncio.sleep(_POLL_SECONDS)
             holders, snapshot = monitor.list_statuses(), view.snapshot
             ready_count = sum(item.is_ready for item in holders)
-            status.reaches_key_holders = ready_count >= HOLDER_QUORUM
             has_resigned = get_time() < status.resigned_at + _RESIGNATION_BACKOFF_SECONDS
+            status.reaches_key_holders = ready_count >= HOLDER_QUORUM and not has_resigned
             status.reaches_all_key_holders = ready_count == HOLDER_COUNT and not has_resigned
             nodes = snapshot.get_ready_nodes(view.node.role).values()
             peers = [snapshot.heartbeats[node.name] for node in nodes]
-            if status.reaches_key_holders:
+            if ready_count >= HOLDER_QUORUM:
                 # The leader collects a round's keys, and only one with all of them survives a loss.
                 lacks_key = view.node.role == "coordinator" and ready_count < HOLDER_COUNT
                 is_worse = lacks_key and any(_is_successor(peer, status.health) for peer in peers)
