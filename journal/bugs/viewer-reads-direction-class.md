@@ -4,7 +4,10 @@ Status: open
 
 A comparison of the documents with the promises found it. The class can suggest a dialect, although a pseudonym is valid for one round only.
 
-Removing the field would hide nothing, because the listed weight is a known multiple of the class's factor. Manifests are addressed by
-their digest, so they cannot be redacted. Requiring the trainer role would break `job metrics`, `job strata` and viewers' programs. Nothing was changed.
+**Failed attempt.** Requiring the trainer role for manifests hid the class, but a viewer's `get_manifest` then got `forbidden`.
+The manual of 0.5.0 promises viewers the manifests, so this would break their programs, and `job strata`.
+
+**Why no compatible fix exists.** Those programs check a manifest's digest, so a viewer cannot get a redacted one, and they read each update's documented `weight`.
+The weight discloses the dialect without the field. In the fleet of `tests/unit/test_direction_classes.py`, one threshold on it identified the dialect of 998 of 1,000 devices.
 
 The test is `test_viewer_cannot_read_direction_classes` in `tests/unit/test_privacy_limits.py`.

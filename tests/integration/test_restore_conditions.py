@@ -6,6 +6,7 @@ import secrets
 import pytest
 from msgspec import structs
 
+from rookfl.client import TrainingResult
 from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
@@ -206,3 +207,25 @@ async def test_source_is_not_restored_without_a_served_model(create_job, tmp_pat
     await job.operator.release_version(job.job_id, 0, source_job_id=other.job_id)
     await restore_job(*arguments)
     await assert_withdrawal_serves_own_model(job, 11)
+
+
+async def test_restore_keeps_the_candidate_of_a_recent_comparison(create_job, tmp_path):
+    job = await create_job(2, 1, min_metric_group_size=2)
+    await publish_versions(job, 5)
+    operator, job_id = job.operator, job.job_id
+    await operator.pause_job(job_id)
+    await operator.start_evaluation(job_id, 1, 0)
+    policy = {"recent_version_count": 4, "versions_per_doubling": 0}
+    await operator.update_config(job_id, {"retention": policy})
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": 20 - float(model["b"][0])})
+
+    await asyncio.gather(*(device.client.run_round(score_model) for device in job.devices))
+    await operator.wait_for_evaluation(job_id, 1)
+    await back_up_job(operator, job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(operator, job_id, tmp_path, 5, 99)
+    await operator.resume_job(job_id)
+    status = await operator.release_version(job_id, 1, evaluation_id=1)
+    assert status.releases[-1].model.version == 1

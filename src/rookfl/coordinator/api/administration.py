@@ -27,6 +27,7 @@ from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import ReleaseError, restore_releases
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.dependencies import update_pins
+from rookfl.core.rounds.gate_candidates import renew_candidates
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
@@ -387,7 +388,7 @@ def _create_restored_job(
         # Only the restore pauses this job, so the resumption must not accept its regression.
         job = structs.replace(job, regression=structs.replace(job.regression, is_unseen=True))
     restored_job = structs.replace(
-        job,
+        renew_candidates(job, now),
         # Tickets and privacy noise from before the restore must never be valid or used again.
         salt=restore.salt,
         pseudonym_salt=(job.pseudonym_salt or job.salt) if job.is_private else None,
@@ -399,7 +400,6 @@ def _create_restored_job(
         requested_state="paused" if is_paused else "stopped",
         idempotency_keys=(),
         pending_evaluations=(),
-        gate_candidates=UNSET,
         version_reports=UNSET,
         has_paused_for_reports=UNSET,
         webhook_event_count=0,

@@ -16,6 +16,15 @@ def add_candidate(job: Job, model: EvaluatedModel, now: float) -> Job:
     return structs.replace(job, gate_candidates=candidates[-_MAX_CANDIDATE_COUNT:])
 
 
+def renew_candidates(job: Job, now: float) -> Job:
+    """The expiry times in a backup are on the clock of another cluster."""
+    expires_at = now + CANDIDATE_LIFETIME_SECONDS
+    candidates = (
+        structs.replace(item, expires_at=expires_at) for item in job.gate_candidates or ()
+    )
+    return structs.replace(job, gate_candidates=tuple(candidates) or UNSET)
+
+
 def remove_expired_candidates(job: Job, now: float) -> Job:
     candidates = tuple(item for item in job.gate_candidates or () if item.expires_at > now)
     return structs.replace(job, gate_candidates=candidates or UNSET)
