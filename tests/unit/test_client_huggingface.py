@@ -5,6 +5,7 @@ import torch
 from safetensors.numpy import load_file
 
 from rookfl.client.pytorch import create_result, load_module
+from rookfl.tensors import encode_tensors, get_metadata
 
 TOKENS = torch.tensor([[1, 2, 3, 4]])
 TARGETS = {"target_modules": ["q_proj"]}
@@ -104,3 +105,42 @@ def test_randomized_base_is_refused(tmp_path):
     module = create_module("LORA", TARGETS | {"init_lora_weights": "pissa_niter_4"})
     with pytest.raises(ValueError, match="another base"):
         save_adapter(module, tmp_path / "model")
+
+
+@pytest.mark.filterwarnings("ignore:.*eva")
+@pytest.mark.parametrize(
+    "method", [False, "eva", "gaussian", "mica", "nora", "olora", "orthogonal", "pissa"]
+)
+def test_accepted_initialization_loads_back(tmp_path, method):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    module = create_module("LORA", TARGETS | {"init_lora_weights": method})
+    save_adapter(module, tmp_path / "model")
+    assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+
+
+@pytest.mark.parametrize("method", ["lora_ga", "corda", "astra", "future_method"])
+def test_initialization_that_a_device_cannot_repeat_is_refused(tmp_path, method):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    module, path = (
+        create_module("LORA", TARGETS | {"init_lora_weights": "gaussian"}),
+        tmp_path / "m",
+    )
+    save_adapter(module, path)
+    metadata = {
+        k: v.replace("gaussian", method) for k, v in get_metadata(path.read_bytes()).items()
+    }
+    path.write_bytes(encode_tensors(load_file(path), metadata))
+    module.peft_config["default"].init_lora_weights = method
+    with pytest.raises(ValueError, match=f"{method}.*another base"):
+        save_adapter(module, tmp_path / "other")
+    with pytest.raises(ValueError, match=f"{method}.*another base"):
+        load_adapter(create_base(), path)
+
+
+def test_configuration_that_peft_cannot_load_is_not_saved(tmp_path):
+    from rookfl.client.huggingface import save_adapter
+
+    with pytest.raises(ValueError, match="feedforward_modules"):
+        save_adapter(create_module("IA3"), tmp_path / "model")

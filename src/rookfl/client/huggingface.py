@@ -15,6 +15,17 @@ from rookfl.tensors import decode_tensors, get_metadata
 # The metadata key of the JSON object that PEFT stores as adapter_config.json.
 _CONFIG_KEY = "rookfl.peft_config"
 _ADAPTER_NAME_KEY = "rookfl.peft_adapter_name"
+# Each leaves the base model unchanged, or changes it by a deterministic function of its weights.
+_REPRODUCIBLE_INITIALIZATIONS = (
+    "eva",
+    "gaussian",
+    "loftq",
+    "mica",
+    "nora",
+    "olora",
+    "orthogonal",
+    "pissa",
+)
 
 
 def save_adapter(module: PeftModel, path: str | Path) -> None:
@@ -24,10 +35,11 @@ def save_adapter(module: PeftModel, path: str | Path) -> None:
     if not any(parameter.requires_grad for parameter in module.parameters()):
         raise ValueError("the adapter is frozen; load it with is_trainable=True")
     (adapter_name,) = names
-    _check_initialization(module.peft_config[adapter_name])
     # PEFT applies the first key of `alpha_pattern` or `rank_pattern` that matches.
     fields = dict(sorted(module.peft_config[adapter_name].to_dict().items()))
     config = json.dumps(fields, default=sorted)
+    # This refuses a configuration that `load_adapter` would refuse on every device.
+    _decode_config(config)
     metadata = {_CONFIG_KEY: config, _ADAPTER_NAME_KEY: adapter_name}
     # A frozen tensor of the adapter itself is random, so a device could not create it.
     content = encode_module(module, lambda name: adapter_name in name.split("."), metadata)
@@ -43,8 +55,7 @@ def load_adapter(base_model: PreTrainedModel, path: str | Path) -> PeftModel:
             f"{path} has no metadata {_CONFIG_KEY}; create the job's model with save_adapter, or "
             "pass a directory with this file and adapter_config.json to PeftModel.from_pretrained"
         )
-    config = PeftConfig.from_peft_type(**json.loads(metadata[_CONFIG_KEY]))
-    _check_initialization(config)
+    config = _decode_config(metadata[_CONFIG_KEY])
     config.inference_mode = False
     is_training = base_model.training
     module = get_peft_model(base_model, config, metadata[_ADAPTER_NAME_KEY])
@@ -53,9 +64,12 @@ def load_adapter(base_model: PreTrainedModel, path: str | Path) -> PeftModel:
     return module.train(is_training)
 
 
-def _check_initialization(config: PeftConfig) -> None:
-    if str(method := getattr(config, "init_lora_weights", "")).startswith("pissa_niter_"):
+def _decode_config(text: str) -> PeftConfig:
+    fields = json.loads(text)
+    method = fields.get("init_lora_weights")
+    if isinstance(method, str) and method.lower() not in _REPRODUCIBLE_INITIALIZATIONS:
         raise ValueError(
-            f"init_lora_weights is {method!r}, which subtracts a randomized SVD from the base "
-            "model, so each device would have another base; use 'pissa'"
+            f"init_lora_weights is {method!r}, with which a device may compute another base model; "
+            f"expected true, false or one of {', '.join(_REPRODUCIBLE_INITIALIZATIONS)}"
         )
+    return PeftConfig.from_peft_type(**fields)
