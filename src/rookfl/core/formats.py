@@ -67,6 +67,8 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     max_direction_ratio: int
     # A secure sum's scale and word size follow from the largest possible sum.
     bounds_secure_sums: bool
+    # A value of a secure sum that is within the rounding error is 0.
+    removes_secure_noise: bool
     # Averaged tensors have a sum of their own, which is neither rounded coarsely nor normalized.
     has_exact_sums: bool
     # No role depends on values that training has changed.
@@ -125,6 +127,7 @@ _FORMAT_2_RULES = FormatRules(
     fits_completion_interactions=False,
     max_direction_ratio=2,
     bounds_secure_sums=False,
+    removes_secure_noise=False,
     has_exact_sums=False,
     has_stable_roles=False,
     corrects_metrics_at_close=False,
@@ -176,6 +179,7 @@ _FORMAT_5_RULES = structs.replace(
     fits_completion_interactions=True,
     max_direction_ratio=4,
     bounds_secure_sums=True,
+    removes_secure_noise=True,
     has_exact_sums=True,
     has_stable_roles=True,
     corrects_metrics_at_close=True,

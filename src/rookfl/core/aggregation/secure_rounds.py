@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from rookfl.core.aggregation.secure_noise import compute_noise_bounds, remove_rounding_noise
 from rookfl.core.aggregation.secure_scales import (
     MIN_SPAN,
     WORST_CASE_SPAN,
@@ -148,11 +149,15 @@ def decode_sum(
         # The norms are too small for any bin, so nothing would undo their scaling.
         total[:] = 0
     norm_unit = parameters.max_weight * plan.clip_norm * plan.unit_scale / TAIL_UNIT
+    norm_total = totals.clipped_norm_total * norm_unit
+    if config.rules.removes_secure_noise and not parameters.is_private:
+        bounds = compute_noise_bounds(plan, parameters, entries, factors, norm_total)
+        remove_rounding_noise(config, plan, schema, total, bounds, norm_total)
     signatures = dict(sorted(unmasking.signatures.items()))
     listed_tail = suppress_small_metrics(tail.tolist(), config.min_metric_group_size)
     return DecodedSum(
         total,
-        totals.clipped_norm_total * norm_unit,
+        norm_total,
         min(1.0, parameters.body_length / parameters.parameter_count),
         SecureRecord(
             descriptor,

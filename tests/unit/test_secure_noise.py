@@ -1,0 +1,97 @@
+"""The rounding error of a secure sum must not move a value that no device changes."""
+
+import importlib.metadata
+
+import numpy as np
+import pytest
+
+from rookfl.tensors.control_variates import CONTROL_PREFIX
+from tests.unit.test_sum_precision import SECURE, InProcessJob
+
+DEVICE_COUNT = 24
+ADAM = {"optimizer": {"kind": "adam"}}
+
+
+class SignOptimizer:
+    def compute_step(self, inputs):
+        return 0.01 * np.sign(inputs.mean_delta), {}
+
+
+@pytest.fixture
+def sign_plugin(monkeypatch):
+    entry_point = importlib.metadata.EntryPoint("sign", f"{__name__}:SignOptimizer", "")
+    entry_points = importlib.metadata.EntryPoints([entry_point])
+    monkeypatch.setattr(importlib.metadata, "entry_points", lambda **_: entry_points)
+    return {"kind": "plugin", "name": "sign"}
+
+
+def create_table(shape):
+    return np.random.default_rng(0).normal(0, 0.05, shape).astype(np.float32)
+
+
+def create_deltas(generator, is_used, spread=1.0):
+    common = generator.laplace(size=is_used.shape)
+    values = common + spread * generator.laplace(size=(DEVICE_COUNT, *is_used.shape))
+    return [{"w": np.float32(0.003 * item * is_used)} for item in values]
+
+
+@pytest.mark.parametrize("kind", ["adam", "yogi", "adaptive", "plugin"])
+def test_unused_rows_stay_equal(kind, sign_plugin):
+    generator, table = np.random.default_rng(1), create_table((256, 32))
+    optimizer = sign_plugin if kind == "plugin" else {"kind": kind}
+    job = InProcessJob({"w": table}, DEVICE_COUNT, optimizer=optimizer, **SECURE)
+    is_used = np.indices(table.shape)[0] >= 192
+    for _ in range(4):
+        job.publish_round(create_deltas(generator, is_used), [4] * DEVICE_COUNT)
+    np.testing.assert_array_equal((job.model["w"] != table).any(axis=1), is_used[:, 0])
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_only_changed_values_take_a_step(seed, sign_plugin):
+    generator = np.random.default_rng(seed)
+    table = create_table([(100, 7), (2048, 32), (1500, 33)][seed % 3])
+    settings = {
+        "secure_aggregation": {"slice_count": int(generator.choice([1, 2, 4]))},
+        "adaptive_clipping": bool(generator.integers(2)),
+        "reject_outliers": False,
+        "max_example_count": int(generator.choice([1, 4, 200])),
+        "clip_norm": float(generator.choice([0.01, 1])),
+    }
+    job = InProcessJob({"w": table}, DEVICE_COUNT, optimizer=sign_plugin, **settings)
+    used_count, spread = generator.choice([3, 30, table.size // 2]), generator.integers(2)
+    for _ in range(2):
+        base = job.model["w"]
+        is_used = generator.permutation(table.size).reshape(table.shape) < used_count
+        job.publish_round(create_deltas(generator, is_used, spread), [200] * DEVICE_COUNT)
+        is_changed = job.model["w"] != base
+        assert not is_changed[~is_used].any()
+        assert is_changed[is_used].mean() > 0.99
+
+
+def test_small_deltas_take_the_step_of_a_plain_job():
+    table = create_table((256, 32))
+    row_factors = np.broadcast_to(np.geomspace(1, 0.01, 256)[:, None], table.shape)
+    deltas, steps = create_deltas(np.random.default_rng(1), row_factors), []
+    for settings in ({}, SECURE):
+        job = InProcessJob({"w": table}, DEVICE_COUNT, **ADAM, **settings)
+        job.publish_round(deltas, [4] * DEVICE_COUNT)
+        steps.append(job.model["w"] - table)
+    assert np.isclose(*steps, rtol=0.01).mean() > 0.99
+
+
+def test_constant_buffer_without_an_exact_sum_stays_equal():
+    model = {"w": create_table((16, 8)), "buffer": np.triu(create_table((520, 512)))}
+    job = InProcessJob(model, DEVICE_COUNT, averaged_tensors=["buffer"], **SECURE)
+    deltas = create_deltas(np.random.default_rng(1), np.ones((16, 8)))
+    zeros = {"buffer": np.zeros_like(model["buffer"])}
+    assert not job.publish_round([delta | zeros for delta in deltas], [4] * DEVICE_COUNT).exact
+    np.testing.assert_array_equal(job.model["buffer"], model["buffer"])
+
+
+def test_controls_of_unused_rows_stay_zero():
+    table, name = create_table((64, 8)), CONTROL_PREFIX + "w"
+    job = InProcessJob({"w": table}, DEVICE_COUNT, control_variates=True, **ADAM, **SECURE)
+    is_used = np.indices(table.shape)[0] >= 32
+    deltas = create_deltas(np.random.default_rng(1), is_used)
+    job.publish_round([delta | {name: -10 * delta["w"]} for delta in deltas], [4] * DEVICE_COUNT)
+    np.testing.assert_array_equal(job.model[name].any(axis=1), is_used[:, 0])
