@@ -10,9 +10,8 @@ that contains the clip norm. One clipped update can hold half of the mean.
 A lowered clip norm is now a bound of the histogram's bins, so the count is exact, and one clipped update abandons the round. The clip norm also
 fits the previous round's largest update, because a device with large updates would otherwise fail every round.
 
-The same list under the retry's clip norm would reveal the clipped updates in the difference of the two sums. If they are fewer than `min_effective_size`, no
-coordinator unmasks another list of that length for the model, and [a smaller cohort](changed-device-blocks-repeated-base.md) follows. A check by the leader alone
-failed its test, because the other coordinators had already asked the key holders.
+The same list under the retry's clip norm would reveal the clipped updates in the difference of the two sums. The key holders
+[refuse it](changed-clip-norm-isolates-device.md), and [a smaller cohort](changed-device-blocks-repeated-base.md) follows.
 
 A sudden large update costs one attempt. A small fleet also needs a repeat of its base, and one [barely above its quorum](fleet-near-quorum-cannot-retrain-model.md) is blocked.
 

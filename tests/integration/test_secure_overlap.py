@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.client import TrainingResult
+from rookfl.tensors import encode_tensors
 from testkit.jobs import Job
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.secure_jobs import MODEL, SIZE, create_secure_config, decline_round, lose_sum
@@ -79,7 +80,7 @@ async def test_list_with_one_clipped_update_is_not_unmasked_twice(cluster, trans
         assert await report_values(value, value) is None
     assert "1 updates exceed" in await report_values(8, value)
     await decline_round(job)
-    assert "as few as 1 clipped updates" in await report_values(8, value)
+    assert "its clip norm" in await report_values(8, value)
 
     async def run_device(device):
         result = TrainingResult({"w": np.full(SIZE, 8.0)}, 10, True)
@@ -93,3 +94,25 @@ async def test_list_with_one_clipped_update_is_not_unmasked_twice(cluster, trans
             task.cancel()
     assert len(await job.get_update_ids(8)) == 6
     assert np.subtract(values, base) == pytest.approx(8, rel=0.01)
+
+
+@pytest.mark.parametrize("change", ["controls", "metadata", "clip_norm"])
+async def test_second_job_with_the_same_tensors_cannot_isolate_a_device(cluster, transport, change):
+    model = {"w": np.random.default_rng(list(change.encode())).random(SIZE, np.float32)}
+
+    async def run_job(device_count, metadata=None, **settings):
+        job = Job(cluster, transport)
+        config = create_secure_config(device_count, device_count, max_version=1, **settings)
+        await job.create(config, encode_tensors(model, metadata))
+        await job.open_round()
+        names = ["w", "rookfl.control/w"] if config.control_variates else ["w"]
+        await job.report_updates(*[({name: [-1] * SIZE for name in names}, 8)] * device_count)
+        return (await job.wait_for_round_end())[1].abandon_reason or ""
+
+    assert not await run_job(6)
+    arguments = {
+        "controls": {"device_count": 5, "control_variates": True},
+        "metadata": {"device_count": 5, "metadata": {"format": "pt"}},
+        "clip_norm": {"device_count": 6, "clip_norm": 2.0},
+    }
+    assert "differs from an earlier one" in await run_job(**arguments[change])

@@ -7,7 +7,7 @@ import pytest
 
 from rookfl.core.masking.descriptor import Attempt
 from rookfl.core.masking.policy import HolderPolicy
-from rookfl.key_holder.endorsement_counts import EndorsementCounts
+from rookfl.key_holder.endorsement_counts import ComparedList, EndorsementCounts
 
 ATTEMPT = Attempt("job", 1, 0, "9f" * 32)
 
@@ -20,6 +20,6 @@ def test_count_changes_after_a_disk_loss_with_a_reset_clock(tmp_path, monkeypatc
     count = original.read_count(ATTEMPT)
     if is_copy:
         shutil.copy(original_path, replacement_path)
-    assert original.increment_count(ATTEMPT, count, {})
+    assert original.increment_count(ATTEMPT, count, ComparedList({}))
     replacement = EndorsementCounts(replacement_path, HolderPolicy())
     assert replacement.read_count(ATTEMPT) not in (count, count + 1)

@@ -39,6 +39,29 @@ def test_list_that_differs_from_a_combination_in_few_devices_is_refused(list_cou
     assert "in a combination" in POLICY.find_combination_violation(earlier, listed)
 
 
+@pytest.mark.parametrize("changed_weight", [15_936, 15_000, 13_500])
+def test_small_changes_of_many_weights_do_not_hide_a_missing_device(changed_weight):
+    earlier = dict.fromkeys(range(400), 16_384)
+    weights = earlier | dict.fromkeys(range(200, 400), changed_weight)
+    assert POLICY.find_overlap_violation(earlier, weights) is None
+    remaining = {key: weights[key] for key in range(1, 400)}
+    assert "one device has" in POLICY.find_overlap_violation(earlier, remaining)
+
+
+def test_heavy_device_does_not_prevent_a_second_independent_list():
+    earlier, weights = (dict.fromkeys(range(start, start + 1000), 10) for start in (0, 900))
+    earlier[0] = weights[1500] = 1000
+    assert POLICY.find_overlap_violation(earlier, weights) is None
+
+
+def test_other_clip_norm_needs_other_devices():
+    earlier = dict.fromkeys(range(400), 100)
+    for weights in earlier, earlier | dict.fromkeys(range(200), 97):
+        assert "its clip norm" in POLICY.find_clipping_violation(earlier, weights)
+        assert HolderPolicy(1, 1, 1).find_clipping_violation(earlier, weights) is None
+    assert POLICY.find_clipping_violation(earlier, dict.fromkeys(range(375), 100)) is None
+
+
 def test_disjoint_lists_of_the_minimum_size_are_accepted():
     *earlier, weights = (dict.fromkeys(range(start, start + 25), 3) for start in (0, 25, 50))
     assert POLICY.find_combination_violation(earlier, weights) is None

@@ -308,11 +308,9 @@ def create_job_with_lowered_clip_norm():
 def test_lowered_clip_norm_does_not_shorten_a_step(large_count, factor):
     job, clip_norm = create_job_with_lowered_clip_norm()
     norms = np.array([0.001] * (24 - large_count) + [factor * clip_norm] * large_count)
-    with pytest.raises(publication.InvalidRoundError) as caught:
+    with pytest.raises(publication.InvalidRoundError, match=f"^{large_count} updates") as caught:
         check_mean_step(job, norms, 10)
-    error = pickle.loads(pickle.dumps(caught.value))
-    assert error.clipped_count == large_count
-    job.retry_norm = error.max_norm
+    job.retry_norm = caught.value.max_norm
     check_mean_step(job, norms, 10)
 
 

@@ -4,7 +4,7 @@ import asyncio
 from types import SimpleNamespace
 
 import pytest
-from msgspec import UNSET, structs
+from msgspec import structs
 
 from rookfl.coordinator.leader.unmasking import RoundUnmasker
 from rookfl.core.masking.policy import HolderPolicy, sum_weights
@@ -36,14 +36,12 @@ class EndorsementRequestedError(Exception):
     pass
 
 
-async def endorse_list(descriptor, reports):
+async def endorse_list(descriptor, reports, tensor_digest):
     raise EndorsementRequestedError
 
 
 def create_snapshot(phase, head):
-    job = SimpleNamespace(
-        active_round=phase and Round(7, phase, 0.0), base_counts=UNSET, recent_versions=[]
-    )
+    job = SimpleNamespace(active_round=phase and Round(7, phase, 0.0))
     return Snapshot(leader=Leader(1, "self"), jobs={"job": job}, shard_heads={"job": [head]})
 
 
@@ -52,7 +50,7 @@ def start_unmasking(phase, head):
     view = SimpleNamespace(node=node, snapshot=snapshot, events=SnapshotEvents())
     unmasker = RoundUnmasker(view, SimpleNamespace(endorse_list=endorse_list))
     descriptor = HolderKeys().create_descriptor()
-    return view, asyncio.create_task(unmasker.unmask_round(PLANNED, descriptor, [head], []))
+    return view, asyncio.create_task(unmasker.unmask_round(PLANNED, descriptor, [head], [], ""))
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -20,7 +21,7 @@ from rookfl.core.masking.endorsements import (
     decode_header,
     verify_endorsements,
 )
-from rookfl.key_holder.endorsement_counts import EndorsementCounts
+from rookfl.key_holder.endorsement_counts import ComparedList, EndorsementCounts
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.secure import envelopes, masks
@@ -52,6 +53,13 @@ class _CheckedList(NamedTuple):
     message: bytes
     # By device ID.
     weights: dict[str, int]
+
+
+class _Clipping(msgspec.Struct):
+    """The fields of a descriptor's plan that scale some updates and not others."""
+
+    clip_norm: float
+    is_normalized: bool
 
 
 class AttemptState:
@@ -100,7 +108,11 @@ class AttemptState:
         return registration.residual
 
     def check_list(
-        self, headers: Sequence[bytes], sealed: Mapping[int, bytes], counts: EndorsementCounts
+        self,
+        headers: Sequence[bytes],
+        sealed: Mapping[int, bytes],
+        counts: EndorsementCounts,
+        tensor_digest: str,
     ) -> list[int]:
         """Return the indices of the headers whose envelopes are missing, or raise a refusal."""
         if len(set(headers)) < len(headers):
@@ -114,17 +126,21 @@ class AttemptState:
                     self.register_report(headers[index], sealed[index], None)
             checked = self._get_checked_list(headers)
             if self._endorsed_list is None:
-                counts.check_overlap(self.descriptor.attempt, checked.weights)
+                compared = self._describe_list(checked, tensor_digest)
+                counts.check_overlap(self.descriptor.attempt, compared)
         return []
 
-    def endorse_list(self, headers: Sequence[bytes], counts: EndorsementCounts) -> bytes:
+    def endorse_list(
+        self, headers: Sequence[bytes], counts: EndorsementCounts, tensor_digest: str
+    ) -> bytes:
         """Return the message to sign. `check_list` has found no envelope missing."""
         with self._list_lock:
             checked = self._get_checked_list(headers)
             if self._endorsed_list is None:
                 # Devices reported under the stated count, and a rise would have made them refuse.
                 attempt, count = self.descriptor.attempt, self.key.endorsement_count
-                if not counts.increment_count(attempt, count, checked.weights):
+                compared = self._describe_list(checked, tensor_digest)
+                if not counts.increment_count(attempt, count, compared):
                     raise create_violation("another list is endorsed for the same base version")
                 with self._lock:
                     self._endorsed_list = checked
@@ -142,6 +158,15 @@ class AttemptState:
                 del self._seeds[header]
             self._private_key, self._seeds = None, {}
         return self._sums
+
+    def _describe_list(self, checked: _CheckedList, tensor_digest: str) -> ComparedList:
+        try:
+            plan = msgspec.json.decode(self.descriptor.plan, type=_Clipping)
+        except msgspec.DecodeError:
+            # Masking does not depend on the plan, which may be any text.
+            return ComparedList(checked.weights, None, tensor_digest)
+        clip_norm = None if plan.is_normalized else plan.clip_norm
+        return ComparedList(checked.weights, clip_norm, tensor_digest)
 
     def _add_report(self, encoded: bytes, envelope: bytes, device_id: str | None) -> _Registration:
         descriptor, private_key = self.descriptor, self._private_key

@@ -7,6 +7,7 @@ import sqlite3
 from collections import deque
 from collections.abc import Iterator, Mapping
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
@@ -28,6 +29,15 @@ _COMBINED_LIST_COUNT = 8
 _DEVICE_TAG_SIZE = 4
 
 
+class ComparedList(NamedTuple):
+    # By device ID.
+    weights: Mapping[str, int]
+    # None if the round normalizes its updates.
+    clip_norm: float | None = None
+    # `EndorseList.tensor_digest`
+    tensor_digest: str = ""
+
+
 class EndorsementCounts:
     """A count starts at a random number.
 
@@ -42,7 +52,9 @@ class EndorsementCounts:
             database.execute(
                 "CREATE TABLE IF NOT EXISTS counts (key BLOB PRIMARY KEY, count INTEGER NOT NULL)"
             )
-            database.execute("CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB)")
+            database.execute(
+                "CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB, clip_norm REAL)"
+            )
             database.execute("CREATE INDEX IF NOT EXISTS lists_by_base ON lists (base_digest)")
             database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
             file_id = _read_file_id(path)
@@ -69,25 +81,26 @@ class EndorsementCounts:
         with self._open_transaction() as database:
             return _select_count(database, attempt)
 
-    def check_overlap(self, attempt: Attempt, weights: Mapping[str, int]) -> None:
-        """Raise `MaskingError` if a list with `weights`, by device ID, nearly repeats another."""
+    def check_overlap(self, attempt: Attempt, compared: ComparedList) -> None:
+        """Raise `MaskingError` if the list nearly repeats another."""
         with self._open_transaction() as database:
-            self._check_earlier_lists(database, attempt, _tag_devices(attempt, weights))
+            for digest in _list_digests(attempt, compared):
+                self._check_earlier_lists(database, digest, compared)
 
     def increment_count(
-        self, attempt: Attempt, expected_count: int, weights: Mapping[str, int]
+        self, attempt: Attempt, expected_count: int, compared: ComparedList
     ) -> bool:
         """Return True after the fsync, or False if the count is not `expected_count`.
 
         Raises like `check_overlap`, and otherwise stores the list.
         """
-        tagged_weights = _tag_devices(attempt, weights)
         with self._open_transaction() as database:
             if _select_count(database, attempt) != expected_count:
                 return False
-            self._check_earlier_lists(database, attempt, tagged_weights)
-            row = attempt.base_digest, msgspec.msgpack.encode(tagged_weights)
-            database.execute("INSERT INTO lists VALUES (?, ?)", row)
+            for digest in _list_digests(attempt, compared):
+                tagged_weights = self._check_earlier_lists(database, digest, compared)
+                row = digest, msgspec.msgpack.encode(tagged_weights), compared.clip_norm
+                database.execute("INSERT INTO lists VALUES (?, ?, ?)", row)
             database.execute(
                 "DELETE FROM lists WHERE rowid <= last_insert_rowid() - ?", (_RETAINED_LIST_COUNT,)
             )
@@ -97,18 +110,26 @@ class EndorsementCounts:
         return True
 
     def _check_earlier_lists(
-        self, database: sqlite3.Connection, attempt: Attempt, weights: dict[int, int]
-    ) -> None:
-        """A rollback or another job can have the same model, so only its digest selects them."""
-        query = "SELECT weights FROM lists WHERE base_digest = ? ORDER BY rowid"
+        self, database: sqlite3.Connection, digest: str, compared: ComparedList
+    ) -> dict[int, int]:
+        """Return the weights by device tag.
+
+        A rollback or another job can have the same model, so only its digest selects the lists.
+        """
+        query = "SELECT weights, clip_norm FROM lists WHERE base_digest = ? ORDER BY rowid"
+        policy, weights = self._policy, _tag_devices(digest, compared.weights)
         recent_lists: deque[dict[int, int]] = deque(maxlen=_COMBINED_LIST_COUNT)
-        for (content,) in database.execute(query, (attempt.base_digest,)):
+        for content, clip_norm in database.execute(query, (digest,)):
             earlier_weights = msgspec.msgpack.decode(content, type=dict[int, int])
-            if violation := self._policy.find_overlap_violation(earlier_weights, weights):
+            violation = policy.find_overlap_violation(earlier_weights, weights)
+            if clip_norm and compared.clip_norm and clip_norm != compared.clip_norm:
+                violation = violation or policy.find_clipping_violation(earlier_weights, weights)
+            if violation:
                 raise MaskingError(violation)
             recent_lists.append(earlier_weights)
-        if violation := self._policy.find_combination_violation(recent_lists, weights):
+        if violation := policy.find_combination_violation(recent_lists, weights):
             raise MaskingError(violation)
+        return weights
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -135,12 +156,15 @@ def _compute_key(attempt: Attempt) -> bytes:
     return hash_parts("subject", *attempt.subject)
 
 
-def _tag_devices(attempt: Attempt, weights: Mapping[str, int]) -> dict[int, int]:
+def _list_digests(attempt: Attempt, compared: ComparedList) -> list[str]:
+    """Devices verify only `base_digest`, so a `tensor_digest` never replaces it."""
+    return sorted({attempt.base_digest, compared.tensor_digest or attempt.base_digest})
+
+
+def _tag_devices(digest: str, weights: Mapping[str, int]) -> dict[int, int]:
     """The disk holds no device ID, and a device has another tag for each model."""
     return {
-        int.from_bytes(
-            hash_parts("device-tag", attempt.base_digest, key)[:_DEVICE_TAG_SIZE]
-        ): weight
+        int.from_bytes(hash_parts("device-tag", digest, key)[:_DEVICE_TAG_SIZE]): weight
         for key, weight in weights.items()
     }
 

@@ -139,11 +139,13 @@ class KeyHolder:
 
     def _endorse_list(self, request: messages.EndorseList) -> bytes | list[int]:
         state = self._open_attempt(request.descriptor, len(request.envelopes))
-        missing_indices = state.check_list(request.headers, request.envelopes, self._counts)
+        missing_indices = state.check_list(
+            request.headers, request.envelopes, self._counts, request.tensor_digest
+        )
         if missing_indices or request.is_dry_run:
             return missing_indices
         was_endorsed = state.is_endorsed
-        message = state.endorse_list(request.headers, self._counts)
+        message = state.endorse_list(request.headers, self._counts, request.tensor_digest)
         if not was_endorsed:
             attempt = state.descriptor.attempt
             _logger.info(

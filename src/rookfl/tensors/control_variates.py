@@ -49,3 +49,11 @@ def remove_controls(content: bytes) -> bytes:
     """Return the safetensors file `content` with only the model's tensors."""
     model, _ = split_controls(tensors.decode_tensors(content))
     return tensors.encode_tensors(model, tensors.get_metadata(content))
+
+
+def compute_tensor_digest(content: bytes) -> str:
+    """Return the digest of a model without its controls and metadata, or "" if it has neither."""
+    model, controls = split_controls(tensors.view_tensors(content))
+    if not (controls or tensors.get_metadata(content)):
+        return ""
+    return tensors.compute_digest(tensors.encode_tensors(model))

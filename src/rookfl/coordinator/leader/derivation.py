@@ -47,6 +47,7 @@ from rookfl.storage.state.rounds import read_planned_round
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.step_timer import StepTimer
 from rookfl.system.tasks import has_failed, start_task
+from rookfl.tensors.control_variates import compute_tensor_digest
 
 logger = logging.getLogger(__name__)
 
@@ -213,8 +214,10 @@ class VersionDeriver:
             reports_timer.end_step("reports")
             if inputs.descriptor:
                 seeds = accumulator.sealed_seeds.values()
+                model = inputs.blobs[job.latest.model_digest]
+                tensor_digest = await asyncio.to_thread(compute_tensor_digest, model)
                 return await self._unmasker.unmask_round(
-                    inputs.planned, inputs.descriptor, heads, seeds
+                    inputs.planned, inputs.descriptor, heads, seeds, tensor_digest
                 )
             entries, outliers = accumulator.entries.values(), accumulator.outliers.values()
             evaluation, histograms = await asyncio.to_thread(

@@ -31,7 +31,6 @@ from rookfl.core.rounds import transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads
 from rookfl.core.rounds.secure_rounds import (
-    add_clipped_sum,
     can_repeat_base,
     find_exhausted_base,
     format_rollback_advice,
@@ -93,8 +92,6 @@ class RoundPublisher:
             return await self._writer.abandon_round(snapshot, job, active, reason)
         if shortage := await self._attempts.find_shortage(snapshot, job, active):
             return await self._writer.abandon_round(snapshot, job, active, shortage)
-        if violation := await self._attempts.find_repeated_list(job, active, progress.update_count):
-            return await self._writer.fail_round(snapshot, job, active, violation)
         if not self._deriver.has_version(job, heads):
             if lost_reason := self._closer.find_lost_shard(snapshot, heads):
                 return await self._writer.abandon_round(snapshot, job, active, lost_reason)
@@ -124,10 +121,6 @@ class RoundPublisher:
         self, snapshot: Snapshot, job: Job, active: Round, error: Exception
     ) -> None:
         reason, counts = format_reason(str(error)), job.base_counts
-        if isinstance(error, InvalidRoundError) and error.clipped_count and counts:
-            update_count = snapshot.get_progress(job.job_id).update_count
-            counts = add_clipped_sum(counts, update_count, error.clipped_count)
-            job = structs.replace(job, base_counts=counts)
         if isinstance(error, InvalidRoundError) and error.max_norm and counts:
             job = structs.replace(job, base_counts=structs.replace(counts, max_norm=error.max_norm))
             if not counts.max_norm:

@@ -11,7 +11,7 @@ from rookfl.core.masking.descriptor import Attempt
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, PlannedRound
-from rookfl.core.rounds.secure_rounds import find_repeated_list, find_slice_shortage
+from rookfl.core.rounds.secure_rounds import find_slice_shortage
 from rookfl.node.key_holders.client import AttemptKeys, AttemptLostError, KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
@@ -81,11 +81,6 @@ class SecureAttempts:
             return None
         planned = await self._load_plan(active.round_id)
         return find_slice_shortage(planned, snapshot.shard_heads[job.job_id])
-
-    async def find_repeated_list(self, job: Job, active: Round, update_count: int) -> str | None:
-        if not job.is_secure:
-            return None
-        return find_repeated_list(job, await self._load_plan(active.round_id), update_count)
 
     def poll_holders(self, job: Job, active: Round) -> UnavailableError | None:
         """Return the error of the last check of an open round's keys. The checks never block."""

@@ -15,7 +15,7 @@ from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.masking.endorsements import compute_header_digest, decode_header
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead, select_summed_heads
-from rookfl.core.rounds.secure_rounds import find_repeated_list, find_slice_shortage
+from rookfl.core.rounds.secure_rounds import find_slice_shortage
 from rookfl.core.secure.sums import MaskSums
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
@@ -40,6 +40,7 @@ class RoundUnmasker:
         descriptor: Descriptor,
         heads: Sequence[ShardHead],
         seeds: Collection[SealedSeeds],
+        tensor_digest: str,
     ) -> Unmasking:
         """`seeds` are those in the checkpoints of `heads`, which may precede the seal."""
         reports = [(decode_header(descriptor, item.header), item.envelopes) for item in seeds]
@@ -49,13 +50,8 @@ class RoundUnmasker:
         if reason := find_slice_shortage(planned, heads):
             raise UnavailableError(reason)
         fence = await self._wait_for_seal(heads)
-        # Every coordinator unmasks a sealed round, possibly before the leader has abandoned it.
-        snapshot, job_id = self._view.snapshot, heads[0].job_id
-        update_count = snapshot.get_progress(job_id).update_count
-        if reason := find_repeated_list(snapshot.jobs[job_id], planned, update_count):
-            raise UnavailableError(reason)
         try:
-            signatures = await self._key_holders.endorse_list(descriptor, reports)
+            signatures = await self._key_holders.endorse_list(descriptor, reports, tensor_digest)
         except UnavailableError as error:
             # A blocked job's reason would otherwise be the detail, which names no key holder.
             error.detail = None

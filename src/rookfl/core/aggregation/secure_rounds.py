@@ -54,12 +54,11 @@ _MIN_NORM_WORD = 8
 
 
 class ImpreciseSumError(MaskingError):
-    """The round's clip norm does not fit its norms. `InvalidRoundError` describes the fields."""
+    """The round's clip norm does not fit its norms. `InvalidRoundError` describes `max_norm`."""
 
-    def __init__(self, message: str, max_norm: float, clipped_count: int) -> None:
+    def __init__(self, message: str, max_norm: float) -> None:
         super().__init__(message)
         self.max_norm = max_norm
-        self.clipped_count = clipped_count
 
 
 class Unmasking(NamedTuple):
@@ -228,7 +227,7 @@ def _check_bounds(
             f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates"
         )
         message += "" if max_norm else "; lower clip_norm or max_example_count"
-    raise ImpreciseSumError(message, max_norm, clipped_count)
+    raise ImpreciseSumError(message, max_norm)
 
 
 def _find_resolving_norm(

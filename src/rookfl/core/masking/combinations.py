@@ -4,11 +4,14 @@ import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 # A smaller part of a list, relative to its norm, is an error of floating-point arithmetic.
 _MIN_RESIDUAL = 1e-9
 _CANDIDATE_COUNT = 8
 _ITERATION_COUNT = 4
+# A heavy device has a large share of a single sum too. A combination may raise it by this factor.
+_MAX_SHARE_GROWTH = 2.0
 
 
 def estimate_min_effective_size(weight_lists: Sequence[Mapping[int, int]]) -> float:
@@ -16,16 +19,7 @@ def estimate_min_effective_size(weight_lists: Sequence[Mapping[int, int]]) -> fl
 
     Each list has its weights by device. The result is 1 if a combination isolates a device.
     """
-    keys = sorted({key for weights in weight_lists for key in weights})
-    basis = np.zeros((len(weight_lists), len(keys)))
-    for row, weights in zip(basis, weight_lists, strict=True):
-        residual = np.array([weights.get(key, 0) for key in keys], float)
-        residual /= math.sqrt(np.square(residual).sum())
-        # The second pass of the Gram-Schmidt process removes the first one's rounding error.
-        for _ in range(2):
-            residual -= np.einsum("i,ij->j", np.einsum("ij,j->i", basis, residual), basis)
-        if (norm := math.sqrt(np.square(residual).sum())) > _MIN_RESIDUAL:
-            row[:] = residual / norm
+    _, basis = _orthonormalize_lists(weight_lists)
     # A device's leverage is its largest share of a combination's squared weights.
     leverages = np.einsum("ij,ij->j", basis, basis)
     indices = np.flatnonzero(np.abs(basis[-1]) > _MIN_RESIDUAL)
@@ -38,3 +32,39 @@ def estimate_min_effective_size(weight_lists: Sequence[Mapping[int, int]]) -> fl
             # The projection of the cubes concentrates the combination on its largest weights.
             coefficients = np.einsum("ij,j->i", basis, combination * np.square(combination))
     return min(sizes)
+
+
+def find_excessive_share(weight_lists: Sequence[Mapping[int, int]], max_share: float) -> float:
+    """Return a device's share of a combination's squared weights, or 0 if none is excessive.
+
+    Only a share counts that the last list raises above `max_share`.
+    """
+    lists, basis = _orthonormalize_lists(weight_lists)
+    limits = np.maximum(max_share, _MAX_SHARE_GROWTH * np.square(lists.max(axis=0))) + _MIN_RESIDUAL
+    earlier_leverages = np.einsum("ij,ij->j", basis[:-1], basis[:-1])
+    leverages = earlier_leverages + np.square(basis[-1])
+    return float(leverages[(earlier_leverages <= limits) & (leverages > limits)].max(initial=0))
+
+
+def compute_difference_size(first: Mapping[int, int], second: Mapping[int, int]) -> float:
+    """Return the squared weights that no multiple of `first` cancels, in devices of `second`."""
+    lists, basis = _orthonormalize_lists([first, second])
+    return len(second) * float((lists[1] * basis[1]).sum()) ** 2
+
+
+def _orthonormalize_lists(
+    weight_lists: Sequence[Mapping[int, int]],
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the lists as rows of norm 1, and a basis whose row for a dependent list is 0."""
+    keys = sorted({key for weights in weight_lists for key in weights})
+    lists, basis = np.zeros((2, len(weight_lists), len(keys)))
+    for values, row, weights in zip(lists, basis, weight_lists, strict=True):
+        residual = np.array([weights.get(key, 0) for key in keys], float)
+        residual /= math.sqrt(np.square(residual).sum())
+        values[:] = residual
+        # The second pass of the Gram-Schmidt process removes the first one's rounding error.
+        for _ in range(2):
+            residual -= np.einsum("i,ij->j", np.einsum("ij,j->i", basis, residual), basis)
+        if (norm := math.sqrt(np.square(residual).sum())) > _MIN_RESIDUAL:
+            row[:] = residual / norm
+    return lists, basis

@@ -8,11 +8,18 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, structs
 
-from rookfl.core.masking.combinations import estimate_min_effective_size
+from rookfl.core.masking.combinations import (
+    compute_difference_size,
+    estimate_min_effective_size,
+    find_excessive_share,
+)
 from rookfl.core.masking.endorsements import ListedUpdate
 
-# Starts a refusal by `find_overlap_violation` or `find_combination_violation`.
+# Starts every refusal that follows from an earlier list.
 OVERLAP_REASON = "the list differs from an earlier one of the same model"
+
+# A device's largest share of a difference's squared weights, times `min_effective_size`.
+_MAX_SHARE_FACTOR = 4
 
 _Minimum = Annotated[int, Meta(ge=1, le=2**31)]
 
@@ -84,11 +91,8 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
         ]
         square, square_sum = sum(differences) ** 2, sum(item * item for item in differences)
         if square >= self.min_effective_size * square_sum:
-            return None
-        return (
-            f"{OVERLAP_REASON} by an effective size of {square / square_sum:.1f}; "
-            f"min_effective_size is {self.min_effective_size}, so lower cohort_size and quorum"
-        )
+            return self._find_share_violation([earlier_weights, weights])
+        return self._format_overlap(f" by an effective size of {square / square_sum:.1f}")
 
     def find_combination_violation(
         self, earlier_lists: Sequence[Mapping[int, int]], weights: Mapping[int, int]
@@ -98,9 +102,31 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
             return None
         size = estimate_min_effective_size([*earlier_lists, weights])
         if size >= self.min_effective_size:
+            return self._find_share_violation([*earlier_lists, weights])
+        return self._format_overlap(
+            f", in a combination with others, by an effective size of {size:.1f}"
+        )
+
+    def find_clipping_violation(
+        self, earlier_weights: Mapping[int, int], weights: Mapping[int, int]
+    ) -> str | None:
+        """Check two sums with different clip norms, which also differ in any clipped update."""
+        if weights.keys().isdisjoint(earlier_weights):
             return None
+        size = compute_difference_size(earlier_weights, weights)
+        if 1 + _MAX_SHARE_FACTOR * size >= self.min_effective_size:
+            return None
+        return self._format_overlap(f" in its clip norm, and in the weight of {size:.1f} devices")
+
+    def _find_share_violation(self, weight_lists: Sequence[Mapping[int, int]]) -> str | None:
+        """Many small weights raise an effective size, but they do not hide one large weight."""
+        share = find_excessive_share(weight_lists, _MAX_SHARE_FACTOR / self.min_effective_size)
+        detail = f", and one device has {share:.0%} of the squared difference"
+        return self._format_overlap(detail) if share else None
+
+    def _format_overlap(self, detail: str) -> str:
         return (
-            f"{OVERLAP_REASON}, in a combination with others, by an effective size of {size:.1f}; "
+            f"{OVERLAP_REASON}{detail}; "
             f"min_effective_size is {self.min_effective_size}, so lower cohort_size and quorum"
         )
 

@@ -43,14 +43,6 @@ class SecureState(Struct, frozen=True):
     min_clip_norm: float | UnsetType = UNSET
 
 
-class ClippedSum(Struct, frozen=True):
-    """A released sum that was discarded because a lowered clip norm shortened its updates."""
-
-    base_version: int
-    update_count: int
-    clipped_count: int
-
-
 class BaseCounts(Struct, frozen=True):
     """The endorsement counts that devices have stored for a base, and compare in its retries."""
 
@@ -67,8 +59,6 @@ class BaseCounts(Struct, frozen=True):
     has_single_list: bool | UnsetType = UNSET
     # A bound on the norms in the last attempt on this model whose clip norm did not fit them.
     max_norm: float | UnsetType = UNSET
-    # The most recent ones of this model.
-    clipped_sums: tuple[ClippedSum, ...] | UnsetType = UNSET
 
 
 class SecureRecord(Struct, frozen=True):

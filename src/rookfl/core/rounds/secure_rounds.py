@@ -4,21 +4,19 @@ import math
 from collections.abc import Sequence
 from itertools import takewhile
 
-from msgspec import UNSET, UnsetType, structs
+from msgspec import UNSET, UnsetType
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
 from rookfl.core.masking.policy import OVERLAP_REASON, SliceTotals
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.rounds import Phase, Progress, Round
-from rookfl.core.records.secure import BaseCounts, ClippedSum
+from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.secure.parameters import create_descriptor, create_encoding_parameters
 from rookfl.tensors import Schema
 
 # In standard deviations of a reduced cohort's update count.
 _DROPOUT_MARGIN = 2.0
-# Bounds the size of a job's record.
-_MAX_CLIPPED_SUM_COUNT = 8
 
 
 def derive_descriptor(
@@ -64,50 +62,15 @@ def select_attempt_keys(
         _is_base_inherited(job),
         has_single_list or UNSET,
         get_retry_norm(job),
-        _get_clipped_sums(job) or UNSET,
     )
     return tuple(keys if has_changed else unchanged), base_counts
 
 
 def get_retry_norm(job: Job) -> float | UnsetType:
     """Return `BaseCounts.max_norm` if the latest version has the model that it was measured on."""
-    counts = _get_model_counts(job)
-    return counts.max_norm if counts else UNSET
-
-
-def _get_clipped_sums(job: Job) -> tuple[ClippedSum, ...]:
-    counts = _get_model_counts(job)
-    return (counts.clipped_sums or ()) if counts else ()
-
-
-def _get_model_counts(job: Job) -> BaseCounts | None:
     counts = job.base_counts
     versions = [r.version for r in job.recent_versions if r.model_digest == job.latest.model_digest]
-    return counts if counts and counts.base_version in versions else None
-
-
-def add_clipped_sum(counts: BaseCounts, update_count: int, clipped_count: int) -> BaseCounts:
-    item = ClippedSum(counts.base_version, update_count, clipped_count)
-    clipped_sums = (*(counts.clipped_sums or ()), item)
-    return structs.replace(counts, clipped_sums=clipped_sums[-_MAX_CLIPPED_SUM_COUNT:])
-
-
-def find_repeated_list(job: Job, planned: PlannedRound, update_count: int) -> str | None:
-    """Return why the sum must stay masked, although the key holders might endorse its list.
-
-    They accept a repeated list, but under another clip norm its two sums differ in only the clipped
-    updates. Devices decline a second sum of one version, and a list of another length is no repeat.
-    """
-    assert planned.holder_policy
-    minimum = planned.holder_policy.min_effective_size
-    for item in _get_clipped_sums(job):
-        can_repeat = item.base_version != job.latest.version and item.update_count == update_count
-        if can_repeat and item.clipped_count < minimum:
-            return (
-                f"{OVERLAP_REASON} in as few as {item.clipped_count} clipped updates; "
-                f"min_effective_size is {minimum}, so lower cohort_size and quorum"
-            )
-    return None
+    return counts.max_norm if counts and counts.base_version in versions else UNSET
 
 
 def _is_base_inherited(job: Job) -> bool:

@@ -87,12 +87,10 @@ MASK_TENSOR_NAMES = "mask_words", "mask_tails"
 class InvalidRoundError(ValueError):
     """The round's sum and entries must not be published."""
 
-    def __init__(self, message: str, max_norm: float = 0.0, clipped_count: int = 0) -> None:
+    def __init__(self, message: str, max_norm: float = 0.0) -> None:
         super().__init__(message)
         # Unless it is 0, a secure round whose plan expected no larger norm would have published.
         self.max_norm = max_norm
-        # The updates that a secure round's lowered fixed clip norm may have shortened.
-        self.clipped_count = clipped_count
 
 
 @dataclass(frozen=True)
@@ -222,7 +220,7 @@ def derive_version(
                 config, plan, tensors.get_schema(model), total, updates, unmasking
             )
         except ImpreciseSumError as error:
-            raise InvalidRoundError(str(error), error.max_norm, error.clipped_count) from error
+            raise InvalidRoundError(str(error), error.max_norm) from error
         except MaskingError as error:
             raise InvalidRoundError(str(error)) from error
         sum_tensors |= zip(MASK_TENSOR_NAMES, unmasking.mask_sums, strict=True)

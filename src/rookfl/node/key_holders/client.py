@@ -171,7 +171,10 @@ class KeyHolderClient:
         raise _create_quorum_error(len(envelopes), errors)
 
     async def endorse_list(
-        self, descriptor: Descriptor, reports: Collection[tuple[ReportHeader, Mapping[int, bytes]]]
+        self,
+        descriptor: Descriptor,
+        reports: Collection[tuple[ReportHeader, Mapping[int, bytes]]],
+        tensor_digest: str = "",
     ) -> dict[int, bytes]:
         """Return signatures by holder index. Each report is its header and its envelopes."""
         headers = [header for header, _ in reports]
@@ -183,11 +186,15 @@ class KeyHolderClient:
 
         async def send_list(index: int, is_dry_run: bool) -> bytes | list[int]:
             send_request = self.connections[index].send_request
-            request = messages.EndorseList(descriptor, encoded_headers, {}, is_dry_run)
+            request = messages.EndorseList(
+                descriptor, encoded_headers, {}, is_dry_run, tensor_digest
+            )
             reply = await send_request(request, _ENDORSEMENT_DECODER, seconds)
             if isinstance(reply, list) and (missing := set(reply)):
                 envelopes = {i: item[1][index] for i, item in enumerate(reports) if i in missing}
-                request = messages.EndorseList(descriptor, encoded_headers, envelopes, is_dry_run)
+                request = messages.EndorseList(
+                    descriptor, encoded_headers, envelopes, is_dry_run, tensor_digest
+                )
                 reply = await send_request(request, _ENDORSEMENT_DECODER, seconds)
             return reply
 

@@ -4,7 +4,9 @@ A refusal is an `ErrorReply`: `not_found` if the holder has no key for the descr
 `forbidden` if the request violates its policy.
 """
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor, Signature
 from rookfl.core.masking.policy import HolderPolicy
@@ -56,6 +58,8 @@ class EndorseList(Struct, frozen=True, tag=True):
     envelopes: dict[int, bytes] = {}
     # The holder then only checks the list, and replies with no indices in place of a signature.
     is_dry_run: bool = False
+    # Of the base without controls and metadata. The holder also compares the lists that share it.
+    tensor_digest: Annotated[str, Meta(max_length=64)] = ""
 
 
 class ReleaseSums(Struct, frozen=True, tag=True):
