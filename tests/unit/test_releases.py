@@ -99,3 +99,31 @@ def test_restore_needs_the_number_of_the_release_to_serve(served_number, expecte
     assert all(item.number > 9 for item in releases.list_served_releases(restored))
     assert (restored[-1].model and restored[-1].model.version) == expected
     assert all(model.version <= served_number for model in releases.list_pinned_models(restored))
+
+
+def create_copy_with_controls(model):
+    return ReleasedModel("other", 7, "f" * 64, 2, model.served_file)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_withdrawal_skips_a_copy_that_differs_only_in_control_variates(step):
+    history = create_history((0, 100))
+    for model in [create_model(1), create_copy_with_controls(create_model(1))][::step]:
+        history = releases.add_release(history, model, 0)
+    withdrawn = releases.withdraw_release(history, 3, 0)
+    assert set(releases.list_pinned_models(withdrawn)) == {create_model(0)}
+    assert not any(item.is_withdrawn for item in releases.restore_releases(history, 9, 2, 0))
+
+
+@pytest.mark.parametrize("is_restore", [False, True])
+def test_replacement_keeps_the_gate_after_the_gated_release_leaves_the_history(is_restore):
+    history = releases.add_release((), create_model(0), 0, evaluation_id=7)
+    for version in range(1, releases.MAX_RELEASE_COUNT):
+        history = releases.add_release(history, create_model(version), 0, 1)
+        complete, staged = history[-2:]
+        if is_restore:
+            history = releases.restore_releases(history, staged.number, complete.number, 0)
+        else:
+            history = releases.withdraw_release(history, staged.number, 0)
+        assert releases.list_ungated_models(history) == []
+    assert (history[-1].model, history[-1].evaluation_id) == (create_model(0), 7)

@@ -40,6 +40,12 @@ class ReleasedModel(Struct, frozen=True, omit_defaults=True):
     def served_file(self) -> ModelFile:
         return self.plain_file or ModelFile(self.digest, self.size)
 
+    def has_same_weights(self, other: "ReleasedModel | None") -> bool:
+        """A rollback or another job can have them too, with or without control variates."""
+        return other is not None and (
+            self.digest == other.digest or self.served_file.digest == other.served_file.digest
+        )
+
 
 class Release(Struct, frozen=True):
     number: int
@@ -50,7 +56,7 @@ class Release(Struct, frozen=True):
     # Selects the devices of a staged rollout. Unlike `number`, it survives a restore.
     rollout_seed: int = 0
     is_withdrawn: bool = False
-    # The comparison with which the release passed its gate.
+    # The comparison with which the release, or the one that it reinstates, passed its gate.
     evaluation_id: int | None = None
     # The name of the operator whose release or withdrawal created it.
     operator: str | None = None
@@ -91,8 +97,7 @@ def list_pinned_models(history: Iterable[Release]) -> list[ReleasedModel]:
 
 def list_ungated_models(history: History) -> list[ReleasedModel]:
     """Return the pinned models that have passed no gate."""
-    gated = {item.model.digest for item in history if item.model and item.evaluation_id}
-    return [model for model in list_pinned_models(history) if model.digest not in gated]
+    return [item for item in list_pinned_models(history) if not _find_evaluation_id(history, item)]
 
 
 def select_release(
@@ -144,11 +149,10 @@ def withdraw_release(
 ) -> History:
     """Serve the last other unflagged model that reached all devices, under a new number."""
     _, model = _get_changeable_release(history, number)
-    marked = _mark_withdrawn(history, {model.digest})
+    marked = _mark_withdrawn(history, [model])
     candidates = list_pinned_models(item for item in marked if item.percentage == 100)
     candidates = [item for item in candidates if item.digest not in flagged_digests]
-    replacement = Release(number + 1, candidates[-1] if candidates else None, unix_time)
-    return (*marked, replacement)[-MAX_RELEASE_COUNT:]
+    return _add_replacement(marked, candidates[-1] if candidates else None, unix_time)
 
 
 def skip_release_numbers(history: History, last_number: int) -> History:
@@ -185,9 +189,8 @@ def restore_releases(
         )
     model = models.get(served_number or 0)
     later_models = list_pinned_models(r for r in history if r.number > (served_number or 0))
-    digests = {item.digest for item in later_models} - {model and model.digest}
-    replacement = Release(get_last_release(renumbered).number + 1, model, unix_time)
-    return (*_mark_withdrawn(renumbered, digests), replacement)[-MAX_RELEASE_COUNT:]
+    withdrawn_models = [item for item in later_models if not item.has_same_weights(model)]
+    return _add_replacement(_mark_withdrawn(renumbered, withdrawn_models), model, unix_time)
 
 
 def get_release_state(history: History, release: Release) -> str:
@@ -211,14 +214,28 @@ def describe_release(release: Release) -> str:
     return f"release {release.number} ({content}{share})"
 
 
-def _mark_withdrawn(history: History, digests: set[str]) -> list[Release]:
-    """A rollback or another job can have the same bytes under another version number."""
-    return [
+def _find_evaluation_id(history: History, model: ReleasedModel | None) -> int | None:
+    """Return the last comparison with which `model` passed a gate."""
+    for item in reversed(history):
+        if item.evaluation_id and item.model and item.model.has_same_weights(model):
+            return item.evaluation_id
+    return None
+
+
+def _add_replacement(history: History, model: ReleasedModel | None, unix_time: float) -> History:
+    """The new release records the gate of `model`, whose first release leaves the history."""
+    number, evaluation_id = get_last_release(history).number, _find_evaluation_id(history, model)
+    replacement = Release(number + 1, model, unix_time, evaluation_id=evaluation_id)
+    return (*history, replacement)[-MAX_RELEASE_COUNT:]
+
+
+def _mark_withdrawn(history: History, models: list[ReleasedModel]) -> History:
+    return tuple(
         structs.replace(item, is_withdrawn=True)
-        if item.model and item.model.digest in digests
+        if any(model.has_same_weights(item.model) for model in models)
         else item
         for item in history
-    ]
+    )
 
 
 def _get_changeable_release(history: History, number: int) -> tuple[Release, ReleasedModel]:
