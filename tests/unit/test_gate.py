@@ -20,7 +20,10 @@ def create_group(low, high):
     return GroupScores(1, baseline, baseline, Estimate((low + high) / 2, low, high, 0))
 
 
-def create_scores(overall, group=None, counts=(100, 100, 0, 0), failure_counts=(0, 0)):
+LOWER = create_group(-0.2, -0.1)
+
+
+def create_scores(overall, group=LOWER, counts=(100, 100, 0, 0), failure_counts=(0, 0)):
     """`group` and `counts` are those of one app version, among 1,000 invited devices."""
     all_counts = GroupCounts(1000, 1000 - failure_counts[0], *failure_counts)
     return MetricScores(
@@ -31,7 +34,6 @@ def create_scores(overall, group=None, counts=(100, 100, 0, 0), failure_counts=(
     )
 
 
-LOWER = create_group(-0.2, -0.1)
 UNREPORTED = MetricScores(None, {}, 1000, 1000, counts={"all": GroupCounts(1000, 0, 0, 0)})
 
 
@@ -63,7 +65,11 @@ def get_failures(loss, goals=None, gate=None, **metrics):
             create_scores(LOWER, counts=(200, 49, 0, 0)),
             "only 49 of 200 invited devices with app=2 scored the candidate",
         ),
-        (create_scores(LOWER, counts=(37, 0, 0, 0)), ""),
+        (create_scores(LOWER, None, (37, 0, 0, 0)), ""),
+        (
+            create_scores(LOWER, None),
+            "loss has a hidden mean with app=2, and no test for its goal; repeat the evaluation",
+        ),
         (create_scores(LOWER, failure_counts=(30, 20)), ""),
         (
             create_scores(LOWER, failure_counts=(11, 0)),
@@ -103,6 +109,7 @@ def test_each_selected_metric_is_checked_in_its_direction():
 def test_metric_without_a_goal_must_not_change():
     lower = create_scores(LOWER)
     assert "set metric_goals.top3" in get_failures(lower, top3=lower)
-    assert get_failures(lower, top3=create_scores(create_group(-0.01, 0.01))) == ""
+    equal = create_group(-0.01, 0.01)
+    assert get_failures(lower, top3=create_scores(equal, equal)) == ""
     for goal in ("min", "none"):
         assert get_failures(lower, {"top3": goal}, top3=lower) == ""

@@ -13,6 +13,7 @@ from rookfl.core.records.quality import (
     FleetGroup,
     GroupCounts,
     GroupScores,
+    HiddenGroupTest,
     MetricScores,
 )
 from rookfl.core.records.releases import Gate
@@ -36,6 +37,10 @@ _MAX_RANDOM_FAILURE_RATE = 0.02
 _MIN_RELATIVE_COMPLETION_RATE = 0.25
 # Of the invitations that a group gets in a uniform sample of the fleet.
 _MIN_RELATIVE_INVITATION_RATE = 0.5
+# Of a group's reports of a metric. With more invalid ones, the mean does not represent the group.
+_MAX_INVALID_SHARE = 0.75
+# A search over every tolerance would reveal a hidden mean, so its group is tested with only these.
+_HIDDEN_GROUP_TOLERANCES = (0.0, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0)
 
 
 def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfig) -> list[str]:
@@ -46,8 +51,11 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
         name: scores
         for name, scores in evaluation.metrics.items()
         if config.metric_goals.get(name) != "none"
-        and min(scores.candidate_invalid_count, scores.baseline_invalid_count)
-        < evaluation.device_count
+        and (
+            scores.counts[ALL_DEVICES].invalid_count
+            or min(scores.candidate_invalid_count, scores.baseline_invalid_count)
+            < evaluation.device_count
+        )
     }
     names = gate.metrics or reported or ["every metric"]
     if absent := [name[:64] for name in names if name not in reported]:
@@ -76,7 +84,33 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
             failures += [f"{name} {cause}" for cause in causes]
         elif any(any(_check_means(gate, scores, s, min_size, len(metrics))) for s in (1, -1)):
             failures.append(f'{name} may have changed; set metric_goals.{name} to "min" or "max"')
-    return failures
+    # Each other cause is more specific than that a group lacks a test.
+    return failures or [
+        f"{name} {cause}"
+        for name, scores in metrics.items()
+        for cause in _check_coverage(scores, _list_signs(config, name), min_size, config)
+    ]
+
+
+def run_hidden_group_tests(
+    config: JobConfig, metric: str, group_count: int, group: GroupScores
+) -> list[HiddenGroupTest]:
+    """Return what a gate needs to judge `group`, whose estimates may not be stored."""
+    difference, baseline = group.difference, group.baseline
+    if difference is None or baseline is None:
+        return []
+    alarm_rate = _FALSE_ALARM_RATE / len(config.metrics) / group_count
+    scale, tests = _GROUP_TOLERANCE_FACTOR * abs(baseline.mean), []
+    for sign in _list_signs(config, metric):
+        worsening = -sign * difference.mean
+        bound = worsening + _compute_margin(difference, _GROUP_MISS_RATE)
+        if bound > 0:
+            # The small tolerances must not locate the mean more exactly than its standard error.
+            bound = max(bound, difference.standard_error)
+        tolerance = next((x for x in _HIDDEN_GROUP_TOLERANCES if bound <= x * scale), None)
+        is_worse = worsening > _compute_margin(difference, alarm_rate)
+        tests.append(HiddenGroupTest(sign, None if is_worse else tolerance, is_worse))
+    return tests
 
 
 def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
@@ -125,6 +159,42 @@ def list_score_shortages(
                 f"{name} scored the candidate"
             )
     return shortages
+
+
+def _list_signs(config: JobConfig, metric: str) -> list[int]:
+    if sign := config.metric_signs.get(metric):
+        return [sign]
+    return [] if config.metric_goals.get(metric) == "none" else [1, -1]
+
+
+def _check_coverage(
+    scores: MetricScores, signs: list[int], min_size: float, config: JobConfig
+) -> Iterator[str]:
+    """Describe each group with `min_size` invitations for which `_check_means` lacks evidence."""
+    published = {ALL_DEVICES, *scores.list_groups()}
+    for name, counts in scores.counts.items():
+        report_count = counts.scored_count + counts.candidate_failure_count + counts.invalid_count
+        valid_count = counts.scored_count - counts.baseline_failure_count
+        # An older app may lack the metric. `list_score_shortages` then requires another one.
+        lacks_metric = report_count < min(config.min_metric_group_size, counts.absent_count)
+        if counts.invited_count < min_size or lacks_metric:
+            continue
+        scope = "" if name == ALL_DEVICES else f" with {name}"
+        tested_signs = {test.sign for test in scores.hidden_groups.get(name, ())}
+        if counts.invalid_count > _MAX_INVALID_SHARE * report_count:
+            yield (
+                f"is not finite or out of range for both models on {counts.invalid_count} of "
+                f"{report_count} devices{scope}; widen its range, or gate on other metrics"
+            )
+        elif name in published or tested_signs.issuperset(signs):
+            continue
+        elif valid_count < config.min_metric_group_size:
+            yield (
+                f"has valid values on {valid_count} devices{scope}, fewer than "
+                "min_metric_group_size; raise cohort_size or min_locale_share"
+            )
+        else:
+            yield f"has a hidden mean{scope}, and no test for its goal; repeat the evaluation"
 
 
 def _is_missing(group: FleetGroup, invited_count: int) -> bool:
@@ -177,6 +247,16 @@ def _check_means(
         # Bonferroni's correction, so that more groups do not refuse more equal models.
         if cause := _check_group(group, sign, tolerance, miss_rate, alarm_rate / len(groups)):
             yield f"with {name} {cause}"
+    tested_tolerance = max(x for x in _HIDDEN_GROUP_TOLERANCES if x <= gate.tolerance)
+    for name, tests in scores.hidden_groups.items():
+        for test in tests:
+            if test.sign != sign or scores.counts[name].invited_count < min_size:
+                continue
+            if test.is_worse:
+                yield f"with {name} is worse: its mean is hidden"
+            elif test.min_tolerance is None or test.min_tolerance > tested_tolerance:
+                percentage = 100 * _GROUP_TOLERANCE_FACTOR * tested_tolerance
+                yield f"with {name} may be over {percentage:g}% worse: its mean is hidden"
 
 
 def _check_group(

@@ -5,13 +5,15 @@ memory until the round ends, and are processed in the cohort's order, not in tha
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 from msgspec import structs
 
 from rookfl.core.config import JobConfig
+from rookfl.core.quality.gate import run_hidden_group_tests
 from rookfl.core.quality.groups import Dimension, Mask
 from rookfl.core.quality.representation import Participation, Values, Weights, compute_weights
 from rookfl.core.records.evaluation import POOLED_STRATUM, select_listed_groups
@@ -21,6 +23,7 @@ from rookfl.core.records.quality import (
     Estimate,
     GroupCounts,
     GroupScores,
+    HiddenGroupTest,
     MetricScores,
     format_group,
 )
@@ -34,6 +37,9 @@ _MAX_GROUP_COUNT = 512
 _T_QUANTILE_COEFFICIENTS = (1.959964, 2.372271, 2.822499, 2.555850, 1.589534)
 # The variance of fewer devices could reveal their values.
 _MIN_BORROWED_COUNT = 10
+# Release 0.5.0 reads both as NaN, and writes only the first.
+_ABSENT_VALUE = math.copysign(math.nan, 1)
+_INVALID_VALUE = math.copysign(math.nan, -1)
 
 
 class _Sample(NamedTuple):
@@ -42,6 +48,7 @@ class _Sample(NamedTuple):
     values: Values
     weights: Weights
     range_width: float
+    has_report: Mask
 
     @property
     def is_valid(self) -> Mask:
@@ -52,7 +59,7 @@ def encode_scores(config: JobConfig, scores: DeviceScores) -> bytes:
     """Return the values by metric and model, with NaN for one that is missing or out of range."""
     return np.array(
         [
-            value if (value := metrics.get(name)) is not None and low <= value <= high else math.nan
+            _encode_value(metrics[name], low, high) if name in metrics else _ABSENT_VALUE
             for name, (low, high) in sorted(config.metrics.items())
             for metrics in scores
         ],
@@ -77,10 +84,12 @@ def summarize_scores(
     omitted_size = max((int(m.sum()) for key, m in groups.items() if key not in listed), default=0)
     results = {}
     for name, (minimum, maximum) in config.metrics.items():
-        sample = _Sample(values[:, sorted(config.metrics).index(name)], weights, maximum - minimum)
+        index = sorted(config.metrics).index(name)
+        sample = _Sample(values[:, index], weights, maximum - minimum, has_report)
+        run_tests = partial(run_hidden_group_tests, config, name, len(listed))
         invalid_counts = np.isnan(sample.values[has_report]).sum(axis=0).tolist()
         results[name] = structs.replace(
-            _summarize_metric(sample, listed, min_size),
+            _summarize_metric(sample, listed, min_size, run_tests),
             candidate_invalid_count=invalid_counts[0],
             baseline_invalid_count=sum(invalid_counts[1:]),
             max_omitted_group_size=omitted_size,
@@ -90,6 +99,10 @@ def summarize_scores(
 
 def compute_t_quantile(degrees_of_freedom: float) -> float:
     return sum(c / degrees_of_freedom**power for power, c in enumerate(_T_QUANTILE_COEFFICIENTS))
+
+
+def _encode_value(value: float | None, low: float, high: float) -> float:
+    return value if value is not None and low <= value <= high else _INVALID_VALUE
 
 
 def _list_groups(dimensions: Mapping[str, Dimension]) -> dict[tuple[str, str], Mask]:
@@ -106,7 +119,10 @@ def _list_groups(dimensions: Mapping[str, Dimension]) -> dict[tuple[str, str], M
 
 
 def _summarize_metric(
-    sample: _Sample, groups: Mapping[tuple[str, str], Mask], min_size: int
+    sample: _Sample,
+    groups: Mapping[tuple[str, str], Mask],
+    min_size: int,
+    run_tests: Callable[[GroupScores], list[HiddenGroupTest]],
 ) -> MetricScores:
     is_valid = sample.is_valid
     everyone = np.ones_like(is_valid)
@@ -125,12 +141,19 @@ def _summarize_metric(
         ):
             others[format_group(dimension, value)] = _round_scores(_score_group(sample, mask))
             published.append(mask)
-    return MetricScores(
+    scores = MetricScores(
         _score_group(sample, is_valid),
         {value: _score_group(sample, mask & is_valid) for value, mask in locales.items()},
         groups=others,
         counts=counts,
     )
+    published_names = {ALL_DEVICES, *scores.list_groups()}
+    hidden_groups = {
+        name: run_tests(_score_group(sample, mask & is_valid))
+        for name, mask in masks.items()
+        if name not in published_names and np.count_nonzero(mask & is_valid) >= min_size
+    }
+    return structs.replace(scores, hidden_groups=hidden_groups)
 
 
 def _pool_locales(
@@ -149,11 +172,15 @@ def _pool_locales(
 
 def _count_devices(sample: _Sample, mask: Mask) -> GroupCounts:
     has_candidate, has_baseline = ~np.isnan(sample.values[mask].T[[0, -1]])
+    has_no_value = sample.has_report[mask] & ~has_candidate & ~has_baseline
+    is_invalid = np.signbit(sample.values[mask]).any(axis=1)
     return GroupCounts(
         invited_count=len(has_candidate),
         scored_count=int(has_candidate.sum()),
         candidate_failure_count=int((has_baseline & ~has_candidate).sum()),
         baseline_failure_count=int((has_candidate & ~has_baseline).sum()),
+        invalid_count=int((has_no_value & is_invalid).sum()),
+        absent_count=int((has_no_value & ~is_invalid).sum()),
     )
 
 

@@ -58,6 +58,19 @@ class GroupCounts(Struct, frozen=True):
     # The devices with a valid value for only the other model.
     candidate_failure_count: int
     baseline_failure_count: int
+    # Of the reports with no valid value: those with an invalid one, and those without the metric.
+    invalid_count: int = 0
+    absent_count: int = 0
+
+
+class HiddenGroupTest(Struct, frozen=True):
+    """A gate's verdicts on a group whose mean is not stored."""
+
+    # 1 if higher values are better, and -1 for the reverse.
+    sign: int
+    # The least of a few fixed values of `Gate.tolerance` with which the group passes, if any.
+    min_tolerance: float | None
+    is_worse: bool
 
 
 class MetricScores(Struct, frozen=True):
@@ -75,6 +88,8 @@ class MetricScores(Struct, frozen=True):
     counts: dict[str, GroupCounts] = msgspec.field(default_factory=dict)
     # The invitations of the largest group that is too small, or for which the record has no room.
     max_omitted_group_size: int = 0
+    # The groups with enough valid values whose mean would reveal a few devices by subtraction.
+    hidden_groups: dict[str, list[HiddenGroupTest]] = msgspec.field(default_factory=dict)
 
     def list_groups(self) -> dict[str, GroupScores]:
         """Return the locales and the other groups, by their keys in `counts`."""
