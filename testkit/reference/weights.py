@@ -1,4 +1,4 @@
-"""The reference model's check of a format 4 plan (docs/learning.md, "Dropout correction").
+"""The reference model's check of a round's plan (docs/learning.md, "Dropout correction").
 
 An update's weight is its capped example count times the `correction_weight` of
 `plan.strata[stratum].classes[device_class]`. `GroupStatistics` holds a decayed observed and
@@ -26,11 +26,12 @@ def check_weights(manifest: Manifest, parent_groups: GroupStatistics) -> list[st
         errors.append(f"a weight of {max(listed)} exceeds {_MAX_RELATIVE_WEIGHT} times the mean")
     planned = [item.correction_weight for s in strata.values() for item in s.classes.values()]
     min_weight, max_weight = min(planned), max(planned)
+    max_text_ratio = 4 if manifest.config.format_version == 4 else 8
     for name, stratum in strata.items():
         # One scale must give all weights, up to their rounding. The extreme ones may be limited.
         low, high = 0.0, math.inf
         for device_class, item in stratum.classes.items():
-            relative = _compute_relative_weight(parent_groups, name, device_class)
+            relative = _compute_relative_weight(parent_groups, name, device_class, max_text_ratio)
             if item.correction_weight > min_weight:
                 low = max(low, (item.correction_weight - 2) / relative)
             if item.correction_weight < max_weight:
@@ -58,13 +59,15 @@ def compute_represented_count(groups: GroupStatistics, stratum: str, device_clas
     return 1 + min(odds * missing_count / completed_count, _MAX_ODDS)
 
 
-def _compute_relative_weight(groups: GroupStatistics, stratum: str, device_class: int) -> float:
+def _compute_relative_weight(
+    groups: GroupStatistics, stratum: str, device_class: int, max_text_ratio: int
+) -> float:
     _, *levels = _list_levels(stratum, device_class)
     text_ratio = _multiply_factors(groups.text, levels, _PRIOR_DEVICE_COUNT)
     step_ratio = _multiply_factors(groups.steps, levels, _PRIOR_DEVICE_COUNT)
     return (
         compute_represented_count(groups, stratum, device_class)
-        * min(max(text_ratio**1.125, 0.25), 4)
+        * min(max(text_ratio**1.125, 0.25), max_text_ratio)
         / min(max(step_ratio, 0.25), 4)
     )
 

@@ -1,8 +1,13 @@
 """Groups that one feature alone, or a direction factor of 2, cannot give their share."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
+from rookfl.core.config import JobConfig
+from rookfl.core.records.migrations import downgrade_config
+from rookfl.core.weighting import measured_weights
 from tests.unit import test_direction_classes
 from tests.unit.test_measured_weights import Fleet, Group
 
@@ -26,3 +31,34 @@ def test_small_group_with_most_of_the_text_has_most_of_the_weight():
     assert 0.5 < fleet.run_rounds().get_share(fleet.is_heavy) < 0.58
     assert fleet.weights.max() < 5 * fleet.weights.mean()
     assert fleet.verify_manifest(fleet.manifest).is_rederived
+
+
+def test_small_direction_class_of_heavy_writers_nears_the_weight_limit():
+    fleet = test_direction_classes.Fleet()
+    fleet.is_heavy = np.arange(len(fleet.counts)) % 13 == 0
+    fleet.counts = np.where(fleet.is_heavy, 1024, 64).tolist()
+    weights = fleet.run_rounds().weights
+    # The counts differ by a factor of 16, and the weight limit is 12.
+    assert weights[fleet.is_heavy].mean() > 10 * weights[~fleet.is_heavy].mean()
+    assert fleet.verify_manifest(fleet.manifest).is_rederived
+
+
+def test_small_stratum_of_heavy_writers_reaches_the_weight_limit():
+    groups = Group(5520), Group(480, stratum="en/1", example_count=1024)
+    shares = Fleet(*groups).run_rounds()
+    # The counts differ by a factor of 16, and the weight limit is 12.
+    assert shares[1] == pytest.approx(480 * 12 / (480 * 12 + 5520), abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("format_version", "device_count", "text_class", "expected"),
+    [(5, 30, 11, 2048), (5, 29, 11, 512), (5, 90, 13, 512), (5, 90, 31, 512), (4, 90, 11, 512)],
+)
+def test_only_a_plausible_count_of_many_devices_exceeds_the_cap(
+    format_version, device_count, text_class, expected
+):
+    classes = [6] * 1000 + [text_class] * device_count
+    config = downgrade_config(JobConfig(), format_version)
+    entries = [SimpleNamespace(text_class=value) for value in classes]
+    counts = measured_weights.cap_example_counts(config, entries)
+    assert counts.tolist() == [64] * 1000 + [expected] * device_count

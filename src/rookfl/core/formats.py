@@ -65,6 +65,10 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     fits_completion_interactions: bool
     # The factor of a direction class is within this factor of 1.
     max_direction_ratio: int
+    # The largest text ratio of a group.
+    max_text_ratio: int
+    # Under a tenth of the devices can hold most of the text.
+    counts_small_groups: bool
     # A secure sum's scale and word size follow from the largest possible sum.
     bounds_secure_sums: bool
     # A value of a secure sum that is within the rounding error is 0.
@@ -126,6 +130,8 @@ _FORMAT_2_RULES = FormatRules(
     bounds_adaptive_steps=False,
     fits_completion_interactions=False,
     max_direction_ratio=2,
+    max_text_ratio=4,
+    counts_small_groups=False,
     bounds_secure_sums=False,
     removes_secure_noise=False,
     has_exact_sums=False,
@@ -177,7 +183,9 @@ _FORMAT_5_RULES = structs.replace(
     stores_quorum_wait=True,
     bounds_adaptive_steps=True,
     fits_completion_interactions=True,
-    max_direction_ratio=4,
+    max_direction_ratio=8,
+    max_text_ratio=8,
+    counts_small_groups=True,
     bounds_secure_sums=True,
     removes_secure_noise=True,
     has_exact_sums=True,

@@ -22,7 +22,7 @@ from rookfl.core.records.directions import (
 )
 from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
 from rookfl.core.weighting import completion, main_effects, measured_weights
-from rookfl.core.weighting.main_effects import Feature, Values
+from rookfl.core.weighting.main_effects import Feature
 from rookfl.core.weighting.weight_limit import compute_max_weight
 
 # With fewer updates, one device would have too much effect on the direction and on a class.
@@ -157,7 +157,7 @@ def _update_statistics(
     rows = completion.create_cell_rows(config.rules, cells)
     counts = completion.predict_represented_counts(state.groups.missing, rows).tolist()
     represented = dict(zip(cells, counts, strict=True))
-    text: Values = measured_weights.cap_values([1 << entry.text_class for entry in entries])
+    text = measured_weights.cap_example_counts(config, entries)
     text *= [represented[entry.stratum, entry.device_class] for entry in entries]
     steps = np.array(
         [

@@ -30,10 +30,12 @@ from rookfl.core.weighting.weight_limit import limit_weights
 # A stratum and a device class.
 Cell = tuple[str, int]
 
-# A group's text ratio and step ratio are each within this factor of 1.
+# A group's step ratio is within this factor of 1, and its text ratio is at least the inverse.
 _MAX_RATIO = 4.0
 # Example and step counts are capped at this multiple of their 90th percentile.
 _MAX_VALUE_RATIO = 8
+# Up to this multiple, an example count that a whole level's worth of devices reach is not capped.
+_MAX_SHARED_VALUE_RATIO = 64
 # A level with fewer updates has no text or step factor, because a few devices would control it.
 _MIN_LEVEL_SIZE = 30
 # A level needs this many devices to move its text or step factor halfway from 1.
@@ -81,8 +83,8 @@ def advance_state(
         text, steps = (
             _update_ratios(statistics, rows, represented, entry_indices, values)
             for statistics, values in (
-                (earlier.text, [1 << entry.text_class for entry in entries]),
-                (earlier.steps, [max(1, entry.step_count) for entry in entries]),
+                (earlier.text, cap_example_counts(config, entries)),
+                (earlier.steps, cap_values([max(1, entry.step_count) for entry in entries])),
             )
         )
         groups = GroupStatistics(missing, text, steps)
@@ -95,12 +97,12 @@ def _update_ratios(
     rows: completion.Rows,
     represented: Values,
     entry_indices: list[int],
-    values: list[int],
+    values: Values,
 ) -> dict[str, tuple[float, float]]:
     """Fit the groups' mean of `values` over the round's. Each update has a row and a value."""
     totals, exposures = (
         represented * np.bincount(entry_indices, column, len(represented))
-        for column in (cap_values(values), None)
+        for column in (values, None)
     )
     totals *= math.fsum(exposures) / math.fsum(totals)
     result = main_effects.update_statistics(
@@ -112,6 +114,17 @@ def _update_ratios(
 def cap_values(values: Sequence[int]) -> Values:
     max_value = _MAX_VALUE_RATIO * sorted(values)[9 * (len(values) - 1) // 10]
     return np.minimum(np.array(values, np.float64), max_value)
+
+
+def cap_example_counts(config: JobConfig, entries: Collection[UpdateEntry]) -> Values:
+    """A small group of heavy writers keeps its counts. A few false or absurd ones are capped."""
+    counts = [1 << entry.text_class for entry in entries]
+    capped, values = cap_values(counts), np.array(counts, np.float64)
+    is_plausible = values * _MAX_VALUE_RATIO <= capped * _MAX_SHARED_VALUE_RATIO
+    if not config.rules.counts_small_groups or is_plausible.sum() < _MIN_LEVEL_SIZE:
+        return capped
+    shared_count = np.sort(values[is_plausible])[-_MIN_LEVEL_SIZE]
+    return np.where(is_plausible, np.clip(shared_count, capped, values), capped)
 
 
 def remove_small_levels(
@@ -139,7 +152,8 @@ def _compute_weights(
     )
     # The exponent 9/8 offsets that heavy writers within a group count only as their steps.
     text_ratios = text_ratios * np.sqrt(np.sqrt(np.sqrt(text_ratios)))
-    text_ratios, step_ratios = np.clip([text_ratios, step_ratios], 1 / _MAX_RATIO, _MAX_RATIO)
+    text_ratios = np.clip(text_ratios, 1 / _MAX_RATIO, config.rules.max_text_ratio)
+    step_ratios = np.clip(step_ratios, 1 / _MAX_RATIO, _MAX_RATIO)
     stratum = main_effects.Feature("stratum", (name for name, _ in cells))
     names = list(dict.fromkeys(name for name, _ in cells))
     invited, text = stratum.sum_by_level(counts), stratum.sum_by_level(counts * text_ratios)
