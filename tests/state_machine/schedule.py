@@ -84,6 +84,8 @@ class Observer:
                 assert job.config == previous_job.config, "an active round's settings changed"
             else:
                 assert previous_job.is_running, "a paused job opened a round"
+        if job.latest.version == len(self.versions):
+            self._record_publication(job.latest)
         old_heads, new_heads = old.shard_heads.get(self.job_id), new.shard_heads.get(self.job_id)
         if old_heads and new_heads:
             if old.jobs[self.job_id].active_round.phase is Phase.SEALED:
@@ -96,9 +98,11 @@ class Observer:
                 assert new_head.update_count >= old_head.update_count
         elif old_heads:
             update_count = sum(head.update_count for head in old_heads)
+            if job.ended_rounds[-1].phase is Phase.PUBLISHED:
+                # A version can also have checkpoints that were not yet committed.
+                listed_count = len(decode_manifest(self.blobs[job.latest.manifest_digest]).updates)
+                update_count = max(update_count, listed_count)
             assert job.ended_rounds[-1].update_count == update_count, "a round ended miscounted"
-        if job.latest.version == len(self.versions):
-            self._record_publication(job.latest)
         assert job.latest == self.versions[-1], "the head is not the last published version"
 
     def _check_cohorts(self, job, values):
