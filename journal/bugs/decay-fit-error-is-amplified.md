@@ -28,5 +28,5 @@ A mean delta does not tell a large error from a rare gradient, so the bound grow
 | A factor of 300 | 38% | 3% |
 | The real update count in the bound | 31% | 7% |
 
-The noise of `int2` uploads is such a large remainder: with 20 or 50 devices, unused rows changed by 10% in 150 rounds instead of 5.8%, and kept their accuracy.
+The noise of quantized uploads is such a large remainder, and has [its own rule](rounded-decay-is-amplified.md).
 A tensor with decay takes a few more passes per round, and `int4` and `int2` downloads double the fit's work.

@@ -352,8 +352,11 @@ class ReferenceModel:
                 del shapes["output"]
         compute_step = compute_private_step
         if not is_private:
+            is_secure = self._config.secure_aggregation is not None
             compute_step = partial(
-                compute_reference_step, coarse_copy=self._quantize_parent(shapes)
+                compute_reference_step,
+                coarse_copy=self._quantize_parent(shapes),
+                upload_encoding="float32" if is_secure else self._config.assigned_upload_encoding,
             )
         step[is_optimized], moments = compute_step(
             optimizer,

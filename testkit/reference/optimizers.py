@@ -20,6 +20,7 @@ def compute_reference_step(
     metrics=None,
     format_version=FORMAT_VERSION,
     coarse_copy=None,
+    upload_encoding="float32",
 ):
     """Return the change to the flat model `parent`, and the next moments.
 
@@ -33,7 +34,9 @@ def compute_reference_step(
         reference = _AdaptiveReference(
             optimizer, moments, step_number, metrics or {}, format_version
         )
-        step = reference.compute_step(shapes, parent, mean, count, norm, coarse_copy)
+        step = reference.compute_step(
+            shapes, parent, mean, count, norm, coarse_copy, upload_encoding
+        )
         return step, reference.state
     next_moments = {}
     update_moment = functools.partial(_update_moment, moments, next_moments, step_number)
@@ -130,7 +133,7 @@ class _AdaptiveReference:
         self._config, self._previous, self._step_number = config, previous, step_number
         self.state = {}
 
-    def compute_step(self, shapes, parent, mean, count, norm, coarse_copy):
+    def compute_step(self, shapes, parent, mean, count, norm, coarse_copy, upload_encoding):
         config, step = self._config, np.zeros(mean.size)
         tensors, deltas, steps = (_split_tall(shapes, values) for values in (parent, mean, step))
         mean_norm = np.linalg.norm(mean) + 1e-100
@@ -145,7 +148,8 @@ class _AdaptiveReference:
         for name, delta in deltas.items():
             fits = [_estimate_device_decay(delta, copy[name], len(shapes[name])) for copy in copies]
             errors = [np.linalg.norm(delta - fit) for fit in fits]
-            device_decays[name] = has_bounds * fits[np.argmin(errors)]
+            arguments = delta, fits[np.argmin(errors)], tensors[name], shapes[name]
+            device_decays[name] = has_bounds * _add_rounded_decay(*arguments, upload_encoding)
         deltas = {name: delta - device_decays[name] for name, delta in deltas.items()}
         agreement, gains = self._measure_agreement(deltas)
         row_count = sum(len(delta) for delta in deltas.values() if delta.shape[1] > 1)
@@ -387,6 +391,31 @@ def _estimate_device_decay(delta, tensor, axis_count):
         is_small = np.abs(delta) < 1.1 * rms * factors.max()
         decays.append(np.where((signs == 0) & is_small, delta, -factors * signs))
     return min(decays, key=lambda decay: np.linalg.norm((delta - decay)[signs != 0]))
+
+
+def _add_rounded_decay(delta, fit, tensor, shape, upload_encoding):
+    """Return `fit`, with the whole delta of each slice that only shrinks, up to its rounding."""
+    fraction = {"int8": 1 / 127, "int4": 1 / 7, "int2": 0.7}.get(upload_encoding)
+    if fraction is None:
+        return fit
+    offsets = np.arange(delta.size)
+    order = _split_tall({"": shape}, offsets)[""]
+    flat = np.empty((3, delta.size))
+    flat[:, order] = delta, fit, tensor
+    delta, decay, tensor = flat
+    remainder, signs = delta - decay, np.sign(delta * tensor)
+    scales = np.pad(np.abs(remainder), (0, -delta.size % 128)).reshape(-1, 128).max(axis=1)
+    for axis in (axis for axis, length in enumerate(shape) if 1 < length < delta.size):
+        rows = offsets.reshape(shape).swapaxes(0, axis).reshape(shape[axis], -1)
+        values, changes, width = tensor[rows], remainder[rows], rows.shape[1]
+        factors = np.vecdot(changes, values) / (np.vecdot(values, values) + 1e-100)
+        errors = np.linalg.norm(changes - factors[:, None] * values, axis=1)
+        limit = fraction if width >= 8 else min(fraction, 0.07 * width)
+        rows = rows[errors <= limit * np.linalg.norm(scales[rows // 128], axis=1)]
+        shrinking, growing = (rows[(signs[rows] != sign).all(axis=1)] for sign in (1, -1))
+        if signs[growing].sum() < 0.1 * -signs[shrinking].sum():
+            decay[shrinking] = delta[shrinking]
+    return decay[order]
 
 
 def _list_blocks(column_count):

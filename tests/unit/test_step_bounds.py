@@ -8,7 +8,9 @@ from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import flatten_tensors, get_schema, split_vector
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.optimizers import compute_reference_step
+from tests.unit.test_sum_precision import InProcessJob
 
 DEVICE_COUNT = 20
 CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
@@ -18,8 +20,15 @@ LAYOUTS = [((200, 32), 0), ((48, 64), 0), ((32, 200), 1), ((400,), 0)]
 LAYOUTS += [((300, 4), 0), ((6, 12, 20), 1), ((10, 12, 9), 1)]
 
 
-def train_rounds(model, compute_delta, round_count, metrics=None, download_encoding="float32"):
-    """Return each version. Uploads are int8, and each step must equal that of the reference."""
+def train_rounds(
+    model,
+    compute_delta,
+    round_count,
+    metrics=None,
+    download_encoding="float32",
+    upload_encoding="int8",
+):
+    """Return each version. Each step must equal that of the reference."""
     generator, state, moments, schema = np.random.default_rng(1), {}, {}, get_schema(model)
     versions = []
     for number in range(1, round_count + 1):
@@ -28,17 +37,26 @@ def train_rounds(model, compute_delta, round_count, metrics=None, download_encod
             delta = {
                 name: np.float32(item) for name, item in compute_delta(copy, generator).items()
             }
-            upload = encode_quantized(delta, "int8", (), generator)
+            upload = encode_quantized(delta, upload_encoding, (), generator)
             deltas.append(flatten_tensors(decode_quantized(upload)))
         mean, norm = np.mean(deltas, 0, float), float(np.linalg.norm(deltas, axis=1).mean())
         arguments = number, float(DEVICE_COUNT), norm, metrics or {}
         inputs = StepInput(model, mean, state, *arguments)
-        optimizer = create_optimizer(AdaptiveConfig(), download_encoding=download_encoding)
+        optimizer = create_optimizer(
+            AdaptiveConfig(), download_encoding=download_encoding, upload_encoding=upload_encoding
+        )
         step, state = optimizer.compute_step(inputs)
         parent, flat_copy = (np.float64(flatten_tensors(item)) for item in (model, copy))
         coarse_copy = flat_copy if download_encoding in ("int4", "int2") else None
         expected, moments = compute_reference_step(
-            AdaptiveConfig(), schema, parent, moments, mean, *arguments, coarse_copy=coarse_copy
+            AdaptiveConfig(),
+            schema,
+            parent,
+            moments,
+            mean,
+            *arguments,
+            coarse_copy=coarse_copy,
+            upload_encoding=upload_encoding,
         )
         np.testing.assert_allclose(step, expected, atol=1e-4 * np.abs(expected).max())
         steps = split_vector(step, schema)
@@ -47,7 +65,7 @@ def train_rounds(model, compute_delta, round_count, metrics=None, download_encod
     return versions
 
 
-def fine_tune_table(shape, axis, device_decay, metrics=None, transform=np.asarray):
+def fine_tune_table(shape, axis, device_decay, metrics=None, transform=np.asarray, **options):
     """Devices train every third entry. Return the others' relative change, and the used error."""
     table, target = np.random.default_rng(0).normal(size=(2, *shape)).astype(np.float32)
     is_used = np.indices(shape)[axis] % 3 == 0
@@ -56,7 +74,7 @@ def fine_tune_table(shape, axis, device_decay, metrics=None, transform=np.asarra
         gradient = is_used * (model["table"] - generator.normal(target))
         return {"table": -0.005 * gradient - device_decay * transform(model["table"])}
 
-    versions = train_rounds({"table": table}, compute_delta, 30, metrics)
+    versions = train_rounds({"table": table}, compute_delta, 30, metrics, **options)
     change, error = versions[-1]["table"] - table, versions[-1]["table"] - target
     return np.linalg.norm(change[~is_used]) / np.linalg.norm(table[~is_used]), error[is_used].std()
 
@@ -196,3 +214,30 @@ def test_error_of_the_decay_fit_is_not_amplified(width, download_encoding, compu
     error, expected_change = (np.linalg.norm((x - model["table"])[8:]) for x in (trained, table))
     assert error < 0.3 * expected_change
     assert np.mean((np.sign(target) * (trained - table))[:8]) > 0.08
+
+
+@pytest.mark.parametrize(("encoding", "decay"), [("int8", 4e-6), ("int4", 4e-5), ("int2", 4e-4)])
+@pytest.mark.parametrize(("shape", "axis"), [*LAYOUTS[:3], *LAYOUTS[5:]], ids=str)
+def test_decay_below_the_upload_precision_is_not_amplified(shape, axis, encoding, decay):
+    unused_change, used_error = fine_tune_table(shape, axis, decay, upload_encoding=encoding)
+    assert unused_change < 1.5 * 30 * decay
+    assert used_error < 0.6
+
+
+def test_job_passes_its_upload_encoding_to_the_optimizer():
+    generator = np.random.default_rng(0)
+    table = generator.normal(size=(200, 32)).astype(np.float32)
+    job = InProcessJob({"table": table}, DEVICE_COUNT, upload_encoding="int4")
+    is_used = np.indices(table.shape)[0] % 3 == 0
+    changes = is_used * generator.laplace(0, 0.01, (DEVICE_COUNT, *table.shape)) - 4e-5 * table
+    uploads = [encode_quantized({"table": x}, "int4", (), generator) for x in np.float32(changes)]
+    job.publish_round(list(map(decode_quantized, uploads)), [4] * DEVICE_COUNT)
+    before, after = table[~is_used], job.model["table"][~is_used]
+    assert (before - after) @ before / (before @ before) == pytest.approx(4e-5, rel=0.2)
+
+
+@mark_known_bug("rounded-decay-is-amplified")
+def test_decay_of_a_narrow_table_with_int2_uploads_is_not_amplified():
+    unused_change, _ = fine_tune_table((300, 4), 0, 4e-5, upload_encoding="int2")
+    with expect_bug():
+        assert unused_change < 3 * 30 * 4e-5

@@ -16,7 +16,13 @@ from numpy.typing import NDArray
 
 from rookfl.core.formats import FormatRules
 from rookfl.core.optimizer_interface import StepInput, Vector
-from rookfl.core.optimizers import preconditioner, rate_control, step_bounds, whitening
+from rookfl.core.optimizers import (
+    preconditioner,
+    rate_control,
+    rounded_decay,
+    step_bounds,
+    whitening,
+)
 from rookfl.core.optimizers.preconditioner import (
     TINY,
     compute_correlations,
@@ -67,9 +73,12 @@ class AdaptiveOptimizer:
     config: AdaptiveConfig
     rules: FormatRules
     download_encoding: str = "float32"
+    upload_encoding: str = "float32"
 
     def compute_step(self, inputs: StepInput) -> tuple[Vector, Tensors]:
-        computation = _StepComputation(self.config, self.rules, inputs, self.download_encoding)
+        computation = _StepComputation(
+            self.config, self.rules, inputs, self.download_encoding, self.upload_encoding
+        )
         return computation.compute_step(), computation.next_state
 
 
@@ -88,7 +97,12 @@ class _Direction:
 
 class _StepComputation:
     def __init__(
-        self, config: AdaptiveConfig, rules: FormatRules, inputs: StepInput, download_encoding: str
+        self,
+        config: AdaptiveConfig,
+        rules: FormatRules,
+        inputs: StepInput,
+        download_encoding: str,
+        upload_encoding: str,
     ) -> None:
         self._config, self._rules, self._inputs = config, rules, inputs
         self._deltas = {
@@ -107,7 +121,7 @@ class _StepComputation:
         self._device_decays: dict[str, Matrix] = {}
         if rules.bounds_adaptive_steps:
             self.next_state["is_untrained"] = np.array([self._is_untrained], np.float32)
-            self._separate_device_decays(download_encoding)
+            self._separate_device_decays(download_encoding, upload_encoding)
 
     def compute_step(self) -> Vector:
         inputs = self._inputs
@@ -149,7 +163,7 @@ class _StepComputation:
             whitening.has_correlated_columns(self._copy_parameters(name)) for name in self._deltas
         )
 
-    def _separate_device_decays(self, download_encoding: str) -> None:
+    def _separate_device_decays(self, download_encoding: str, upload_encoding: str) -> None:
         """Weight decay is all that changes an unused row, and normalized it would erase the row."""
         for name, delta in self._deltas.items():
             parameters, axis_count = self._copy_parameters(name), self._inputs.model[name].ndim
@@ -160,8 +174,21 @@ class _StepComputation:
                 coarse_decay = step_bounds.estimate_device_decay(delta, parameters, axis_count)
                 if _compute_norm(delta - coarse_decay) < _compute_norm(delta - decay):
                     decay = coarse_decay
+            if upload_encoding in rounded_decay.ERROR_FRACTIONS:
+                decay = np.where(
+                    self._find_rounded_decay(name, decay, upload_encoding), delta, decay
+                )
             if decay.any():
                 self._device_decays[name], self._deltas[name] = decay, delta - decay
+
+    def _find_rounded_decay(self, name: str, fitted_decay: Matrix, encoding: str) -> NDArray[Any]:
+        tensor = self._inputs.model[name]
+        # Blocks and slices follow the tensor's own layout.
+        delta, remainder = np.empty(tensor.shape), np.empty(tensor.shape)
+        view_matrix = partial(whitening.view_as_tall_matrix, shape=tensor.shape)
+        view_matrix(delta)[...] = self._deltas[name]
+        np.subtract(self._deltas[name], fitted_decay, out=view_matrix(remainder))
+        return view_matrix(rounded_decay.find_rounded_decay(delta, remainder, tensor, encoding))
 
     def _compute_max_norm(self, delta: NDArray[Any]) -> float:
         return self._max_amplification * _compute_norm(delta) if self._is_bounded else math.inf

@@ -68,11 +68,14 @@ def create_optimizer(
     config: OptimizerConfig,
     format_version: int = FORMAT_VERSION,
     download_encoding: str = "float32",
+    upload_encoding: str = "float32",
 ) -> ServerOptimizer:
     """Raises `OptimizerError`, and so does the `compute_step` of a plugin."""
     match config:
         case AdaptiveConfig():
-            return AdaptiveOptimizer(config, get_format_rules(format_version), download_encoding)
+            return AdaptiveOptimizer(
+                config, get_format_rules(format_version), download_encoding, upload_encoding
+            )
         case WhitenedConfig():
             return WhitenedOptimizer(resolve_whitened_config(config))
         case YogiConfig():

@@ -51,7 +51,10 @@ def _create_job_optimizer(config: JobConfig) -> ServerOptimizer:
     is_private = config.privacy and config.rules.replaces_whitened_optimizer
     if is_private and isinstance(optimizer, WhitenedConfig):
         return PrivateOptimizer(optimizer)
-    return dispatch.create_optimizer(optimizer, config.format_version, config.download_encoding)
+    upload_encoding = "float32" if config.secure_aggregation else config.assigned_upload_encoding
+    return dispatch.create_optimizer(
+        optimizer, config.format_version, config.download_encoding, upload_encoding
+    )
 
 
 def get_optimized_schema(config: JobConfig, model: Tensors, roles: Roles) -> Schema:
