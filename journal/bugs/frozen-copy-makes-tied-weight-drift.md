@@ -13,4 +13,5 @@ Devices still load the frozen copy, so the weight stays near its initial value.
 
 `test_copy_of_a_frozen_tied_weight_moves_to_the_trained_value` in `tests/unit/test_client_pytorch.py` shows it.
 
-An app that builds a new `TrainingResult` from the adapter's `tensors` must also pass its `base_names`, or the weight still drifts.
+The weight still drifted if an app built a new `TrainingResult` from the adapter's `tensors`. The adapter now also records the bases by the model's arrays (`client/tied_copies.py`),
+which `test_rebuilt_result_keeps_the_base_of_a_tied_weight` shows. Only an app that also trains copies of those arrays, as in another process, must pass `base_names` on.

@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 from rookfl.client.pytorch import add_proximal_gradient
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 # With the weight [3, 3] and `proximal_mu` 1, the term is [0, 4].
 MODEL = {"weight": np.array([[3, -1]], np.float32)}
@@ -87,6 +88,31 @@ def test_term_is_added_again_to_an_assigned_gradient(module):
     module.weight.grad = torch.ones(1, 2)
     add_proximal_gradient(module, MODEL, 1)
     assert module.weight.grad.tolist() == [[1, 1 + 4]]
+
+
+@pytest.mark.parametrize("batch_count", [3, 4])
+def test_term_keeps_its_size_in_an_assigned_mean(module, batch_count):
+    accumulate_gradient(module, batch_count)
+    module.weight.grad = module.weight.grad * (1 / batch_count)
+    torch.optim.SGD(module.parameters(), lr=1).step()
+    assert module.weight[0].tolist() == pytest.approx([3 - 1, 3 - 4])
+
+
+def test_term_keeps_its_size_in_a_copy_of_a_scaled_gradient(module):
+    scaler = torch.amp.GradScaler("cpu")
+    accumulate_gradient(module, 3, scaler.scale)
+    module.weight.grad = module.weight.grad.clone()
+    scaler.step(torch.optim.SGD(module.parameters(), lr=1))
+    assert module.weight[0].tolist() == pytest.approx([3 - 3, 3 - 4])
+
+
+@mark_known_bug("assigned-gradient-repeats-proximal-term")
+def test_term_counts_once_in_an_assigned_sum(module):
+    accumulate_gradient(module, 1)
+    module.weight.grad = module.weight.grad + torch.ones(1, 2)
+    add_proximal_gradient(module, MODEL, 1)
+    with expect_bug():
+        assert module.weight.grad.tolist() == [[1 + 1, 1 + 4]]
 
 
 @pytest.fixture

@@ -18,8 +18,8 @@ from rookfl.client.pytorch import (
     save_module,
 )
 from rookfl.client.pytorch.names import match_names
-from rookfl.client.training import create_update
-from rookfl.protocol.encodings import decode_quantized
+from rookfl.client.training import TrainingResult, compute_update, create_update
+from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import get_metadata
 from rookfl.tensors.model_import import import_model
 from rookfl.tensors.role_inference import decode_roles
@@ -289,3 +289,23 @@ def test_copy_of_a_frozen_tied_weight_moves_to_the_trained_value(frozen_names, e
     assignment = structs.replace(ASSIGNMENT, frozen_tensors=frozen_names)
     update = create_update(create_result(module, model, 1), model, assignment)
     assert decode_quantized(update.content) == expected
+
+
+@pytest.mark.parametrize("is_delta", [False, True])
+async def test_rebuilt_result_keeps_the_base_of_a_tied_weight(is_delta):
+    def train(model, settings):
+        module = nn.Module()
+        module.w = module.tied = nn.Parameter(torch.zeros(1))
+        load_module(module, model)
+        module.w.data += 2
+        delta = create_result(module, dict(model), 1).tensors
+        halved = {name: delta[name] / 2 + (0 if is_delta else model[name]) for name in model}
+        return TrainingResult(halved, 1, is_delta)
+
+    model = {"w": np.float32([1]), "tied": np.float32([5])}
+    assignment = structs.replace(ASSIGNMENT, frozen_tensors=("tied",))
+    for update in (
+        await compute_update(train, encode_quantized(model, "float32"), assignment),
+        create_update(train(model, {}), model, assignment),
+    ):
+        assert decode_quantized(update.content) == {"w": 5 + 2 / 2 - 1}

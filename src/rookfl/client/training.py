@@ -18,6 +18,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from rookfl.client.http.failover import Content
 from rookfl.client.results import UNSAFE_ASSIGNMENT, DeviceRefusalError
+from rookfl.client.tied_copies import get_base_names
 from rookfl.core.config import TrainingSettings
 from rookfl.core.devices.work_plan import WORK_PLAN_KEYS
 from rookfl.core.masking.descriptor import MaskingError
@@ -109,7 +110,7 @@ async def compute_update(
     model, settings = create_arguments(decode_quantized(model_content), assignment)
     if (result := check_result(await call_with_settings(train, model, settings))) is None:
         return None
-    has_read_plan = settings.has_read_plan
+    result, has_read_plan = _restore_base_names(result, model), settings.has_read_plan
     # Each copy of the model is released before the next is made (journal/device-memory.md).
     del model, settings
     # Until this task yields, the event loop holds the result of the training thread.
@@ -219,8 +220,13 @@ def create_update(
     """Check and encode what a training function returned for `base`. None means it declined."""
     if (result := check_result(result)) is None:
         return None
+    result = _restore_base_names(result, base)
     delta, example_count, metrics = _subtract_base(result, base, assignment, False)
     return create_delta_update(delta, base, example_count, metrics, assignment, seed)
+
+
+def _restore_base_names(result: TrainingResult, model: Tensors) -> TrainingResult:
+    return replace(result, base_names={**get_base_names(model), **result.base_names})
 
 
 def _subtract_base(
@@ -228,11 +234,14 @@ def _subtract_base(
 ) -> tuple[Tensors, int, dict[str, float]]:
     """Return the delta, the example count and the collected metrics."""
     model, controls = split_controls(_omit_frozen(base, assignment))
-    trained = replace(result, tensors=_omit_frozen(result.tensors, assignment))
-    delta = _compute_delta(trained, model, can_overwrite_base)
-    for name, base_name in result.base_names.items():
-        if result.is_delta and name in delta and base_name in assignment.frozen_tensors:
-            # A frozen base never moves, so its delta would accumulate in `name` without bound.
+    tensors, frozen_names = _omit_frozen(result.tensors, assignment), assignment.frozen_tensors
+    # A frozen base never moves, so its delta would accumulate in the other copy without bound.
+    base_names = {n: b for n, b in result.base_names.items() if n in tensors and b in frozen_names}
+    if not result.is_delta:
+        tensors |= {n: result.tensors.get(b, tensors[n]) for n, b in base_names.items()}
+    delta = _compute_delta(replace(result, tensors=tensors), model, can_overwrite_base)
+    if result.is_delta:
+        for name, base_name in base_names.items():
             delta[name] = np.asarray(delta[name] + subtract_tensor(base[base_name], base[name]))
     # Without a gradient, the device leaves a control unchanged.
     gradients = {name: result.gradients.get(name, control) for name, control in controls.items()}

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from rookfl.client.pytorch.names import match_names
 from rookfl.client.pytorch.proximal import add_gradient_term
+from rookfl.client.tied_copies import record_base_names
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Metadata, Tensors, encode_tensors
 from rookfl.tensors.control_variates import split_controls
@@ -146,6 +147,7 @@ def create_result(
         for name, array in model.items()
     }
     base_names = {n: loaded_names[id(t)] for n, t in targets.items() if n != loaded_names[id(t)]}
+    record_base_names(model, base_names)
     return TrainingResult(
         delta, example_count, is_delta=True, metrics=metrics or {}, base_names=base_names
     )

@@ -112,8 +112,20 @@ def _pop_additions(optimizer: torch.optim.Optimizer) -> Iterator[_Addition]:
     for group in optimizer.param_groups if _additions else ():
         for parameter in group["params"]:
             addition = _additions.pop(parameter, None)  # type: ignore[no-untyped-call]
-            if addition is not None and addition.gradient is parameter.grad:
-                yield addition
+            if addition is None or (gradient := parameter.grad) is None:
+                continue
+            if gradient is addition.gradient or _is_sum_or_mean(gradient, addition):
+                yield addition._replace(gradient=gradient)
+
+
+def _is_sum_or_mean(gradient: torch.Tensor, addition: _Addition) -> bool:
+    """Return whether an assigned `gradient` is the recorded one, or that over its batch count."""
+    recorded = addition.gradient
+    if any(getattr(gradient, x) != getattr(recorded, x) for x in ("layout", "device", "dtype")):
+        return False
+    tolerance = 2 * torch.finfo(recorded.dtype).eps
+    mean = recorded.detach() / addition.term_count
+    return torch.equal(gradient, recorded) or torch.allclose(gradient, mean, tolerance, 0)
 
 
 def _restore_term(addition: _Addition, ratio: float) -> None:
@@ -123,13 +135,14 @@ def _restore_term(addition: _Addition, ratio: float) -> None:
 
 @functools.wraps(_original_unscale)
 def _unscale_gradients(self: torch.amp.GradScaler, optimizer: torch.optim.Optimizer) -> None:
+    additions = list(_pop_additions(optimizer)) if self.is_enabled() else []
     _original_unscale(self, optimizer)
     if not self.is_enabled():
         return
     _unscaled_optimizers.setdefault(self, []).append(optimizer)
-    if _additions:
+    if additions:
         ratio = 1 / self.get_scale()
-        for addition in _pop_additions(optimizer):
+        for addition in additions:
             _restore_term(addition, ratio)
 
 
