@@ -1,4 +1,4 @@
-# Copies of a shared weight diverge in a private or secure job if none or all of its names are those of embeddings
+# Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 
 Status: open
 
@@ -8,8 +8,12 @@ An independent tester (a model) showed the same for `input_embedding.weight` and
 The copies differed by 112% of their norm, and reached 13% and 31% accuracy instead of 38%.
 `find_tied_groups` excludes such a group, because separate embeddings can start from one pretrained table.
 
-The file of such a model equals that of a model with deep copies, which must diverge, so no inference from the file can fix it.
-A fix needs ties that the file or the devices declare, which was not attempted. The PyTorch adapter trains one copy consistently. Other clients still upload the copies' difference.
-Saving one name, as `save_module` does, avoids it.
+It is fixed for a secure job without privacy: equal tensors whose sums differ only by the rounding error get one mean delta (`core/aggregation/secure_noise.py`).
+The decoding therefore keeps the sums of all slices in memory. `test_shared_layer_stays_equal_and_its_clone_diverges` in `tests/unit/test_secure_noise.py` shows it.
+
+In a private job, no inference can fix it. The file equals that of a model with deep copies, which must diverge. The noise hides the difference of their deltas,
+and a comparison before the noise would publish whether one device changed them differently. The app would have to declare its ties, which was not built:
+a file that can be given a declaration can as well store one name, as `save_module` does, and a declaration by devices needs a new protocol field.
+The PyTorch adapter trains one copy consistently. Other clients still upload the copies' difference.
 
 `test_copies_of_a_shared_layer_stay_equal_despite_noise` in `tests/unit/test_tensor_ties.py` shows it.

@@ -95,3 +95,28 @@ def test_controls_of_unused_rows_stay_zero():
     deltas = create_deltas(np.random.default_rng(1), is_used)
     job.publish_round([delta | {name: -10 * delta["w"]} for delta in deltas], [4] * DEVICE_COUNT)
     np.testing.assert_array_equal(job.model[name].any(axis=1), is_used[:, 0])
+
+
+def train_copies(optimizer, slice_count):
+    """Return the model in which `a` and `b` are one shared layer, and `_clone` started equal."""
+    generator, table = np.random.default_rng(1), create_table((64, 32))
+    # With the bias, a slice of 4 or 8 has no room to give `a` and `b` the same stride.
+    bias = {"bias": np.zeros(5, np.float32)}
+    model = dict.fromkeys(["a", "b", "_clone"], table) | bias
+    settings = {"optimizer": optimizer, "secure_aggregation": {"slice_count": slice_count}}
+    job, is_used = InProcessJob(model, DEVICE_COUNT, **settings), np.ones(table.shape)
+    for _ in range(4):
+        pairs = zip(*(create_deltas(generator, is_used) for _ in range(2)), strict=True)
+        deltas = [
+            {"a": x["w"], "b": x["w"], "_clone": x["w"] + 0.01 * y["w"]} | bias for x, y in pairs
+        ]
+        job.publish_round(deltas, [4] * DEVICE_COUNT)
+    return job.model
+
+
+@pytest.mark.parametrize("slice_count", [1, 2, 4, 8])
+@pytest.mark.parametrize("kind", ["adam", "adaptive", "average"])
+def test_shared_layer_stays_equal_and_its_clone_diverges(kind, slice_count):
+    model = train_copies({"kind": kind}, slice_count)
+    np.testing.assert_array_equal(model["a"], model["b"])
+    assert (model["a"] != model["_clone"]).mean() > 0.9

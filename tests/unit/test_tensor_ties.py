@@ -93,6 +93,7 @@ def test_private_optimizer_receives_one_copy_with_the_declared_noise():
 def test_copies_of_a_shared_layer_stay_equal_despite_noise(names):
     model = dict.fromkeys(names, TABLE)
     deltas = np.random.default_rng(1).normal(1, 0.01, (2, *TABLE.shape))
-    first, second = apply_deltas(SECURE, model, deltas)[0].values()
+    config = JobConfig(privacy=PrivacyConfig(5, 1e-8), optimizer=WhitenedConfig(fine_tune=True))
+    first, second = apply_deltas(config, model, deltas)[0].values()
     with expect_bug():
         np.testing.assert_array_equal(first, second)

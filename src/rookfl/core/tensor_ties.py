@@ -5,8 +5,10 @@ are independent for each copy. The verifier repeats this inference, so a change 
 """
 
 import re
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from rookfl.core.config import JobConfig
 from rookfl.tensors import Metadata, Tensors
@@ -23,6 +25,11 @@ _EMBEDDING = re.compile(
 _FINGERPRINT_STRIDE = 251
 
 
+def compute_fingerprint(tensor: NDArray[Any]) -> tuple[tuple[int, ...], bytes]:
+    """Return a cheap key that the copies of a tensor share."""
+    return tensor.shape, tensor.flat[::_FINGERPRINT_STRIDE].tobytes()
+
+
 def find_tied_groups(
     config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles
 ) -> TiedGroups:
@@ -37,8 +44,7 @@ def find_tied_groups(
     candidates: dict[object, list[str]] = {}
     for name in sorted(model.keys() - distinct_names.keys()):
         if roles[name] == "trained" and model[name].ndim == 2:
-            fingerprint = model[name].shape, model[name].flat[::_FINGERPRINT_STRIDE].tobytes()
-            candidates.setdefault(fingerprint, []).append(name)
+            candidates.setdefault(compute_fingerprint(model[name]), []).append(name)
     groups = []
     for names in candidates.values():
         embeddings = {name for name in names if _EMBEDDING.search(normalize_name(name))}

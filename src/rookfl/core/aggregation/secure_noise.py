@@ -1,4 +1,4 @@
-"""Restores the zeros of a secure sum, over which the rotation spreads its rounding error.
+"""Restores the zeros and equal tensors of a secure sum, whose every value has a rounding error.
 
 An optimizer that normalizes its input would turn that error into full steps of values that no
 device has changed. A plain sum needs no such rule, because it rounds 0 to 0.
@@ -6,6 +6,7 @@ device has changed. A plain sum needs no such rule, because it rounds 0 to 0.
 
 import math
 from collections.abc import Collection, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +18,8 @@ from rookfl.core.secure.parameters import EncodingParameters
 from rookfl.core.secure.rotation import get_window_length
 from rookfl.core.secure.slices import get_slice_index, iterate_spans
 from rookfl.core.settings.optimizer import AverageConfig
-from rookfl.tensors import Schema
+from rookfl.core.tensor_ties import compute_fingerprint
+from rookfl.tensors import Tensors, get_schema, iterate_slices
 
 # By Hoeffding's inequality, the error of n roundings exceeds this multiple of the root of n with a
 # probability below 4e-8. For uniform fractions, it is 7.3 standard deviations, and 2e-13.
@@ -28,41 +30,100 @@ _ROTATION_ERROR_FRACTION = 2.0**-19
 _CONCENTRATED_ERROR_FRACTION = 2.0**-24
 
 
-def remove_rounding_noise(
-    config: JobConfig,
-    plan: RoundPlan,
-    schema: Schema,
-    total: NDArray[np.float64],
-    bounds: NDArray[np.float64],
-    norm_total: float,
-) -> None:
-    """Set each value of `total` to 0 that is within its error. `DecodedSum` has the units."""
-    scales = expand_tensor_scales(plan.tensor_scales, get_sum_schema(plan, schema))
-    is_noise = np.abs(total) <= bounds + scales * np.float64(
-        _CONCENTRATED_ERROR_FRACTION * norm_total
-    )
-    if isinstance(config.optimizer, AverageConfig):
-        # It amplifies nothing, so its trained tensors keep the unbiased mean.
-        is_noise &= scales < 1
-    total[is_noise] = 0
+class _Candidate(NamedTuple):
+    name: str
+    span: slice
+    # The sums of the tensor's values, each from the same devices for any stride.
+    sums: NDArray[np.float64]
 
 
-def compute_noise_bounds(
-    plan: RoundPlan,
-    parameters: EncodingParameters,
-    entries: Collection[UpdateEntry],
-    factors: Mapping[int, Sequence[float]],
-    norm_total: float,
-) -> NDArray[np.float64]:
-    """Bound each value's random error. `factors` has multiplied it, by stride and offset."""
-    counts = [0] * parameters.slice_count
-    for entry in entries:
-        counts[get_slice_index(entry.pseudonym, len(counts))] += 1
-    bounds, unit = np.empty(parameters.parameter_count), plan.unit_scale / parameters.scale
-    rms = norm_total / math.sqrt(get_window_length(parameters.body_length))
-    for index in range(len(counts)):
-        for span, _ in iterate_spans(parameters.segments, index):
-            offset = index % span.step
-            error = _ROUNDING_BOUND * math.sqrt(sum(counts[offset :: span.step])) * unit
-            bounds[span] = factors[span.step][offset] * error + _ROTATION_ERROR_FRACTION * rms
-    return bounds
+class NoiseFilter:
+    """Changes a `DecodedSum.total` in place. `model` is the round's base."""
+
+    def __init__(
+        self,
+        plan: RoundPlan,
+        parameters: EncodingParameters,
+        model: Tensors,
+        entries: Collection[UpdateEntry],
+        norm_total: float,
+    ) -> None:
+        self._plan, self._parameters, self._model = plan, parameters, model
+        self._schema = get_sum_schema(plan, get_schema(model))
+        self._update_counts = [0] * parameters.slice_count
+        for entry in entries:
+            self._update_counts[get_slice_index(entry.pseudonym, parameters.slice_count)] += 1
+        self._word_unit = plan.unit_scale / parameters.scale
+        rms = norm_total / math.sqrt(get_window_length(parameters.body_length))
+        self._rotation_error = _ROTATION_ERROR_FRACTION * rms
+        self._concentrated_error = _CONCENTRATED_ERROR_FRACTION * norm_total
+
+    def restore_zeros(
+        self, config: JobConfig, total: NDArray[np.float64], factors: Mapping[int, Sequence[float]]
+    ) -> None:
+        """Set each value to 0 that is within its error. `factors` is by stride and offset."""
+        scales = expand_tensor_scales(self._plan.tensor_scales, self._schema)
+        bounds = scales * np.float64(self._concentrated_error) + self._rotation_error
+        for index in range(self._parameters.slice_count):
+            for span, _ in iterate_spans(self._parameters.segments, index):
+                if index < span.step:
+                    error = self._bound_rounding(sum(self._update_counts[index :: span.step]))
+                    bounds[span] += factors[span.step][index] * error
+        is_noise = np.abs(total) <= bounds
+        if isinstance(config.optimizer, AverageConfig):
+            # It amplifies nothing, so its trained tensors keep the unbiased mean.
+            is_noise &= scales < 1
+        total[is_noise] = 0
+
+    def equalize_copies(
+        self, total: NDArray[np.float64], slice_sums: Sequence[NDArray[np.float64]]
+    ) -> None:
+        """Give equal tensors the mean of their sums, if those differ only by their errors.
+
+        Devices change the copies of a shared weight alike, and layers that only start equal apart.
+        `slice_sums` has the unrotated words of each slice.
+        """
+        error = self._bound_rounding(max(self._update_counts)) + self._rotation_error
+        tolerance = 2 * (error + self._concentrated_error) / self._word_unit
+        for candidates in self._list_candidates(slice_sums):
+            sums, pending = np.array([c.sums for c in candidates]), np.arange(len(candidates))
+            while pending.size > 1:
+                first, tensor = sums[pending[0]], self._model[candidates[pending[0]].name]
+                # One value rules out most pairs, because thousands of tensors can start at 0.
+                peak = np.abs(first).argmax()
+                indices = [
+                    index
+                    for index in pending[np.abs(sums[pending, peak] - first[peak]) <= tolerance]
+                    if np.abs(sums[index] - first).max() <= tolerance
+                    and self._model[candidates[index].name].tobytes() == tensor.tobytes()
+                ]
+                copies = [total[candidates[index].span] for index in indices]
+                # A 0 stays, because an unused tensor can be within the error of a hardly used one.
+                mean = np.where(np.all(copies, axis=0), sum(copies) / len(copies), 0)
+                for values in copies:
+                    values[:] = mean
+                pending = pending[~np.isin(pending, indices)]
+
+    def _list_candidates(self, slice_sums: Sequence[NDArray[np.float64]]) -> list[list[_Candidate]]:
+        """Return the groups of several tensors that have one fingerprint and one scale."""
+        count, segments = self._parameters.slice_count, self._parameters.segments
+        spans = [(n, span) for n, span in iterate_slices(self._schema) if self._model[n].size]
+        sources = [[source for _, source in iterate_spans(segments, i)] for i in range(count)]
+        groups: dict[object, list[int]] = {}
+        for index, (name, _) in enumerate(spans):
+            key = compute_fingerprint(self._model[name]), self._plan.tensor_scales.get(name)
+            groups.setdefault(key, []).append(index)
+
+        def create_candidate(index: int) -> _Candidate:
+            # For any stride, slice i holds the values whose offset is i modulo `count`.
+            stride = segments[index].stride
+            parts = [
+                values[sources[i][index]][i // stride :: count // stride]
+                for i, values in enumerate(slice_sums)
+            ]
+            return _Candidate(*spans[index], np.concatenate(parts))
+
+        return [list(map(create_candidate, group)) for group in groups.values() if len(group) > 1]
+
+    def _bound_rounding(self, update_count: int) -> float:
+        return _ROUNDING_BOUND * math.sqrt(update_count) * self._word_unit

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.aggregation.secure_noise import compute_noise_bounds, remove_rounding_noise
+from rookfl.core.aggregation.secure_noise import NoiseFilter
 from rookfl.core.aggregation.secure_scales import (
     MIN_SPAN,
     WORST_CASE_SPAN,
@@ -43,7 +43,7 @@ from rookfl.core.secure.tail import (
     split_tail,
     suppress_small_metrics,
 )
-from rookfl.tensors import IntVector, Schema
+from rookfl.tensors import IntVector, Tensors, get_schema
 
 # The largest expected norm of the mean delta's rounding error, over the updates' typical norm.
 _MAX_ERROR_FRACTION = 0.01
@@ -110,12 +110,13 @@ def check_endorsements(
 def decode_sum(
     config: JobConfig,
     plan: RoundPlan,
-    schema: Schema,
+    model: Tensors,
     masked_total: IntVector,
     entries: Collection[UpdateEntry],
     unmasking: Unmasking,
 ) -> DecodedSum:
-    """`schema` is that of the base model. Raises `MaskingError`."""
+    """`model` is the round's base. Raises `MaskingError`."""
+    schema = get_schema(model)
     descriptor, parameters = unmasking.descriptor, create_encoding_parameters(config, plan, schema)
     if descriptor != create_descriptor(parameters, descriptor.attempt, descriptor.attempt_keys):
         raise MaskingError("the descriptor does not follow from the round's plan")
@@ -139,8 +140,8 @@ def decode_sum(
         _check_bounds(config, plan, parameters, entries, deviations, totals)
 
     total, factors = np.zeros(parameters.parameter_count), _compute_factors(parameters, entries)
-    for index, body in enumerate(bodies):
-        values = unrotate_words(body, parameters.rotation_seed)
+    slice_sums = [unrotate_words(body, parameters.rotation_seed) for body in bodies]
+    for index, values in enumerate(slice_sums):
         for span, source in iterate_spans(parameters.segments, index):
             factor = factors[span.step][index % span.step] * plan.unit_scale / parameters.scale
             total[span] += factor * values[source]
@@ -150,8 +151,9 @@ def decode_sum(
     norm_unit = parameters.max_weight * plan.clip_norm * plan.unit_scale / TAIL_UNIT
     norm_total = totals.clipped_norm_total * norm_unit
     if config.rules.removes_secure_noise and not parameters.is_private:
-        bounds = compute_noise_bounds(plan, parameters, entries, factors, norm_total)
-        remove_rounding_noise(config, plan, schema, total, bounds, norm_total)
+        noise_filter = NoiseFilter(plan, parameters, model, entries, norm_total)
+        noise_filter.restore_zeros(config, total, factors)
+        noise_filter.equalize_copies(total, slice_sums)
     signatures = dict(sorted(unmasking.signatures.items()))
     listed_tail = suppress_small_metrics(tail.tolist(), config.min_metric_group_size)
     return DecodedSum(

@@ -217,7 +217,7 @@ def derive_version(
         try:
             check_endorsements(attempt, updates, unmasking)
             values, norm_total, update_fraction, secure, exact_total, mean_norm = decode_sum(
-                config, plan, tensors.get_schema(model), total, updates, unmasking
+                config, plan, model, total, updates, unmasking
             )
         except ImpreciseSumError as error:
             raise InvalidRoundError(str(error), error.max_norm) from error
