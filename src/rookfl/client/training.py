@@ -152,8 +152,10 @@ async def call_with_settings(
 async def _call_in_thread(function: Callable[[], T], settings: AssignedTraining) -> T:
     future: Future[T] = Future()
     run_in_context = contextvars.copy_context().run
+    # A worker keeps its arguments until after it has woken the loop, and these hold the model.
+    arguments = [(future, function)]
     call = asyncio.get_running_loop().run_in_executor(
-        None, run_in_context, resolve_future, future, function
+        None, run_in_context, lambda: resolve_future(*arguments.pop())
     )
     try:
         await asyncio.shield(call)
