@@ -22,6 +22,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
 from rookfl.core.quality import locale_mix
 from rookfl.core.quality.histograms import (
+    LOCALE_PREFIX,
     MIN_TESTED_SHARE,
     PoolMeans,
     TrimmedMean,
@@ -60,6 +61,8 @@ _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 51
 _MAX_GROUP_COUNT = 32
 # Of the name of an attribute value's test over all locales.
 _POOLED_SUFFIX = "|pooled"
+# A pool's mean only confirms another test, and its error includes the differences between units.
+_POOL_MEAN_ERROR_FACTOR = 0.5
 # The four numbers of a `_Reference`.
 _PACKED_REFERENCE = struct.Struct("<4f")
 # By sign: an absent locale counts as this multiple of its pool's best mean, which is optimistic.
@@ -90,7 +93,9 @@ class _Limits(NamedTuple):
 # The tests are repeated in every round, so an alarm needs a wide margin.
 _OVERALL_LIMITS = _Limits(math.log(1.25), math.log(2), math.log(1.02), 3, 2, 2, math.log(1.1))
 # There are many locales, and a dozen reports give a poor estimate of the standard error.
-_LOCALE_LIMITS = _Limits(math.log(1.5), math.log(2), math.log(1.1), 6, 6, 3, math.log(1.25))
+_LOCALE_LIMITS = _Limits(math.log(1.25), math.log(2), math.log(1.1), 4, 6, 3, math.log(1.25))
+# Divided by a group's reports, this is added to its `recent_error_count`.
+_SMALL_GROUP_ERROR_COUNT = 30
 
 
 class _Change(NamedTuple):
@@ -239,8 +244,8 @@ def _advance_trend(
         if keys := [key for key in own if key in trend.references]:
             known |= {key: trend.references[key] for key in keys}
             tested_groups[group] = keys
-        for name, pool in attribute_means.pooled.items():
-            key = f"|{zlib.crc32((prefix + name).encode()):x}"
+        if pool := attribute_means.pool:
+            key = prefix
             means[key], pools[key] = pool.mean, pool
             if key in trend.references and trend.references[key].pool_state:
                 known[key] = trend.references[key]
@@ -272,10 +277,11 @@ def _advance_trend(
     for group, keys in tested_groups.items():
         own_changes = {key: changes[key] for key in keys}
         change = _average_changes(own_changes, counts)
+        limits = _compute_group_limits(sum(counts[key] for key in keys))
         if keys[0] in pools:
-            verdicts[group] = _test_pool_changes(change, pool_changes[keys[0]])
+            verdicts[group] = _test_pool_changes(change, pool_changes[keys[0]], limits)
         else:
-            verdicts[group] = _test_change(change, _LOCALE_LIMITS)
+            verdicts[group] = _test_change(change, limits)
     is_worse, is_steady = compare_tails(
         ((distributions[key], history) for key, history in tails.items()),
         sum(bucket.device_count for bucket in histogram.values()),
@@ -319,7 +325,7 @@ def _advance_trend(
         minimum + fraction * (maximum - minimum)
         for fraction in (math.exp(-sign * good_level) - offset, worse_fraction)
     )
-    name = worse_group.removesuffix(_POOLED_SUFFIX)
+    name = worse_group.removesuffix(_POOLED_SUFFIX).removeprefix(LOCALE_PREFIX)
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
 
 
@@ -399,15 +405,15 @@ def _advance_pool(
     def measure_buckets(buckets: Iterable[MetricSum]) -> tuple[float, float]:
         return _compute_level(sign, offset, compute_trimmed_mean(config, sign, buckets))
 
-    mix = locale_mix.encode_mix(pool.histogram)
-    buckets, _ = locale_mix.standardize_buckets(pool.histogram, mix)
+    mix = locale_mix.encode_mix(pool.cells)
+    buckets, _ = locale_mix.standardize_buckets(pool.cells, mix)
     standardized = _create_reference(*measure_buckets(buckets))
     if state:
         packed, old_mix = state[: 2 * _PACKED_REFERENCE.size], state[2 * _PACKED_REFERENCE.size :]
         old_ratio, old = (_Reference(*item) for item in _PACKED_REFERENCE.iter_unpack(packed))
         changes.append(_compute_change(old_ratio, *ratio_level))
         ratio = _advance_reference(old_ratio, *ratio_level)
-        buckets, absent_weight = locale_mix.standardize_buckets(pool.histogram, old_mix)
+        buckets, absent_weight = locale_mix.standardize_buckets(pool.cells, old_mix)
         if absent_weight < _MAX_ABSENT_ODDS * sum(bucket.weight for bucket in buckets):
             fraction = _ABSENT_FACTORS[sign] * (math.exp(-sign * old.best_level) - offset)
             value = round(min(max(fraction, 0), 1) * 2 ** get_fraction_bits(config))
@@ -427,9 +433,9 @@ def _advance_pool(
     return b"".join(_PACKED_REFERENCE.pack(*item) for item in references) + mix, changes
 
 
-def _test_pool_changes(mean: _Change, others: Iterable[_Change]) -> _Verdict:
+def _test_pool_changes(mean: _Change, others: Iterable[_Change], limits: _Limits) -> _Verdict:
     """A pool is worse if `mean` and one of `others` show it."""
-    verdicts = [_test_change(_combine_pool_changes(mean, item), _LOCALE_LIMITS) for item in others]
+    verdicts = [_test_change(_combine_pool_changes(mean, item), limits) for item in others]
     sudden, worse, steady, best = zip(*verdicts, strict=True)
     return _Verdict(any(sudden), any(worse), all(steady), all(best))
 
@@ -444,8 +450,8 @@ def _combine_pool_changes(mean: _Change, ratio: _Change) -> _Change:
         min(mean.last_increase, ratio.last_increase),
         min(mean.recent_increase, ratio.recent_increase),
         min(mean.total_increase, ratio.total_increase),
-        max(mean.variance, ratio.variance),
-        max(mean.recent_variance, ratio.recent_variance),
+        max(_POOL_MEAN_ERROR_FACTOR**2 * mean.variance, ratio.variance),
+        max(_POOL_MEAN_ERROR_FACTOR**2 * mean.recent_variance, ratio.recent_variance),
     )
 
 
@@ -459,6 +465,11 @@ def _average_changes(changes: Mapping[str, _Change], device_counts: Mapping[str,
         sum(shares[key] ** 2 * change.variance for key, change in changes.items()),
         sum(shares[key] ** 2 * change.recent_variance for key, change in changes.items()),
     )
+
+
+def _compute_group_limits(device_count: int) -> _Limits:
+    error_count = _LOCALE_LIMITS.recent_error_count + _SMALL_GROUP_ERROR_COUNT / device_count
+    return _LOCALE_LIMITS._replace(recent_error_count=error_count)
 
 
 def _test_change(change: _Change, limits: _Limits) -> _Verdict:

@@ -39,7 +39,7 @@ _MAX_UNIT_MEMBER_COUNT = 48
 _MIN_CONFIRMED_COUNT, _MAX_CONFIRMED_RATIO = 3, 1.7
 # Any other keeps its unit up to this multiple of its reports in the round that set the unit.
 _MAX_GROWTH_FACTOR = 2
-_APP_VERSION_PREFIX = "app_version="
+LOCALE_PREFIX, _APP_VERSION_PREFIX = "locale=", "app_version="
 
 Histogram = Mapping[str, MetricSum]
 # By app version: its name or that of the pool of small ones, and the name of its unit.
@@ -61,17 +61,18 @@ class TrimmedMean(NamedTuple):
 
 class PoolMeans(NamedTuple):
     mean: TrimmedMean
-    # The mean of each value's ratio to the rest of its locale.
+    # The mean of each value's ratio to the rest of its locale, or for a locale to that of its unit.
     ratio: TrimmedMean
-    histogram: Histogram
+    # By locale and unit.
+    cells: Mapping[str, Histogram]
 
 
 class AttributeMeans(NamedTuple):
-    """The means of one link class or attribute value, by group."""
+    """The means of one locale, app version, link class or attribute value, by group."""
 
     by_locale: dict[str, TrimmedMean]
-    # Over all locales.
-    pooled: dict[str, PoolMeans]
+    # Over all locales and units.
+    pool: PoolMeans | None
 
 
 def create_histograms(
@@ -232,7 +233,8 @@ def compute_attribute_means(
 
     A mean over several locales follows their time zones, so it comes with a mean of ratios, which
     does not. `offset` is added to both terms of a ratio. An app version that is spread over
-    locales gets these two means as well.
+    locales gets these two means as well. A large locale is treated like an attribute value, because
+    `group_means` may have pooled it.
     """
     merged = _merge_attributes(histogram)
     device_count = _count_devices(histogram)
@@ -241,6 +243,8 @@ def compute_attribute_means(
     for key, bucket in histogram.items():
         for dimension, value in zip(dimensions, _get_attributes(key), strict=False):
             parts[f"{dimension}={value}"][key] = bucket
+    locales = _list_large_groups(merged, get_locale, 1)
+    parts |= {LOCALE_PREFIX + name: part for name, part in locales.items()}
     parts |= _list_spread_versions(config, merged, group_means)
     sizes = {name: _count_devices(parts[name]) for name in sorted(parts)}
     names = [
@@ -248,15 +252,15 @@ def compute_attribute_means(
     ]
     names = sorted(names, key=lambda name: -sizes[name])[:max_group_count]
 
-    def get_group(key: str) -> str:
-        return _format_group(get_locale(key), units[_get_app_version(key)][1])
+    def get_unit(key: str) -> str:
+        return units[_get_app_version(key)][1]
 
-    def get_pool(key: str) -> str:
-        return _format_group(POOLED_STRATUM, units[_get_app_version(key)][1])
+    def get_group(key: str) -> str:
+        return _format_group(get_locale(key), get_unit(key))
 
     locale_fractions = {
         group: compute_trimmed_mean(config, sign, part.values()).fraction
-        for get_name in (get_group, get_locale)
+        for get_name in (get_group, get_locale, get_unit)
         for group, part in _list_large_groups(merged, get_name, 1).items()
     }
 
@@ -277,28 +281,37 @@ def compute_attribute_means(
         }
         ratios = (divide_bucket(fractions[get_name(key)], bucket) for key, bucket in pool.items())
         mean = compute_trimmed_mean(config, sign, pool.values())
-        return PoolMeans(mean, compute_trimmed_mean(config, sign, ratios), pool)
+        return PoolMeans(
+            mean, compute_trimmed_mean(config, sign, ratios), _list_large_groups(pool, get_name, 1)
+        )
 
+    # Each name gets a pool, then a mean for its largest locale and unit, and then for further ones.
+    has_room = 2 * len(names) <= max_group_count
+    values = [name for name in names if not name.startswith((LOCALE_PREFIX, _APP_VERSION_PREFIX))]
+    free_count = min(max_group_count - 2 * (len(names) - len(values)), _ATTRIBUTE_GROUP_COUNT)
     means = {}
     for name in names:
         if name.startswith(_APP_VERSION_PREFIX):
-            pool_means = compute_pool_means(parts[name], get_locale)
-            means[name] = AttributeMeans({}, {POOLED_STRATUM: pool_means})
+            means[name] = AttributeMeans({}, compute_pool_means(parts[name], get_locale))
             continue
         groups = _list_large_groups(parts[name], get_group, config.min_metric_group_size)
-        keys = sorted(groups, key=lambda key: -_count_devices(groups[key]))
-        group_count, pooled = max(1, min(max_group_count, _ATTRIBUTE_GROUP_COUNT) // len(names)), {}
-        covered_count = sum(_count_devices(groups[key]) for key in keys[:group_count])
-        if covered_count < _MIN_COVERED_SHARE * sizes[name]:
-            pools = _list_large_groups(parts[name], get_pool, config.min_metric_group_size)
-            for key in sorted(pools, key=lambda key: -_count_devices(pools[key]))[:1]:
-                pooled[key] = compute_pool_means(pools[key], get_group)
-        by_locale = {
-            key: compute_trimmed_mean(config, sign, groups[key].values())
-            for key in keys[: group_count - len(pooled)]
-        }
-        means[name] = AttributeMeans(by_locale, pooled)
+        group_count = max(2, free_count // len(values)) if name in values else 2
+        keys = sorted(groups, key=lambda key: -_count_devices(groups[key]))[
+            : has_room * group_count
+        ]
+        pool = None
+        if not _is_covered(config, parts[name], (groups[key] for key in keys)):
+            pool = compute_pool_means(parts[name], get_group if name in values else get_unit)
+            keys = keys[: group_count - 1]
+        by_locale = {key: compute_trimmed_mean(config, sign, groups[key].values()) for key in keys}
+        means[name] = AttributeMeans(by_locale, pool)
     return means
+
+
+def _is_covered(config: JobConfig, histogram: Histogram, groups: Iterable[Histogram]) -> bool:
+    """Only the `groups` count that are large enough to have had a mean in earlier rounds too."""
+    sizes = (n for n in map(_count_devices, groups) if n >= 2 * config.min_metric_group_size)
+    return sum(sizes) >= _MIN_COVERED_SHARE * _count_devices(histogram)
 
 
 def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricSum]) -> TrimmedMean:
@@ -360,7 +373,7 @@ def _list_spread_versions(
         covered = (
             item for key, item in locales.items() if _format_group(key, version) in group_means
         )
-        if sum(map(_count_devices, covered)) < _MIN_COVERED_SHARE * _count_devices(part):
+        if not _is_covered(config, part, covered):
             versions[_APP_VERSION_PREFIX + version] = part
     return versions
 

@@ -10,7 +10,6 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from rookfl.core.devices.selection import get_locale
 from rookfl.core.records.evaluation import MetricSum
 
 # Among a secure round's histograms: the number of its updates by locale. No metric has this name.
@@ -23,12 +22,14 @@ _MAX_SHARE_LOCALE_COUNT = 48
 # Each factor of a weight is an integer of at least this size, which bounds its rounding error.
 _MIN_FACTOR = 1024
 
+# A histogram for each locale. Its app versions with another unit count as another locale.
+Cells = Mapping[str, Mapping[str, MetricSum]]
 
-def encode_mix(histogram: Mapping[str, MetricSum]) -> bytes:
-    """Return the relative weights of the largest locales of `histogram`."""
-    weights = Counter[int]()
-    for key, bucket in histogram.items():
-        weights[_hash_locale(key)] += bucket.weight
+
+def encode_mix(cells: Cells) -> bytes:
+    """Return the relative weights of the largest locales of `cells`."""
+    parts = _hash_cells(cells).items()
+    weights = Counter({key: sum(bucket.weight for bucket in part) for key, part in parts})
     largest = weights.most_common(_MAX_MIX_LOCALE_COUNT)
     words = [
         locale_hash + _HASH_RADIX * math.ceil(_MAX_SHARE * weight / largest[0][1])
@@ -37,14 +38,10 @@ def encode_mix(histogram: Mapping[str, MetricSum]) -> bytes:
     return np.array(words, "<u2").tobytes()
 
 
-def standardize_buckets(
-    histogram: Mapping[str, MetricSum], mix: bytes
-) -> tuple[list[MetricSum], int]:
-    """Return `histogram` with the weights of `mix`, and the weight of the locales that it lacks."""
-    parts = defaultdict[int, list[MetricSum]](list)
-    for key, bucket in histogram.items():
-        parts[_hash_locale(key)].append(bucket)
-    unit_weight = _MIN_FACTOR * sum(item.weight for item in histogram.values())
+def standardize_buckets(cells: Cells, mix: bytes) -> tuple[list[MetricSum], int]:
+    """Return `cells` with the weights of `mix`, and the weight of the locales that they lack."""
+    parts = _hash_cells(cells)
+    unit_weight = _MIN_FACTOR * sum(item.weight for part in parts.values() for item in part)
     buckets, absent_weight = [], 0
     for word in np.frombuffer(mix, "<u2").tolist():
         share, locale_hash = divmod(word, _HASH_RADIX)
@@ -84,5 +81,8 @@ def advance_locale_shares(
     return dict(sorted(advanced.items(), key=lambda item: -item[1])[:_MAX_SHARE_LOCALE_COUNT])
 
 
-def _hash_locale(key: str) -> int:
-    return zlib.crc32(get_locale(key).encode()) % _HASH_RADIX
+def _hash_cells(cells: Cells) -> defaultdict[int, list[MetricSum]]:
+    parts = defaultdict[int, list[MetricSum]](list)
+    for name, histogram in cells.items():
+        parts[zlib.crc32(name.encode()) % _HASH_RADIX] += histogram.values()
+    return parts
