@@ -12,7 +12,7 @@ from msgspec import UNSET, structs
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.core.config import SecureAggregationConfig, TargetingConfig
-from rookfl.core.quality.census import merge_samples
+from rookfl.core.quality.census import decode_fleet_groups, merge_samples
 from rookfl.core.quality.groups import decode_dimensions
 from rookfl.protocol.device import MASKED_ENCODING, Assignment, CheckIn, Pending
 from rookfl.protocol.errors import JobFinishedError, ProtocolError, UnavailableError
@@ -228,6 +228,30 @@ def test_evaluation_of_a_finished_arm_does_not_delay_itself():
         await fleet.start_evaluation("trial", "evaluate")
         async with asyncio.timeout(40):
             await wait_until(lambda: fleet.evaluator_counts)
+
+    run_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("routed_arm", [{}, {"experiment": "a", "arm": (20, 100)}])
+def test_entry_job_with_an_arm_invites_routed_devices_by_their_share(routed_arm):
+    async def check_fleet(fleet):
+        arm = TargetingConfig(experiment="a", arm=(0, 20))
+        await fleet.create_job(ENTRY_ID, 50, targeting=arm, check_in_period_seconds=10)
+        await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
+        targeting = structs.replace(SPANISH_TARGETING, **routed_arm)
+        await fleet.create_job(OTHER_ID, 10, targeting=targeting, check_in_period_seconds=10)
+        fleet.add_group(150, "en")
+        fleet.add_group(150, "es")
+        await fleet.start_evaluation(ENTRY_ID, "evaluate")
+        await wait_until(lambda: fleet.evaluator_counts)
+        store = fleet.environment.get_hosts("coordinator")[0].view.store
+        cohort = await read_cohort(store, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
+        # The standard deviation is 0.065.
+        masks = decode_dimensions(cohort.dimensions)["locale"].create_masks()
+        assert masks["es"].mean() == pytest.approx(0.5, abs=0.2)
+        assert all(
+            item.invited_count for item in decode_fleet_groups(cohort.underrepresented_groups)
+        )
 
     run_fleet(check_fleet)
 

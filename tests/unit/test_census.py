@@ -22,7 +22,12 @@ from rookfl.protocol.device import CheckIn
 from tests.unit.test_gate import LOWER, create_group, create_scores
 
 JOB = SimpleNamespace(
-    job_id="job", targeting=None, state="running", is_finished=False, max_period_seconds=0
+    job_id="job",
+    generation=0,
+    targeting=None,
+    state="running",
+    is_finished=False,
+    max_period_seconds=0,
 )
 
 
@@ -58,6 +63,22 @@ def test_device_counts_for_one_to_two_epochs():
         now = epoch_count * MIN_EPOCH_SECONDS
         census.record_check_in("job", "job", expected_ids[-1], CheckIn())
         assert {entry.device_id for entry in census.get_entries(JOB).values()} == set(expected_ids)
+
+
+def test_copies_between_aggregators_do_not_prolong_an_entry():
+    now = 0
+    census = create_census(lambda: now)
+    for locale, change_count in [("en", 1), ("en", 0), ("es", 1)]:
+        census.record_check_in("job", "job", "a", CheckIn(locale))
+        assert len(census.take_changes()) == change_count
+    for epoch_count, expected_locales in [(0.5, ["es"]), (0.9, ["es"]), (1.3, [])]:
+        now, successor = epoch_count * MIN_EPOCH_SECONDS, create_census(lambda: now)  # noqa: B023
+        for row in census.iterate_rows():
+            successor.merge_row(row)
+        census = successor
+        assert [
+            item.request.locale for item in census.get_entries(JOB).values()
+        ] == expected_locales
 
 
 def test_small_group_of_the_fleet_has_no_name():

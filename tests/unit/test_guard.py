@@ -114,6 +114,12 @@ def test_regression_of_one_locale_is_named(metric, bad_value):
     assert (regression.last_good_value, regression.value) == pytest.approx((0.2, bad_value), 1e-3)
 
 
+@pytest.mark.parametrize(("factor", "is_found"), [(1.24, False), (1.45, True)])
+def test_large_locale_has_the_limit_of_the_fleet(factor, is_found):
+    rounds = [[("en", 1)] * 800 + [("hi", loss)] * 200 for loss in [1] * 4 + [factor] * 3]
+    assert bool(find_regression(rounds)) == is_found
+
+
 def test_slow_decline_of_one_locale_names_a_version_that_was_good_for_it():
     regression = find_regression(create_locale_rounds(0.2 * 1.02 ** np.arange(100), 30))
     assert regression.locale == "hi"

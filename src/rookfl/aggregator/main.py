@@ -81,6 +81,7 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             redirector = aggregator.check_ins.redirector
             task_group.create_task(redirector.evict_devices(table.reset_connections))
             task_group.create_task(key_guard.run())
+            task_group.create_task(aggregator.census_replicator.run())
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.spill_stalled_bodies())
             task_group.create_task(buffers.arrays.release_memory())

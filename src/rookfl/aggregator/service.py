@@ -5,6 +5,7 @@ import asyncio
 import msgspec
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.checkin.census_replication import CensusReplicator
 from rookfl.aggregator.checkin.handler import CheckInService
 from rookfl.aggregator.checkin.multi_job import MultiJobService
 from rookfl.aggregator.downloads.models import ModelService
@@ -54,6 +55,7 @@ class Aggregator:
         self.counters = RequestCounters(view)
         self._arrivals = ArrivalLog(view)
         self.check_ins = CheckInService(view, caches, self.models, self._arrivals)
+        self.census_replicator = CensusReplicator(view, transport, self.check_ins.census)
         self.multi_job = MultiJobService(view, caches, self.check_ins)
         self.updates = UpdateService(
             view, caches, self.shards, buffers, self._arrivals, key_holders
@@ -93,6 +95,9 @@ class Aggregator:
                 return msgspec.msgpack.encode(
                     self.check_ins.absences.report_absences(request.job_id)
                 )
+            case peers.PutCensus():
+                await self.census_replicator.receive_rows(request)
+                return b""
             case peers.GetCensus():
                 return msgspec.msgpack.encode(await self.check_ins.report_census(request.job_id))
             case peers.GetCensusRanks():

@@ -179,6 +179,12 @@ class GetCensus(Struct, frozen=True, tag=True):
     job_id: str
 
 
+class PutCensus(Struct, frozen=True, tag=True):
+    """Between aggregators of format 5. `content` is a list of `CensusRow`."""
+
+    content: bytes
+
+
 class GetCensusRanks(Struct, frozen=True, tag=True):
     """To an aggregator of format 5. The reply lists the sample's ranks, scaled to [0, 1)."""
 
@@ -238,6 +244,7 @@ PeerRequest = (
     | GetCandidates
     | GetAbsences
     | GetCensus
+    | PutCensus
     | GetCensusRanks
     | TakeSlots
     | GetReadiness

@@ -56,7 +56,7 @@ class AbsenceTracker:
     def record_exclusion(self, job: Job, seconds: float) -> None:
         """Like `record_delay`, for a device that `job` cannot use."""
         self.record_delay(job.job_id, seconds)
-        if _has_conditions(job):
+        if has_conditions(job):
             _extend_time(self._omitted_times, job.job_id, self._view.clock.get_time() + seconds)
 
     def record_retry(self, job: Job, seconds: float) -> None:
@@ -134,7 +134,7 @@ class AbsenceTracker:
             _extend_time(self._continued_times, job_id, return_time)
         if before:
             self._record_schedule_change(before, job)
-        if entry_id and before and before.targeting != job.targeting and _has_conditions(job):
+        if entry_id and before and before.targeting != job.targeting and has_conditions(job):
             self._record_takeover(job, entry_id)
 
     def _record_schedule_change(self, before: Job, job: Job) -> None:
@@ -149,7 +149,7 @@ class AbsenceTracker:
         if has_same_route or not before.has_rounds:
             return
         work_end = max((estimate_work_end(job, round_) for round_ in job.ended_rounds), default=0.0)
-        if entry_id and _has_conditions(before):
+        if entry_id and has_conditions(before):
             return_time = max(retry_time, self._continued_times.get(entry_id, 0.0), work_end)
             _extend_time(self._retargeted_times, entry_id, return_time)
         for job_id in self._list_named_ids(job.job_id, entry_id):
@@ -165,7 +165,7 @@ class AbsenceTracker:
                 _extend_time(self._takeover_times, job.job_id, end_time)
 
 
-def _has_conditions(job: Job) -> bool:
+def has_conditions(job: Job) -> bool:
     """Return whether the job's devices may differ from its entry job's. An arm is random."""
     targeting = job.targeting or TargetingConfig()
     return targeting != TargetingConfig(targeting.entry_job, targeting.experiment, targeting.arm)

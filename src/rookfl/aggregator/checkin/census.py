@@ -1,6 +1,7 @@
 """A uniform sample of the distinct devices that have recently checked in at each job."""
 
 import heapq
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -27,12 +28,27 @@ class CensusEntry(NamedTuple):
     device_id: str
     request: CheckIn
 
+    @property
+    def profile(self) -> tuple[object, ...]:
+        """The fields that decide the device's groups."""
+        item = self.request
+        capabilities = item.can_evaluate, item.encodings, item.routed_round_ids is None
+        return item.locale, item.link_class, item.app_version, item.attributes, *capabilities
+
+
+class CensusRow(NamedTuple):
+    job_id: str
+    generation: int
+    rank: int
+    entry: CensusEntry
+
 
 @dataclass
 class _Epoch:
     """Keeps the devices with the lowest ranks, however often each checks in."""
 
     # On the cluster clock.
+    start_time: float
     end_time: float
     entries: dict[int, CensusEntry] = field(default_factory=dict)
     # A heap.
@@ -55,6 +71,8 @@ class FleetCensus:
         self._caches = caches
         # By job ID: the previous epoch, if any, and the current one.
         self._epochs: dict[str, list[_Epoch]] = {}
+        # By job ID and rank: the entries that the other aggregators lack.
+        self._changes: dict[tuple[str, int], CensusRow] = {}
         view.events.job_listeners.append(self._discard_deleted_job)
 
     def record_check_in(self, job_id: str, entry_id: str, device_id: str, request: CheckIn) -> None:
@@ -64,7 +82,34 @@ class FleetCensus:
             key = self._caches.get_job_key(self._view.snapshot.jobs.get(entry_id, job))
             digest = hash_device(key, b"census", 0, device_id)
             entry = CensusEntry(now, entry_id, device_id, request)
-            self._rotate_epochs(job, now)[-1].add_entry(int.from_bytes(digest[:_RANK_SIZE]), entry)
+            epoch, rank = self._rotate_epochs(job, now)[-1], int.from_bytes(digest[:_RANK_SIZE])
+            previous = epoch.entries.get(rank)
+            epoch.add_entry(rank, entry)
+            if rank in epoch.entries and (previous is None or previous.profile != entry.profile):
+                self._changes[job_id, rank] = CensusRow(job_id, job.generation, rank, entry)
+
+    def take_changes(self) -> list[CensusRow]:
+        changes, self._changes = self._changes, {}
+        return list(changes.values())
+
+    def iterate_rows(self) -> Iterator[CensusRow]:
+        for job_id in list(self._epochs):
+            if job := self._view.snapshot.jobs.get(job_id):
+                for rank, entry in self.get_entries(job).items():
+                    yield CensusRow(job_id, job.generation, rank, entry)
+
+    def merge_row(self, row: CensusRow) -> None:
+        """Add another aggregator's entry to the epoch of its check-in, unless it is outdated."""
+        job, time = self._view.snapshot.jobs.get(row.job_id), row.entry.checked_in_at
+        if job is None or job.generation != row.generation:
+            return
+        epochs = self._rotate_epochs(job, self._view.clock.get_time())
+        current = epochs[-1]
+        if len(epochs) == 1:
+            epochs.insert(0, _Epoch(2 * current.start_time - current.end_time, current.start_time))
+        known = (epoch.entries[row.rank] for epoch in epochs if row.rank in epoch.entries)
+        if time >= epochs[0].start_time and all(item.checked_in_at < time for item in known):
+            epochs[time >= current.start_time].add_entry(row.rank, row.entry)
 
     def get_fleet(self, job: Job) -> dict[int, CensusEntry]:
         """Like `get_entries`, but with the devices that their next check-in routes to `job`."""
@@ -100,7 +145,10 @@ class FleetCensus:
             seconds = max(MIN_EPOCH_SECONDS, get_return_seconds(job, routed_jobs))
             previous = [epoch for epoch in epochs[-1:] if now < epoch.end_time + seconds]
             start_time = previous[0].end_time if previous else now
-            epochs = self._epochs[job.job_id] = [*previous, _Epoch(start_time + seconds)]
+            epochs = self._epochs[job.job_id] = [
+                *previous,
+                _Epoch(start_time, start_time + seconds),
+            ]
         return epochs
 
     def _discard_deleted_job(self, job_id: str, before: Job | None, job: Job | None) -> None:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from rookfl.aggregator.caches import JobCaches
-from rookfl.aggregator.checkin.absences import AbsenceTracker
+from rookfl.aggregator.checkin.absences import AbsenceTracker, has_conditions
 from rookfl.aggregator.checkin.census import FleetCensus
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
@@ -24,6 +24,7 @@ from rookfl.core.devices.slots import Slots
 from rookfl.core.quality import census
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.device import (
     MASKED_ENCODING,
     CheckIn,
@@ -59,7 +60,7 @@ class CheckInService:
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.masking_support = MaskingSupport(view, caches)
-        self._census = FleetCensus(view, caches)
+        self.census = FleetCensus(view, caches)
         self._view = view
         self._caches = caches
         self._models = models
@@ -78,7 +79,7 @@ class CheckInService:
             return await self.wait_for_reply(target)
 
     async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
-        self._census.record_check_in(entry_id, entry_id, device_id, request)
+        self.census.record_check_in(entry_id, entry_id, device_id, request)
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
@@ -86,7 +87,7 @@ class CheckInService:
         if routed and await self.masking_support.is_outdated(routed, request):
             return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
         if routed:
-            self._census.record_check_in(job_id, entry_id, device_id, request)
+            self.census.record_check_in(job_id, entry_id, device_id, request)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -97,12 +98,12 @@ class CheckInService:
         return Target(entry_id, job_id, device_id, routed_request)
 
     def report_census_ranks(self, job_id: str) -> list[float]:
-        return self._census.list_scaled_ranks(self._view.snapshot.get_job(job_id))
+        return self.census.list_scaled_ranks(self._view.snapshot.get_job(job_id))
 
     async def report_census(self, job_id: str) -> dict[int, census.SampledDevice]:
         """Describe the job's sampled devices, by rank, under the current settings and routes."""
         job, devices = await self._view.get_job(job_id), {}
-        for rank, (time, entry_id, device_id, request) in self._census.get_fleet(job).items():
+        for rank, (time, entry_id, device_id, request) in self.census.get_fleet(job).items():
             routed = self._view.snapshot.jobs.get(
                 self._router.route_check_in(job_id, device_id, request)[0], job
             )
@@ -119,6 +120,11 @@ class CheckInService:
                 conditions = structs.replace(routed.targeting, experiment=None, arm=None)
                 if not matches_check_in(conditions, device_id, request):
                     cause = census.TARGETING_CAUSE
+            if _is_outside_sample(job, routed, device_id, request) and _is_same_experiment(
+                job, routed
+            ):
+                # No device of that arm evaluates. Those of the job's own arm represent them.
+                routed = job
             values = map((request.attributes or {}).get, job.config.stratum_attributes)
             is_ascii = not job.config.rules.has_distinct_strata
             stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
@@ -144,6 +150,8 @@ class CheckInService:
             round_ = membership.round
             is_due = round_.evaluation_id and round_.round_id != request.completed_round_id
             return route if is_due else None
+        if _is_outside_sample(entry, job, device_id, request):
+            return None
         if membership := self.find_membership(*route, device_id):
             round_ = membership.round
             if round_.phase is Phase.OPEN and round_.round_id != completed_round_id:
@@ -319,6 +327,21 @@ class CheckInService:
         elif not (reply.prefetch or status.report) and reply.retry.min_seconds:
             invited.delayed_members.add(pseudonym)
         return reply
+
+
+def _is_outside_sample(entry: Job, routed: Job, device_id: str, request: CheckIn) -> bool:
+    """An entry job invites only its arm, so all devices of a route would be overrepresented.
+
+    A route without conditions is a random sample itself.
+    """
+    if not (entry.targeting and entry.targeting.arm and has_conditions(routed)):
+        return False
+    arm = TargetingConfig(experiment=entry.targeting.experiment, arm=entry.targeting.arm)
+    return not matches_check_in(arm, device_id, request)
+
+
+def _is_same_experiment(first: Job, second: Job) -> bool:
+    return len({job.targeting and job.targeting.experiment for job in (first, second)}) == 1
 
 
 def is_finished(job: Job, request: CheckIn) -> bool:
