@@ -13,18 +13,18 @@ The table counts alarms in 20 generated runs, with 24 of 300 reports in the grou
 
 | Harm, and reports per locale | Sigma 0.1 | 0.5 | 1 |
 |---|---|---|---|
-| Tenfold loss, 4 | 20 | 20 | 5 |
-| Tenfold loss, 2 | 19 | 20 | 1 |
-| Tenfold loss, 1 | 14 | 4 | 0 |
-| Threefold loss, 4 | 18 | 0 | 0 |
+| Tenfold loss, 4 | 20 | 20 | 12 |
+| Tenfold loss, 2 | 19 | 20 | 8 |
+| Tenfold loss, 1 | 15 | 6 | 0 |
+| Threefold loss, 4 | 20 | 4 | 0 |
 | Loss +8% per round for 45 rounds, 4 | 20 | 20 | 19 |
-| A tenth of the accuracy, 4 | 19 | 18 | 6 |
+| A tenth of the accuracy, 4 | 19 | 18 | 7 |
 
 None of 1,000 healthy runs of 50 rounds had an alarm, before or after. They had 3 to 30 small locales with different levels, smooth or abrupt time zones, and sigma up to 2.
 The recorded runs were not replayed.
 
 **Failed attempt.** Any round below the best level first replaced the shares. One round that lacked a few locales by chance then erased a slow decline.
 
-**Limits.** The test needs six standard errors, like that of any group, and the locales of almost half of the stored weight.
+**Limits.** The test needs [the margin of any group](guard-pools-large-locale.md), and the locales of almost half of the stored weight.
 
 **Tests.** `tests/unit/test_guard_attributes.py`, from `test_harm_to_an_app_version_that_is_alone_in_its_locales_is_found` on.

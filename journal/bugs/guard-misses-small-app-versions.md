@@ -13,9 +13,10 @@ A second tester found three gaps in the first fix. Units changed after any round
 A group that dominated its small locales moved their means with its own, so its ratio is now to the other devices of each locale.
 Keeping every version's unit paused 3 of 80 generated healthy runs, in which a noisy version with five times the unit had joined the others by chance. Only a precisely measured version now keeps its unit at any size.
 
-Harm to noisy small versions then still passed for another unit. Such a version now keeps its unit until its reports double, since a wrong unit moves a mean mainly by growing.
-A tenfold loss on 24 of 300 reports with a lognormal sigma of 1 is found in 30 of 40 generated runs instead of 4.
+Harm to noisy small versions then still passed for another unit. Such a version now keeps its unit until its reports double, if three consecutive rounds showed it within a factor of 3 of that unit.
+Without that condition, one round that merged two units by chance paused 3 of 320 healthy rollouts.
+A tenfold loss on 24 of 300 reports with a lognormal sigma of 1 is found in 34 of 40 generated runs instead of 4.
 
-Cost: 1 of 1,000 healthy rollouts had an alarm instead of none. It had sigma 2, and units that differ 25-fold. A spread app version uses one of the references for attributes.
+Cost: 1 of 1,000 healthy rollouts had an alarm instead of none. It had sigma 2, and units that differ sevenfold. A spread app version uses one of the references for attributes.
 
 `tests/unit/test_guard_attributes.py` shows each case.

@@ -275,3 +275,14 @@ def test_references_of_the_most_pools_fit_in_the_job_record():
     assert len(job.metric_trends["a"].references) == 128
     assert len(encode_record(job)) < get_max_value_size(JOB_PREFIX) / 2
     assert decode_job(encode_record(job)).metric_trends == job.metric_trends
+
+
+def test_noisy_app_versions_leave_a_unit_that_one_round_has_merged():
+    def create_round(new_losses):
+        reports = [(1, "1.0")] * 30 + [(loss, "2.0") for loss in new_losses]
+        return [
+            (f"en/0/{tier}", x, 1, version) for tier in ("high", "low") for x, version in reports
+        ]
+
+    rounds = map(create_round, [[0.1, 0.1, 0.1, 9, 9] * 3, *[[5] * 30] * 4])
+    assert find_regression(rounds, CONFIG) is None

@@ -142,7 +142,7 @@ class MetricTrend(Struct, frozen=True):
     last_steady: _Measurement
     last_best: _Measurement
     worse_round_count: int = 0
-    unit_members: UnitMembers = msgspec.field(default_factory=dict, name="units")
+    unit_members: UnitMembers = msgspec.field(default_factory=dict, name="unit_records")
     # Of a secure job, whose histograms have no locales: those of the rounds in `tail_shares`.
     locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
 

@@ -37,16 +37,18 @@ _ATTRIBUTE_GROUP_COUNT = 48
 _MAX_UNIT_MEMBER_COUNT = 48
 # An app version with this many reports, surely within this factor of its unit, is confirmed in it.
 _MIN_CONFIRMED_COUNT, _MAX_CONFIRMED_RATIO = 3, 1.7
-# Any other keeps its unit up to this multiple of its reports in the round that set the unit.
-_MAX_GROWTH_FACTOR = 2
+# Any other keeps a unit that this many consecutive rounds measured, until it grows by this factor.
+_STABLE_ROUND_COUNT, _MAX_GROWTH_FACTOR = 3, 2
+# Such a round must exclude a larger factor between the version and the rest of its unit.
+_MAX_SIMILAR_RATIO = 3
 LOCALE_PREFIX, _APP_VERSION_PREFIX = "locale=", "app_version="
 
 Histogram = Mapping[str, MetricSum]
 # By app version: its name or that of the pool of small ones, and the name of its unit.
 Units = Mapping[str, tuple[str, str]]
-# By the name of a unit: the checksums of its app versions' names, inverted unless confirmed, and
-# their numbers of reports in the round that set the unit.
-UnitMembers = dict[str, list[tuple[int, int]]]
+# By the name of a unit: the checksums of its app versions' names, inverted unless confirmed.
+# Each has its last number of reports, and the number of consecutive rounds that measured this unit.
+UnitMembers = dict[str, list[tuple[int, int, int]]]
 
 
 class TrimmedMean(NamedTuple):
@@ -134,12 +136,24 @@ def identify_units(
     # A small version has the unit of its pool, which must not apply once it has a mean of its own.
     checksums = {key: zlib.crc32(f"{name}/{key}".encode()) for key, (name, _) in units.items()}
     current = {checksums[version]: units[version][1] for version, _ in sizes.most_common()}
-    stored = {item: name for name, items in members.items() for item, _ in items}
-    stored_sizes = {max(item, ~item): size for items in members.values() for item, size in items}
+    stored = {item: name for name, items in members.items() for item, *_ in items}
+    records = {max(m[0], ~m[0]): m[1:] for items in members.values() for m in items}
     current_sizes = {checksums[version]: size for version, size in sizes.items()}
     previous = {max(item, ~item): name for item, name in stored.items()}
+    stable = {
+        item: (size, round_count)
+        for item, (size, round_count) in records.items()
+        if item in stored
+        or (
+            round_count >= _STABLE_ROUND_COUNT
+            and current_sizes.get(item, 0)
+            <= max(_MAX_GROWTH_FACTOR * size, config.min_metric_group_size)
+        )
+    }
     names: dict[str, str] = {}
-    for checksum, unit in sorted(current.items(), key=lambda item: item[0] not in stored):
+    for checksum, unit in sorted(
+        current.items(), key=lambda x: (x[0] not in stored, x[0] not in stable)
+    ):
         if checksum in previous and previous[checksum] not in names.values():
             names.setdefault(unit, previous[checksum])
     for checksum, unit in current.items():
@@ -147,26 +161,29 @@ def identify_units(
         names.setdefault(unit, next(name for name in options if name not in names.values()))
     named = {checksum: names[unit] for checksum, unit in current.items()}
     named |= {checksum: name for checksum, name in previous.items() if checksum not in named}
-    retained_sizes = {
-        item: size
-        for item, size in stored_sizes.items()
-        if item in stored
-        or current_sizes.get(item, 0)
-        <= max(_MAX_GROWTH_FACTOR * size, config.min_metric_group_size)
-    }
-    retained = named | {checksum: previous[checksum] for checksum in retained_sizes}
+    retained = named | {checksum: previous[checksum] for checksum in stable}
     close = {checksums[version] for version in _list_close_versions(config, sign, histogram, units)}
 
-    def create_members(unit_names: Mapping[int, str], counts: Mapping[int, int]) -> UnitMembers:
+    measured_records, similar = dict(records), _list_similar_names(config, sign, histogram, units)
+    for version, size in sizes.items():
+        item = checksums[version]
+        round_count = records[item][1] if previous.get(item) == named[item] else 0
+        measured_records[item] = size, round_count + 1 if units[version][0] in similar else 0
+
+    def create_members(
+        unit_names: Mapping[int, str], counts: Mapping[int, tuple[int, int]]
+    ) -> UnitMembers:
         result: UnitMembers = {}
         for item, name in itertools.islice(unit_names.items(), _MAX_UNIT_MEMBER_COUNT):
             is_confirmed = stored.get(item) == name or (item in close and named[item] == name)
-            result.setdefault(name, []).append((item if is_confirmed else ~item, counts[item]))
+            size, round_count = counts[item]
+            member = item if is_confirmed else ~item, size, min(round_count, _STABLE_ROUND_COUNT)
+            result.setdefault(name, []).append(member)
         return result
 
     units = {key: (name, retained[checksums[key]]) for key, (name, _) in units.items()}
-    retained_members = create_members(retained, current_sizes | retained_sizes)
-    return units, retained_members, create_members(named, stored_sizes | current_sizes)
+    retained_members = create_members(retained, measured_records | stable)
+    return units, retained_members, create_members(named, measured_records)
 
 
 def _list_close_versions(
@@ -178,14 +195,33 @@ def _list_close_versions(
     largest, versions = dict[str, TrimmedMean](), []
     for version, mean in _select_largest(means, len(means)).items():
         other = largest.setdefault(units[version][1], mean)
-        low, high = sorted([mean.fraction, other.fraction])
-        margin = 2 * math.hypot(mean.standard_error, other.standard_error)
-        if (
-            mean.device_count >= _MIN_CONFIRMED_COUNT
-            and high + margin <= _MAX_CONFIRMED_RATIO * low
+        if mean.device_count >= _MIN_CONFIRMED_COUNT and _is_surely_within(
+            mean, other, _MAX_CONFIRMED_RATIO
         ):
             versions.append(version)
     return versions
+
+
+def _list_similar_names(
+    config: JobConfig, sign: int, histogram: Histogram, units: Units
+) -> list[str]:
+    """Return the names in `units` whose mean is similar to that of the rest of their unit."""
+    names = []
+    for unit in _list_large_groups(histogram, lambda k: units[_get_app_version(k)][1], 1).values():
+        for name, part in _list_large_groups(
+            unit, lambda k: units[_get_app_version(k)][0], 1
+        ).items():
+            rest = [bucket for key, bucket in unit.items() if key not in part]
+            own = compute_trimmed_mean(config, sign, part.values())
+            other = compute_trimmed_mean(config, sign, rest) if rest else own
+            if _is_surely_within(own, other, _MAX_SIMILAR_RATIO):
+                names.append(name)
+    return names
+
+
+def _is_surely_within(first: TrimmedMean, second: TrimmedMean, ratio: float) -> bool:
+    low, high = sorted([first.fraction, second.fraction])
+    return high + 2 * math.hypot(first.standard_error, second.standard_error) <= ratio * low
 
 
 def compute_group_means(
