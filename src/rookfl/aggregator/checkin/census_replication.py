@@ -14,7 +14,7 @@ from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.view import ClusterView
 
-_INTERVAL_SECONDS = 1.0
+_INTERVAL_SECONDS = 0.25
 _DECODER = msgspec.msgpack.Decoder(list[CensusRow])
 
 
