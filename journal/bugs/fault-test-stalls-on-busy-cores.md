@@ -10,10 +10,28 @@ The fault test reported "P18: no publication for 45.0 s" on six shared cores. Fu
 | 0.5.0 | 3, shared with four test workers for most of the run | 20 | 15 | 36 | 10 |
 | a040acc | 3, shared with a second cluster and two test workers for half of the run | 29 | 11 | 24 | 3 |
 | cbc8523 | 3, on a machine with a load average of 83 to 178 | 27 | 13 | 24 | 0 |
+| 080c555 | 3 | 20 | 13 | Not recorded | 0 |
+| 809ada6 | 3 | 20 | 11 | 28 | Not counted |
 
-No update was lost in the last two. The runs on three cores were far more starved than the reported one, so they do not establish its cause.
-In the last one, every abandoned attempt had missed its quorum at the deadline of 15 s. A model of 40 kB took 1.1 to 1.7 s to download
-(the medians of the four jobs), and a read of the latest version 0.3 to 0.5 s. The nodes and the load processes share those cores.
+No update was lost in the last four. The reported run's logs were not available, so the causes below are those of the runs on three cores, which were more starved.
+
+**The test's phones get too little CPU time.** Linux's `sched_autogroup` gives each node's session one share, and all seven load processes one together.
+Each of those ran for 7% to 14% of the time, and waited for a core for the rest. Phones began to upload 12 s or more into many rounds of 15 s, while a sampled commit took 0.4 s.
+The one P11 at 809ada6 had this cause: phones that began in time sent their last byte 9 to 11 s later, after the deadline. Seed 7101 failed in the same way.
+The cohort's growth after such a round adds to the load. No server can count an update that was not sent.
+
+**A busy leader is deposed, and then each successor.** This part is the product's. A node runs one transaction at a time, so the leader's heartbeat waits for a commit.
+Transactions of half of `node_timeout_seconds` are enough. At 080c555, 8 of 14 terms began without a fault or handover of the leader.
+Two diagnostic runs of the seed on three cores gave each process of phones its own session:
+
+| Source | Versions | P13 and P18 violations | Attempts abandoned within the failure model | Terms |
+|---|---|---|---|---|
+| 809ada6, beside a test worker for half of the run | 50 | 14 | 0 | 40 |
+| With the attempt below | 38 | 13 | 0 | 26 |
+
+**Failed attempt.** The leader wrote a heartbeat beside its running transaction once the last one was a quarter of the timeout old. That passed the test below,
+but leaders were still deposed, seven handed over as `flapping`, and no more versions appeared. It was undone. A longer wait before an election, after
+a deposed leader has returned, was not tried. It would also delay real failovers.
 
 Two other seeds exceeded the limit of 35 s on shared cores, at the default duration. Their logs show a sum of waits, and no single stall:
 
@@ -27,8 +45,11 @@ In that selection, `privacy.min_separation` excluded 20 of the first 39 candidat
 
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.
+[Slow commits made devices sleep too long after a pause](slow-commits-lengthen-check-in-period.md), which cost a job in `short.toml` 28 s after the restart of all nodes.
+[etcd's leadership was offered to a failed leader](etcd-leadership-moves-to-failed-leader.md). Before these two fixes, `short.toml` and `key_holders.toml` each passed once on three cores.
+In that run of `short.toml`, a leader came 11 s after the kill: 4 s until the processes had started, 3 s until etcd answered, and 4 s for the failure detector and the election.
 
 Two false reports of the checker were repaired. It drew updates of private jobs without the required `fine_tune` (C4).
 It also judged a refused download by the phone's latest offer, and not by the offer of that file, whose round had ended (P13).
 
-**Test.** None but `python -m tests.robustness --seed 9415 --duration 300` on busy cores, which takes 7 minutes.
+**Tests.** `test_leader_with_slow_commits_keeps_its_term`, and `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.

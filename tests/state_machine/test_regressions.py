@@ -14,6 +14,7 @@ from rookfl.node import peers
 from rookfl.node.peers import PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import (
     ETCD,
@@ -67,6 +68,29 @@ def test_leader_that_can_write_but_gets_no_reply_is_replaced():
         environment.blocked_links.add((ETCD, get_node_name(leader.instance)))
         await asyncio.sleep(5)
         assert view.snapshot.leader.term == leader.term + 1
+
+    run_scenario(check_cluster)
+
+
+@mark_known_bug("fault-test-stalls-on-busy-cores")
+def test_leader_with_slow_commits_keeps_its_term(monkeypatch):
+    """The leader's own work delays its transactions, and would delay those of a successor."""
+    run_transaction = Connection.run_transaction
+
+    async def check_cluster(environment):
+        leader = decode_snapshot(environment.values).leader
+        view = environment.hosts[get_node_name(leader.instance)].view
+
+        async def run_slow_transaction(connection, transaction):
+            reply = await run_transaction(connection, transaction)
+            await asyncio.sleep(0.6 * NODE_TIMEOUT_SECONDS if connection is view.store else 0)
+            return reply
+
+        monkeypatch.setattr(Connection, "run_transaction", run_slow_transaction)
+        for _ in range(10):
+            snapshot = await view.commit({}, {})
+            with expect_bug():
+                assert snapshot.leader == leader
 
     run_scenario(check_cluster)
 
