@@ -25,7 +25,9 @@ A first attempt compared the whole remainder with the rounding error. It reached
 ## Cost
 
 A row whose gradient shrinks every value is not amplified in that round. Without decay, the error of rows on 6% of the devices rose from 0.80 to 0.91 with `int2` at width 8,
-and from 0.79 to 0.81 with `int4`. It did not change with `int8`. A tensor takes a few more passes per round.
+and from 0.79 to 0.81 with `int4`. It did not change with `int8`.
+With decay, the error of common rows rose from 0.17 to 0.45 with `int4` at width 2, and that of rows on 1% of the devices from 0.28 to 0.45 in an untrained `int8` job.
+A tensor takes a few more passes per round.
 In single paired runs of six cases of `benchmarks.generality --seed 4409`, the accuracy changed by −0.17 to +0.12 points.
 
 Tests, in `tests/unit/test_step_bounds.py`: `test_decay_below_the_upload_precision_is_not_amplified` shows the fix, and `test_decay_of_a_narrow_table_with_int2_uploads_is_not_amplified` the rest.
