@@ -8,7 +8,8 @@ or got a damaged record of a node or shard.
 **Cause.** Two different replies have no majority, and keys had no checksum.
 
 **Fix.** The transaction that writes a key of the state also writes the CRC of key and value to `checksums/<key>`. If two members differ, the one that has skipped fewer writes is used.
-Otherwise a member is avoided if its own checksum matches a record that only the other one has. Heartbeats, shard heads and the change log get checksums only with two members.
+Otherwise a member is avoided if its own checksum matches a record that only the other one has, or if only it has a key without a checksum, one bit away from an intact key of the same creation.
+Heartbeats, shard heads and the change log get checksums only with two members.
 
 **Failed attempt.** Refusing every reply on which the two differ was implemented first. An independent tester (a model) showed that one flipped bit in a paused job's key then stopped all
 jobs for good.

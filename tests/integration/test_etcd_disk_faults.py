@@ -502,6 +502,20 @@ async def test_damaged_key_of_one_of_two_members_hides_no_job(create_group, is_r
             assert await create_store(group, index).read_value(key) == b"record"
 
 
+async def test_damaged_obsolete_key_of_one_of_two_members_adds_no_job(create_group):
+    group, key = await create_group(2), "state/jobs/paused"
+    async with aiohttp.ClientSession() as group.store_session:
+        await create_store(group, 0).transact(Transaction((), puts={key: b"obsolete"}))
+        await store_durably(group, {key: b"current"})
+        await group.kill_members(0)
+        change_stored_value(group, 0, b"paused(?s:.{4,12})obsolete")
+        await group.start_members(0)
+        for index in range(2):
+            assert await create_store(group, index).transact(Transaction("state/")) == {
+                key: b"current"
+            }
+
+
 async def test_checksums_are_deleted_with_their_records(create_group):
     group, puts = await create_group(2), {f"state/shards/{n}": b"1" for n in range(100)}
     async with aiohttp.ClientSession() as group.store_session:

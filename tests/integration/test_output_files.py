@@ -1,12 +1,15 @@
 """A command that cannot write its output keeps the file that it would have replaced."""
 
 import asyncio
+import contextlib
+import os
 import stat
 import sys
 
 import pytest
 
 from rookfl.cluster.backup import back_up_job
+from rookfl.system.durable_files import write_output_file
 from testkit.jobs import decode_values
 
 MODEL = {"w": [1] * 5000}
@@ -45,3 +48,19 @@ async def test_failed_fetch_keeps_the_existing_file(create_job, tmp_path, comman
     assert decode_values(path.read_bytes()) == MODEL
     assert (link.is_symlink(), stat.S_IMODE(path.stat().st_mode)) == (True, 0o600)
     assert path.read_bytes() in (await run_fetch(arguments, "/dev/stdout"))[1]
+
+
+def test_replaced_file_keeps_its_owner_and_mode(tmp_path):
+    path = tmp_path / "model.safetensors"
+    path.touch()
+    path.chmod(0o666)
+    with contextlib.suppress(OSError):
+        os.chown(path, 12345, 12345)
+    before = path.stat()
+    write_output_file(path, b"model")
+    after = path.stat()
+    assert (after.st_mode, after.st_uid, after.st_gid) == (
+        before.st_mode,
+        before.st_uid,
+        before.st_gid,
+    )

@@ -54,10 +54,12 @@ async def test_backup_during_a_second_restore_keeps_the_job_resumable(create_job
     await operator.withdraw_release(job_id, 1)
     await delete_job(job)
     status = await restore_job(operator, job_id, tmp_path, 0, 99, (), 2, served_release=1)
-    url, body = f"{job.cluster.device_urls[0]}/v1/jobs/{job_id}/check-in", b'{"highest_version": 1}'
+    url = f"{job.cluster.device_urls[0]}/v1/jobs/{job_id}/latest?highest_version=1"
+    reply = await send_request(job.transport, "GET", url, job.devices[0].token, is_retried=False)
+    assert reply.json["code"] == "version_behind"
     async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
         while not (await operator.get_job(job_id)).reported_versions:
-            await send_request(job.transport, "POST", url, job.devices[0].token, None, body, False)
+            await send_request(job.transport, "GET", url, job.devices[0].token, is_retried=False)
 
     await operator.stop_job(job_id)
     await operator.withdraw_release(job_id, status.releases[-1].number)

@@ -229,3 +229,28 @@ async def test_restore_keeps_the_candidate_of_a_recent_comparison(create_job, tm
     await operator.resume_job(job_id)
     status = await operator.release_version(job_id, 1, evaluation_id=1)
     assert status.releases[-1].model.version == 1
+
+
+async def test_withdrawal_of_a_missing_release_serves_no_flagged_model(create_job, tmp_path):
+    job, source = await create_flagged_job(create_job), await create_job(1, 1, {"b": [-1]})
+    operator, job_id = job.operator, job.job_id
+    for version in (1, 2):
+        await operator.release_version(job_id, version)
+    await operator.release_version(job_id, 0, source_job_id=source.job_id)
+    await run_rounds(job, [9])
+    await back_up_job(operator, job_id, tmp_path)
+    for number in (3, 4):
+        await operator.withdraw_release(job_id, number)
+    for item in (job, source):
+        await delete_job(item)
+    status = await restore_job(operator, job_id, tmp_path, 9, 99, (), 9, True, served_release=3)
+    assert status.releases[-1].model.version == 1
+
+
+async def test_release_that_a_withdrawal_has_skipped_prevents_no_deletion(create_job):
+    source, job = await create_flagged_job(create_job), await create_job(1, 1, {"b": [-1]})
+    await job.operator.release_version(job.job_id, 2, source_job_id=source.job_id)
+    await job.operator.release_version(job.job_id, 0)
+    await run_rounds(source, [9])
+    assert (await job.operator.withdraw_release(job.job_id, 2)).releases[-1].model is None
+    await delete_job(source)

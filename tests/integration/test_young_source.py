@@ -7,8 +7,8 @@ from rookfl.client import RefusalError
 from rookfl.cluster.archive import DirectoryArchive
 from rookfl.core.config import SourceConfig
 from testkit.jobs import Device, Job, create_config
-from testkit.waiting import wait_until
-from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
+from tests.integration.test_blob_recovery import get_job_directory
 
 DELTA = {"w": np.linspace(0.01, 0.02, 300, dtype=np.float32)}
 
@@ -32,14 +32,21 @@ async def test_job_inherits_the_age_of_a_young_source(create_job):
     assert (await job.wait_for_values(1))["w"] == pytest.approx(2 * DELTA["w"], rel=1e-5)
 
 
-async def test_job_starts_from_a_version_whose_manifest_is_archived(create_job, tmp_path):
+@pytest.mark.parametrize("version", [1, 3])
+async def test_job_starts_from_a_version_whose_manifest_is_archived(create_job, tmp_path, version):
     source = await create_job(1, 1, {"a": [0, 0], "b": [0]})
-    await publish_versions(source, 5)
-    await source.operator.archive_manifests(source.job_id, 2, DirectoryArchive(tmp_path))
+    for number in range(1, version + 5):
+        if number == version - 1:
+            await source.operator.roll_back_job(source.job_id, 0)
+        else:
+            await source.open_round()
+            await source.report_updates(({"a": [number, 0], "b": [1]}, 1))
+        await source.operator.wait_for_version(source.job_id, number, WAIT_TIMEOUT_SECONDS)
+    await source.operator.archive_manifests(source.job_id, version + 1, DirectoryArchive(tmp_path))
     for name in source.cluster.coordinator_names:
-        directory = get_job_directory(source, name) / "1"
+        directory = get_job_directory(source, name) / str(version)
         await wait_until(lambda directory=directory: not any(directory.glob("*.gz")))
     job = Job(source.cluster, source.transport)
-    config = create_config(1, 1, source=SourceConfig(source.job_id, 1))
+    config = create_config(1, 1, source=SourceConfig(source.job_id, version))
     await job.operator.create_job(job.job_id, config)
     assert (await job.operator.get_manifest(job.job_id, 0)).model_age == 1

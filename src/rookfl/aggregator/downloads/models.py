@@ -24,8 +24,10 @@ class ModelService:
         self._report_lock = asyncio.Lock()
         self.differences = DifferenceService(view, caches, download_url)
 
-    async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
-        job = await self.read_job(job_id, highest_version)
+    async def read_latest_version(
+        self, job_id: str, highest_version: int, device_id: str | None = None
+    ) -> ModelVersion:
+        job = await self.read_job(job_id, highest_version, device_id)
         if not (job.next_config or job.config).serves_latest:
             message = f"job {job_id!r} has serves_latest = false; read its release instead"
             raise RefusalError(ErrorCode.FORBIDDEN, message)

@@ -56,7 +56,7 @@ async def load_source_model(
 async def _read_early_age(
     replicator: BlobReplicator, job: Job, record: VersionRecord
 ) -> int | None:
-    """If the manifest is archived or lost, return the age that a rollback to `record` would get."""
+    """If the manifest is archived or lost, count the steps in the version records."""
     if record.version >= job.first_manifest_version:
         blob_id = job.create_blob_id(record.version, record.manifest_digest)
         if content := await read_blob_unless_lost(replicator, blob_id):
@@ -65,8 +65,12 @@ async def _read_early_age(
     if not (content := await read_blob_unless_lost(replicator, blob_id)):
         return None
     latest = await asyncio.to_thread(decode_manifest, content)
-    age = restore_model_age(job.config, latest, record.version)
-    return get_early_age(structs.replace(latest, model_age=age, rollback_version=record.version))
+    step_counts, step_count = dict[str, int](), -1
+    for item in await replicator.versions.read_all_versions(job, 0, record.version + 1):
+        # A rollback repeats an earlier model.
+        step_count = step_counts.setdefault(item.model_digest, step_count + 1)
+    age = restore_model_age(job.config, latest, step_count)
+    return get_early_age(structs.replace(latest, model_age=age, rollback_version=step_count))
 
 
 def _check_privacy(config: JobConfig, source: SourceConfig, job: Job) -> None:

@@ -114,18 +114,18 @@ class ReleaseCommands:
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_COPY_SEARCH_TIMEOUT_SECONDS):
                 flagged = await self._find_flagged_releases(job_id, self._replicator.read_blob)
-        skipped = {*flagged, *await self._find_absent_models(job_id)}
+        absent = await self._find_absent_models(job_id)
 
         def change(history: History) -> History:
             unix_time = self._view.get_unix_time()
-            return releases.withdraw_release(history, request.release, unix_time, skipped)
+            return releases.withdraw_release(history, request.release, unix_time, flagged, absent)
 
         command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"
         await self._commit_history(job_id, command, description, change, operator)
 
-    async def _find_absent_models(self, job_id: str) -> list[str]:
-        """Return the digests of released models whose job is not restored, or lacks them since."""
+    async def _find_absent_models(self, job_id: str) -> list[ReleasedModel]:
+        """Return the released models whose job is not restored, or lacks them since."""
         job, snapshot = await self._view.get_job(job_id), self._view.snapshot
 
         async def is_absent(model: ReleasedModel) -> bool:
@@ -143,7 +143,7 @@ class ReleaseCommands:
         models = {
             item for item in releases.list_pinned_models(job.releases) if item.job_id != job_id
         }
-        return [model.digest for model in models if await is_absent(model)]
+        return [model for model in models if await is_absent(model)]
 
     async def _find_flagged_releases(
         self, job_id: str, read_blob: BlobReader | None

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Collection
 
 from msgspec import structs
 
+from rookfl.coordinator.releases.flags import find_flagged_original
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
@@ -11,6 +12,7 @@ from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list_served_releases
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
+from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.view import ClusterView
 
 
@@ -58,6 +60,23 @@ async def remove_missing_releases(
             return False
         return await has_blob(replicator, source.create_blob_id(model.version, model.digest))
 
+    async def is_flagged(model: ReleasedModel) -> bool:
+        jobs = view.snapshot.jobs
+        if model.job_id == job.job_id:
+            # A rollback can repeat the model of a flagged version.
+            for version in filter(job.is_flagged, range(model.version, -1, -1)):
+                record = await read_own_version(version)
+                if record.model_digest == model.digest and not record.is_lost:
+                    return True
+        elif source := jobs.get(model.job_id):
+            flags = await read_deleted_flags(view.store)
+            return bool(
+                await find_flagged_original(
+                    replicator.versions, jobs, flags, source, model.version, model.plain_file
+                )
+            )
+        return False
+
     for other in view.snapshot.jobs.values():
         for release in list_served_releases(other.releases):
             model = release.model
@@ -80,6 +99,10 @@ async def remove_missing_releases(
                 "its policy omits it, or pass --withdraw-missing-releases",
             )
     while any(item.model in missing_models for item in list_served_releases(history)):
-        history = releases.withdraw_release(history, history[-1].number, view.get_unix_time())
+        ungated = set(releases.list_ungated_models(history)) - missing_models
+        flagged = {model.digest for model in ungated if await is_flagged(model)}
+        history = releases.withdraw_release(
+            history, history[-1].number, view.get_unix_time(), flagged
+        )
     remaining = (item for item in history if item.is_withdrawn or item.model not in missing_models)
     return structs.replace(job, releases=tuple(remaining))

@@ -145,13 +145,27 @@ def extend_rollout(history: History, number: int, percentage: float) -> History:
 
 
 def withdraw_release(
-    history: History, number: int, unix_time: float, flagged_digests: Container[str] = ()
+    history: History,
+    number: int,
+    unix_time: float,
+    flagged_digests: Container[str] = (),
+    absent_models: Container[ReleasedModel] = (),
 ) -> History:
-    """Serve the last other unflagged model that reached all devices, under a new number."""
+    """Serve the last other unflagged model that reached all devices, under a new number.
+
+    The releases that it skips are withdrawn too, so that they keep no model and no job.
+    """
     _, model = _get_changeable_release(history, number)
     marked = _mark_withdrawn(history, [model])
     candidates = list_pinned_models(item for item in marked if item.percentage == 100)
-    candidates = [item for item in candidates if item.digest not in flagged_digests]
+    while candidates and (
+        candidates[-1].digest in flagged_digests or candidates[-1] in absent_models
+    ):
+        skipped = candidates.pop()
+        marked = tuple(
+            structs.replace(item, is_withdrawn=True) if item.model == skipped else item
+            for item in marked
+        )
     return _add_replacement(marked, candidates[-1] if candidates else None, unix_time)
 
 

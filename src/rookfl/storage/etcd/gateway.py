@@ -57,6 +57,7 @@ class _KeyValue(Struct):
     mod_revision: str = "0"
     value: bytes = b""
     version: str = "0"
+    create_revision: str = "0"
 
 
 class _RangeResponse(Struct):
@@ -203,10 +204,7 @@ class EtcdStore(MetadataStore):
             count, other_count = [await count_failures(i) for i in (source_index, index)]
             if count != other_count or key_range is _FAILURE_COUNT_RANGE:
                 return count <= other_count
-            # No checksum covers `version`, which no reader of these ranges uses.
-            known = {(item.key, item.mod_revision, item.value) for item in items}
-            lacked_items = [i for i in other_items if (i.key, i.mod_revision, i.value) not in known]
-            return not await self._has_checksum(source_index, key_range, header, lacked_items)
+            return not await self._is_damaged(source_index, key_range, header, items, other_items)
 
         async def count_failures(index: int) -> int:
             items = await self._read_range(index, _FAILURE_COUNT_RANGE, header)
@@ -214,22 +212,43 @@ class EtcdStore(MetadataStore):
 
         return all(await call_all(compare_range, results))
 
-    async def _has_checksum(
-        self, index: int, key_range: KeyRange, header: _Header, items: Collection[_KeyValue]
+    async def _is_damaged(
+        self,
+        index: int,
+        key_range: KeyRange,
+        header: _Header,
+        items: list[_KeyValue],
+        other_items: list[_KeyValue],
     ) -> bool:
-        """Return whether the member's own checksum keys show that it has stored one of `items`."""
+        """Return whether the member's own checksum keys support `other_items` against `items`."""
         start, end = (CHECKSUM_PREFIX + key for key in (key_range.start, key_range.end))
         found = await self._read_range(index, KeyRange(start, end, 4), header)
         checksums = {(item.key, item.mod_revision): item.value for item in found}
-        for item in items:
+
+        def has_checksum(item: _KeyValue) -> bool:
             key = item.key.decode(errors="replace").removeprefix(self._prefix)
             checksum_key = f"{self._prefix}{CHECKSUM_PREFIX}{key}".encode()
             checksum = checksums.get((checksum_key, item.mod_revision))
-            if checksum and (
+            return checksum is not None and (
                 not key_range.max_value_size or checksum == compute_checksum(key, item.value)
-            ):
-                return True
-        return False
+            )
+
+        # No checksum covers the other fields, which no reader of these ranges uses.
+        known = {(item.key, item.mod_revision, item.value) for item in items}
+        if any(
+            has_checksum(i) for i in other_items if (i.key, i.mod_revision, i.value) not in known
+        ):
+            return True
+        # A flipped bit in the key of an obsolete revision adds a record, and removes none.
+        other_keys = {item.key for item in other_items}
+        return any(
+            item.create_revision == original.create_revision
+            and (int.from_bytes(item.key) ^ int.from_bytes(original.key)).bit_count() == 1
+            and has_checksum(original)
+            for item in items
+            if item.key not in other_keys and not has_checksum(item)
+            for original in other_items
+        )
 
     def request_choice(self, avoided_hosts: Collection[str]) -> None:
         """Choose the endpoint again, because etcd's leader is moving or a host is impaired."""
