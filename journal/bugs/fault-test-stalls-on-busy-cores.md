@@ -30,7 +30,7 @@ Two diagnostic runs of the seed on three cores gave each process of phones its o
 | With the attempt below | 38 | 13 | 0 | 26 |
 
 **Failed attempt.** The leader wrote a heartbeat beside its running transaction once the last one was a quarter of the timeout old. That passed the test below,
-but leaders were still deposed, seven handed over as `flapping`, and no more versions appeared. It was undone. A longer wait before an election, after
+but leaders were still deposed, seven still handed over as `flapping`, and no more versions appeared. It was undone. A longer wait before an election, after
 a deposed leader has returned, was not tried. It would also delay real failovers.
 
 Two other seeds exceeded the limit of 35 s on shared cores, at the default duration. Their logs show a sum of waits, and no single stall:
@@ -48,6 +48,8 @@ In that selection, `privacy.min_separation` excluded 20 of the first 39 candidat
 [Slow commits made devices sleep too long after a pause](slow-commits-lengthen-check-in-period.md), which cost a job in `short.toml` 28 s after the restart of all nodes.
 [etcd's leadership was offered to a failed leader](etcd-leadership-moves-to-failed-leader.md). Before these two fixes, `short.toml` and `key_holders.toml` each passed once on three cores.
 In that run of `short.toml`, a leader came 11 s after the kill: 4 s until the processes had started, 3 s until etcd answered, and 4 s for the failure detector and the election.
+At 6f90d41, `short.toml` failed its one run on three cores with a gap of 36.9 s after that restart. It was again a sum: 11 s until a leader, 4 s until an invitation,
+4 s until the opening, and 18 s for a round that ran to its deadline.
 
 Two false reports of the checker were repaired. It drew updates of private jobs without the required `fine_tune` (C4).
 It also judged a refused download by the phone's latest offer, and not by the offer of that file, whose round had ended (P13).
