@@ -304,6 +304,20 @@ async def test_third_sum_of_a_model_must_not_isolate_a_device(holders):
     await holders.check_unmasking(repeat, reports)
 
 
+async def test_only_holder_with_every_earlier_list_is_not_outvoted(holders):
+    def create_reports(descriptor, indices):
+        return [holders.create_report(descriptor, f"d{index}") for index in indices]
+
+    for version in range(3):
+        descriptor = await holders.open_attempt(version + 1, version)
+        reports = create_reports(descriptor, range(8 * version, 8 * version + 8))
+        for index in {0, 1, 2, 3} - {version}:
+            await holders.send_list(index, descriptor, reports)
+    descriptor = await holders.open_attempt(4, 3)
+    with pytest.raises(AttemptLostError, match="in a combination"):
+        await holders.endorse_list(descriptor, create_reports(descriptor, range(25)))
+
+
 async def test_holder_that_is_restored_from_a_copy_states_no_earlier_count(holders, tmp_path):
     directory = holders.cluster.directory / "key-holder-0/data"
     first = await holders.open_attempt()

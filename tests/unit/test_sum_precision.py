@@ -314,6 +314,17 @@ def test_lowered_clip_norm_does_not_shorten_a_step(large_count, factor):
     check_mean_step(job, norms, 10)
 
 
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_retry_resolves_a_smaller_cohort_with_or_without_the_large_update(is_repeated):
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 100, quorum=50, **SECURE_AVERAGE)
+    job.retry_norm = 0.001
+    check_mean_step(job, np.full(100, 0.001), 1)
+    with pytest.raises(publication.InvalidRoundError, match="1 updates exceed") as caught:
+        check_mean_step(job, np.array([0.001] * 99 + [0.1]), 1)
+    job.retry_norm = caught.value.max_norm
+    check_mean_step(job, np.array([0.001] * 74 + [0.1 if is_repeated else 0.001]), 1)
+
+
 def test_device_with_constantly_large_norms_fails_no_round():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 400, **SECURE_AVERAGE)
     job.retry_norm = 0.01

@@ -241,12 +241,16 @@ def _find_resolving_norm(
     # `clipped_norm_total` rounds norms far below the clip norm to 0, and the histogram does not.
     indices = np.repeat(np.arange(NORM_BINS.bin_count), totals.norm_counts).tolist()
     mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, indices)) / len(indices)
-    norm = max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
-    # The retry may lose its margin, but if it clipped one update, the two sums would reveal that.
-    while (clip_norm := compute_retry_clip_norm(config, norm)) >= min(max_norm, config.clip_norm):
-        if error * clip_norm / plan.clip_norm <= _MAX_ERROR_FRACTION * mean_norm:
-            return norm
-        norm /= 2
+    median_norm = min(mean_norm, NORM_BINS.get_lower_bound(indices[len(indices) // 2]))
+    max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
+    # If possible, the retry also resolves a smaller cohort that lacks the few large updates.
+    for expected_norm in (median_norm / 2, median_norm, mean_norm):
+        norm = max_norm
+        # The retry may lose its margin, but it would fail if it clipped one update.
+        while (limit := compute_retry_clip_norm(config, norm)) >= min(max_norm, config.clip_norm):
+            if error * limit / plan.clip_norm <= _MAX_ERROR_FRACTION * expected_norm:
+                return norm
+            norm /= 2
     return None
 
 

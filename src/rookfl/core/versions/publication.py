@@ -17,7 +17,6 @@ from rookfl.core.aggregation.delta_parts import (
     estimate_trained_norm,
 )
 from rookfl.core.aggregation.exact_sums import has_unchecked_outlier, split_exact_sum
-from rookfl.core.aggregation.mixed_controls import limit_amplified_step
 from rookfl.core.aggregation.outliers import advance_model_age, restore_model_age
 from rookfl.core.aggregation.planning import advance_learning_state, create_learning_state
 from rookfl.core.aggregation.secure_rounds import (
@@ -237,7 +236,6 @@ def derive_version(
         if mean_norm:
             divisor /= compute_norm_correction(config, plan, weights, measured, mean_norm)
         mean_delta, norm = values / divisor, norm_total / divisor
-        limit_amplified_step(config, plan, schema, measured, mean_delta, norm)
         if plan.control_span:
             span = slice(*plan.control_span)
             mean_delta[span] = values[span] / (sum(weights) * compute_control_scale(config, plan))

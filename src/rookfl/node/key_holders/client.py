@@ -31,7 +31,7 @@ from rookfl.core.masking.endorsements import (
     compute_endorsement_message,
     compute_header_digest,
 )
-from rookfl.core.masking.policy import HolderPolicy, combine_policies
+from rookfl.core.masking.policy import OVERLAP_REASON, HolderPolicy, combine_policies
 from rookfl.node.config import NodeConfig
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.connection import (
@@ -58,6 +58,8 @@ _KEEPALIVE_SECONDS = 60.0
 _FOURTH_KEY_SECONDS = 0.25
 # A report that only three holders can open leaves no spare endorser, so the fourth may refuse it.
 _FOURTH_REGISTRATION_SECONDS = 0.1
+# The fourth holder may be the only one that has every earlier list of the model.
+_FOURTH_CHECK_SECONDS = 1.0
 _MIN_BYTES_PER_SECOND = 2**20
 _HEDGE_SECONDS = 0.25
 _HEDGE_BYTES_PER_SECOND = 16 * 2**20
@@ -204,8 +206,20 @@ class KeyHolderClient:
             verify_signature(signing_keys[index], signature, message, f"key holder {index}")
             return signature
 
+        violations: list[str] = []
+
+        async def check_list(index: int) -> None:
+            try:
+                await send_list(index, is_dry_run=True)
+            except RefusalError as error:
+                if OVERLAP_REASON in error.message:
+                    violations.append(error.message)
+                raise
+
         # Even one endorsement keeps the list's devices out of every retry on the same base.
-        await _call_quorum(functools.partial(send_list, is_dry_run=True), descriptor.holder_indices)
+        await _call_quorum(check_list, descriptor.holder_indices, lambda _: _FOURTH_CHECK_SECONDS)
+        if violations:
+            raise AttemptLostError("; ".join(violations))
         return await _call_quorum(request_signature, descriptor.holder_indices)
 
     async def fetch_mask_sums(
