@@ -9,10 +9,11 @@ from urllib.parse import urlsplit
 import jwt
 
 from rookfl.core.records.rounds import get_next_cohort_size
+from tests.robustness.deadlines import CLOCK_ERROR_SECONDS
 from tests.robustness.history import Exchange
 from tests.robustness.index import Attempt, HistoryIndex
 from tests.robustness.phones import INELIGIBLE_CLIENT
-from tests.robustness.update_checks import CLOCK_ERROR_SECONDS, Violations
+from tests.robustness.update_checks import Violations
 
 # When a cohort is fixed, this many earlier rounds can be active or invited.
 _MAX_PRECEDING_ROUND_COUNT = 5

@@ -18,6 +18,7 @@ from rookfl.tensors import decode_tensors
 from testkit.reference.aggregation import Noise, PartialSum, ReferenceModel, SentUpdate
 from testkit.reference.samples import read_probabilities
 from testkit.workers import map_in_processes
+from tests.robustness.deadlines import CLOCK_ERROR_SECONDS, DeadlineBounds
 from tests.robustness.deltas import TIED_TENSORS, decode_delta, get_run_schema
 from tests.robustness.history import CallCounts
 from tests.robustness.index import Attempt, HistoryIndex, Upload
@@ -27,8 +28,6 @@ Violations = Iterator[tuple[str, str]]
 
 FAILOVER_SECONDS = 5.0
 
-# The cluster clock on one node lags another's by at most a heartbeat's transit time.
-CLOCK_ERROR_SECONDS = 0.5
 _MAX_PRIVATE_CORRECTION_WEIGHT = 256
 # A valid upload can be late, or lose a race. No fault or key rotation justifies another refusal.
 _VALID_UPLOAD_REFUSALS = {"stale_base", "round_abandoned", "already_submitted", "update_aborted"}
@@ -57,10 +56,13 @@ def check_manifests(index: HistoryIndex) -> Violations:
     intact_positions = dict(zip(id_counts, results, strict=True))
     for manifest in index.round_manifests:
         clients = set()
+        deadline = DeadlineBounds(index, index.attempts[manifest.round_id])
         for entry in manifest.updates:
             positions = intact_positions[entry.update_id]
             subject = f"update {entry.update_id} in version {manifest.version}"
-            uploads = yield from _match_uploads(index, manifest, entry, positions, subject)
+            uploads = yield from _match_uploads(
+                index, manifest, entry, positions, subject, deadline
+            )
             if not uploads:
                 continue
             client = uploads[0].exchange.client
@@ -72,7 +74,7 @@ def check_manifests(index: HistoryIndex) -> Violations:
             expected = (f"{request['locale']}/{request['link_class']}", example_count)
             if (entry.stratum, entry.example_count) != expected:
                 yield "P2", f"{subject} should have the stratum and capped count {expected}"
-            earliest, latest = _find_arrival_range(index, manifest, entry, uploads)
+            earliest, latest = _find_arrival_range(index, manifest, entry, uploads, deadline)
             if manifest.format_version >= 3 and not earliest <= entry.arrival_seconds <= latest:
                 yield "P2", f"{subject} should have arrival_seconds from {earliest} to {latest}"
         if len(clients) < index.run.config.quorum:
@@ -80,18 +82,20 @@ def check_manifests(index: HistoryIndex) -> Violations:
 
 
 def _find_arrival_range(
-    index: HistoryIndex, manifest: Manifest, entry: UpdateEntry, uploads: list[Upload]
+    index: HistoryIndex,
+    manifest: Manifest,
+    entry: UpdateEntry,
+    uploads: list[Upload],
+    deadline: DeadlineBounds,
 ) -> tuple[float, float]:
     """An update arrives after its first upload starts, and before its first receipt."""
-    attempt, duration = index.attempts[manifest.round_id], manifest.config.deadline_seconds
+    duration = manifest.config.deadline_seconds
     exchanges = [upload.exchange for upload in index.uploads_by_id[entry.update_id]]
-    receipt_times = [e.end for e in exchanges if (e.reply or {}).get("status") == "accepted"]
-    start = min(upload.exchange.start for upload in uploads)
-    end = min([index.get_publication_time(manifest.version), *receipt_times])
-    return (
-        start - (attempt.latest_deadline - duration) - CLOCK_ERROR_SECONDS,
-        end - (attempt.earliest_deadline - duration) + CLOCK_ERROR_SECONDS,
-    )
+    periods = [(e.start, e.end) for e in exchanges if (e.reply or {}).get("status") == "accepted"]
+    periods.append((index.get_publication_time(manifest.version),) * 2)
+    earliest = min(u.exchange.start - deadline.get_latest(u.exchange.start) for u in uploads)
+    latest = min(end - deadline.get_earliest(start) for start, end in periods)
+    return duration + earliest - CLOCK_ERROR_SECONDS, duration + latest + CLOCK_ERROR_SECONDS
 
 
 def _find_intact_uploads(index: HistoryIndex, update_id: str) -> list[int]:
@@ -115,6 +119,7 @@ def _match_uploads(
     entry: UpdateEntry,
     intact_positions: list[int],
     subject: str,
+    deadline: DeadlineBounds,
 ):
     """Return the uploads that justify `entry`, or yield why there is none."""
     uploads = index.uploads_by_id.get(entry.update_id, [])
@@ -124,14 +129,18 @@ def _match_uploads(
         return []
     intact_uploads = [uploads[position] for position in intact_positions]
     publication_time = index.get_publication_time(manifest.version)
-    deadline = index.attempts[manifest.round_id].latest_deadline + CLOCK_ERROR_SECONDS
+
+    def is_timely(upload: Upload) -> bool:
+        start = upload.exchange.start
+        return start < deadline.get_latest(start) + CLOCK_ERROR_SECONDS
+
     conditions = [
         ("P3", "was never sent", lambda item: not item.defect),
         ("P3", "was sent with another delta", lambda item: item in intact_uploads),
         ("P6", "was sent to another round", lambda item: item.round_id == manifest.round_id),
         ("P3", "was sent too late", lambda u: u.exchange.payload.sent_time < publication_time),
         ("P8", "was only ever refused", lambda item: not item.is_refused),
-        ("P11", "began after the deadline", lambda item: item.exchange.start < deadline),
+        ("P11", "began after the deadline", is_timely),
     ]
     for promise, problem, condition in conditions:
         if not (uploads := list(filter(condition, uploads))):
