@@ -5,8 +5,11 @@ Status: fixed
 A developer (a model) saw it in a fault run whose phones were patched to spoil some sums. Of 84 phones, 36 were in the lost list. The next cohort of 40 had 17 updates
 for a quorum of 20, and the leader [repeated the base](secure-job-needs-rollback.md), which cost the optimizer's state. The following cohort had 80 phones.
 
-The leader judged the fleet by one cohort. It now retries once on the same base if `max_cohort_size` devices would give a quorum at the failed round's rate.
-If the fleet cannot fill that cohort, the repeat comes one attempt later. Servers still cannot tell a decline from another abort, so ordinary aborts can
-cause a repeat in that retry, or in a cohort that cannot grow. S5 of the fault test reports such a repeat.
+The leader judged the fleet by one cohort. If a short round has any update, the leader now retries until a cohort that was selected after a shortage has failed too.
+In a small fleet, the repeat comes one attempt later, plus those that were already invited. Servers still cannot tell a decline from another abort, so ordinary aborts can
+cause a repeat in that retry. So can a first cohort with no update at all. S5 of the fault test reports a repeat without enough declines, or one at a first shortage despite new phones.
 
-The test is `test_base_is_repeated_only_if_a_larger_cohort_cannot_help`.
+A first fix retried only if `max_cohort_size` devices would give a quorum at the failed round's rate, and took any next round for the retry. An independent reviewer (a model)
+showed that S5 shared both gaps: other devices can replace those that declined, and a cohort that was invited ahead has not grown.
+
+The tests are `test_base_is_repeated_only_if_a_larger_cohort_cannot_help` and `test_base_is_exhausted_only_by_a_cohort_that_was_selected_after_a_shortage`.

@@ -86,4 +86,32 @@ def test_aborts_of_a_cohort_that_is_disjoint_from_the_lost_sum_are_no_declines(
             3, Phase.SEALED, 20, invited_at=invited_at, base_version=3, invited_count=30
         ),
     )
-    assert bool(find_exhausted_base(job, Progress(19, 11))) == is_exhausted
+    assert bool(find_exhausted_base(job, Progress(0, 30))) == is_exhausted
+
+
+@pytest.mark.parametrize(
+    ("update_counts", "invited_at", "is_exhausted"),
+    [
+        ([36], 15, False),
+        ([15, 36], 25, False),
+        ([36, 15], 15, False),
+        ([36, 15], 25, True),
+        ([36, 15], None, True),
+        ([36, 15, 15], 25, True),
+    ],
+)
+@pytest.mark.parametrize("invited_count", [40, 61])
+def test_base_is_exhausted_only_by_a_cohort_that_was_selected_after_a_shortage(
+    update_counts, invited_at, is_exhausted, invited_count
+):
+    job = SimpleNamespace(
+        config=SimpleNamespace(quorum=20, invitation_limit=80),
+        latest=SimpleNamespace(version=0),
+        base_counts=BaseCounts(0, (0, 0, 0, 0), True, False),
+        ended_rounds=[
+            Round(i, Phase.ABANDONED, 10 * i, invited_count=40, sealed_at=10 * i, update_count=n)
+            for i, n in enumerate(update_counts, start=1)
+        ],
+        active_round=Round(4, Phase.SEALED, 40, invited_at=invited_at, invited_count=invited_count),
+    )
+    assert bool(find_exhausted_base(job, Progress(15, 25))) == is_exhausted

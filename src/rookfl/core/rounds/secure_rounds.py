@@ -109,7 +109,7 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
         decline_count = min(decline_count, earlier_count)
     if progress.update_count + decline_count < job.config.quorum:
         return None
-    if active and not counts.is_inherited and _can_grow_to_quorum(job, active, progress):
+    if active and not counts.is_inherited and _should_retry_base(job, active, progress):
         return None
     return (
         f"too many devices decline version {job.latest.version}, because the key holders may have "
@@ -117,13 +117,21 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
     )
 
 
-def _can_grow_to_quorum(job: Job, active: Round, progress: Progress) -> bool:
-    """The fleet may be too small for a larger cohort, so a lost sum gets only one such retry."""
-    quorum = job.config.quorum
-    update_counts = [item.update_count for item in job.ended_rounds if item.sealed_at]
-    has_retried = bool(update_counts) and update_counts[-1] < quorum
-    expected_count = progress.update_count * job.config.invitation_limit / active.invited_count
-    return expected_count >= quorum and not has_retried
+def _should_retry_base(job: Job, active: Round, progress: Progress) -> bool:
+    """An update shows that the fleet has other devices, but one cohort does not show how many.
+
+    The retries end with the first cohort that was sized and selected after a shortage.
+    """
+    sealed = [
+        item
+        for item in reversed(job.ended_rounds)
+        if item.sealed_at and item.base_version == active.base_version and not item.evaluation_id
+    ]
+    has_retried = any(
+        active.invited_at is None or item.phase_started_at <= active.invited_at
+        for item in takewhile(lambda item: item.update_count < job.config.quorum, sealed)
+    )
+    return progress.update_count > 0 and not has_retried
 
 
 def choose_invited_count(job: Job) -> int:
