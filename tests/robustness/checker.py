@@ -41,6 +41,7 @@ _PLAIN_CHECKS = [update_checks.check_models, command_checks.check_evaluations]
 _SECURE_CHECKS = [
     secure_checks.check_sums,
     secure_checks.check_released_sums,
+    secure_checks.check_list_differences,
     secure_checks.check_declines,
     repeat_checks.check_lost_sums,
     repeat_checks.check_blocked_reasons,

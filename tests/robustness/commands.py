@@ -19,11 +19,11 @@ from tests.robustness.secure_reports import replaces_declining_phones
 from tests.robustness.versions import VersionArchive
 
 _COMMAND_WEIGHTS = {"update": 4, "rollback": 2, "pause": 2, "prune": 2}
+_ENCODING_KEY = "download_encoding"
 _PERIOD_KEY = "check_in_period_seconds"
 _INTERVAL_RANGE = (4.0, 16.0)
 _PAUSE_RANGE = (0.5, 6.0)
 _START_TIMEOUT_SECONDS = 900.0
-_DIFFERENCE_TIMEOUT_SECONDS = 240.0
 # Devices may still download the latest 4 versions, so those cannot be pruned.
 _SERVED_VERSION_COUNT = 4
 
@@ -41,6 +41,7 @@ class CommandSender:
     ) -> None:
         """With a `follower`, downloads stay in int8 until it has seen one of a difference."""
         self._follower = follower
+        self._deferred_changes: dict[str, Any] = {}
         self._run = run
         self._job_id = run.job_id
         self._config = run.config
@@ -97,15 +98,16 @@ class CommandSender:
             await self._record_command("resume", operator.resume_job(job_id))
             return
         if name == "update":
-            table = msgspec.to_builtins(self._config) | self._draw_changes()
+            changes, self._deferred_changes = self._deferred_changes | self._draw_changes(), {}
+            if changes.get(_ENCODING_KEY, "int8") != "int8" and await self._needs_difference():
+                self._deferred_changes = {_ENCODING_KEY: changes.pop(_ENCODING_KEY)}
+            table = msgspec.to_builtins(self._config) | changes
             if table.get(_PERIOD_KEY) is None:
                 table.pop(_PERIOD_KEY, None)
             config = msgspec.convert(table, JobConfig)
             patch = msgspec.to_builtins(config)
             if config.is_steered and not self._config.is_steered:
                 patch[_PERIOD_KEY] = None
-            if config.download_encoding != "int8":
-                await self._wait_for_difference_download()
             request = operator.update_config(job_id, patch)
             if await self._record_command(name, request, config=config):
                 self._config = config
@@ -120,12 +122,12 @@ class CommandSender:
             request = operator.prune_job(job_id, version)
         await self._record_command(name, request, version=version)
 
-    async def _wait_for_difference_download(self) -> None:
-        follower, self._follower = self._follower, None
-        deadline = get_time() + _DIFFERENCE_TIMEOUT_SECONDS
-        while follower and "difference_download" not in follower.features and get_time() < deadline:
-            await asyncio.sleep(0.1)
-            await asyncio.to_thread(follower.read_new_events)
+    async def _needs_difference(self) -> bool:
+        if self._follower:
+            await asyncio.to_thread(self._follower.read_new_events)
+            if "difference_download" in self._follower.features:
+                self._follower = None
+        return self._follower is not None
 
     def _draw_changes(self) -> dict[str, Any]:
         generator = self._generator

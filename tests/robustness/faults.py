@@ -34,7 +34,7 @@ from tests.robustness.history import CallCounts, Fault, Finding, HistoryWriter, 
 from tests.robustness.nodes import HOLDER_LIMITS, IsolatedCluster
 from tests.robustness.observer import HistoryFollower, sample_memory
 from tests.robustness.rotation import rotate_secrets
-from tests.robustness.schedule import FaultKind, ScheduledFault, Script, generate_faults
+from tests.robustness.schedule import Action, FaultKind, ScheduledFault, Script, generate_faults
 
 _RECOVERY_TIMEOUT_SECONDS = 60.0
 _TRIGGER_TIMEOUT_SECONDS = 180.0
@@ -106,7 +106,16 @@ class FaultInjector:
             self._wait_for_version(end_version)
 
     def wait_for_features(self, features: frozenset[str]) -> None:
-        self._wait_until(lambda: features <= self._follower.features, _TRIGGER_TIMEOUT_SECONDS)
+        """Keep an aggregator down while `features` are missing, so that they occur in a fault."""
+
+        def wait_during_fault() -> None:
+            timeout_seconds = _TRIGGER_TIMEOUT_SECONDS
+            if not self._wait_until(lambda: features <= self._follower.features, timeout_seconds):
+                self._report("P18", f"no {sorted(features - self._follower.features)} under faults")
+
+        if not features <= self._follower.features:
+            actions = [Action(kind=FaultKind.KILL, targets=["aggregator"])]
+            self._run_fault(ScheduledFault(actions=actions, duration_seconds=1), wait_during_fault)
 
     def _wait_until(self, condition: Callable[[], bool], timeout_seconds: float) -> bool:
         deadline = get_time() + timeout_seconds
@@ -138,7 +147,9 @@ class FaultInjector:
                 return False
         return True
 
-    def _run_fault(self, fault: ScheduledFault) -> bool:
+    def _run_fault(
+        self, fault: ScheduledFault, extend_fault: Callable[[], None] = lambda: None
+    ) -> bool:
         cluster, follower = self._cluster, self._follower
         if self._generator.random() < 0.25:
             cluster.save_disk(self._generator.choice(cluster.coordinator_names))
@@ -179,6 +190,7 @@ class FaultInjector:
             description = f"{' '.join(descriptions)} {leaders}"
             print(f"{time.strftime('%X')} {fault.duration_seconds:.1f} s {description}", flush=True)
             time.sleep(fault.duration_seconds)
+            extend_fault()
             end = get_time()
         is_recovered = self._wait_for_recovery(description)
 

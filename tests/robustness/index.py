@@ -6,7 +6,7 @@ import itertools
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 
 import msgspec
@@ -226,17 +226,26 @@ class HistoryIndex:
     def is_ended_by_small_slice(self, attempt: Attempt) -> bool:
         """Return whether the phones' own weights confirm such an `abandon_reason`."""
         reason = (attempt.report and attempt.report.abandon_reason) or ""
-        if not reason.startswith("slice "):
+        if not reason.startswith("slice ") or attempt.report.update_count < self.run.config.quorum:
             return False
+        return any(
+            reason.split(";")[0] in self.list_small_slices(update_ids)
+            for update_ids in self.iterate_possible_lists(attempt)
+        )
+
+    def iterate_possible_lists(self, attempt: Attempt) -> Iterator[list[str]]:
+        """Yield each list of update IDs that `attempt` may have counted."""
+        if attempt.version is not None:
+            yield [entry.update_id for entry in self.manifests[attempt.version].updates]
+            return
         accepted_ids = attempt.accepted_ids
         sent_ids = {u.update_id for u in attempt.uploads if not (u.defect or u.is_refused)}
+        update_count = attempt.report.update_count if attempt.report else 0
         # The receipts of these updates did not reach their phones.
-        unknown_count = max(0, attempt.report.update_count - len(accepted_ids))
+        unknown_count = max(0, update_count - len(accepted_ids))
         subsets = itertools.combinations(sorted(sent_ids - accepted_ids), unknown_count)
-        return any(
-            reason.split(";")[0] in self.list_small_slices([*accepted_ids, *subset])
-            for subset in itertools.islice(subsets, _MAX_SUBSET_COUNT)
-        )
+        for subset in itertools.islice(subsets, _MAX_SUBSET_COUNT):
+            yield [*accepted_ids, *subset]
 
     def is_pruned(self, version: int, time: float) -> bool:
         """Return whether an operator had asked to delete the model of `version` by `time`."""

@@ -1,6 +1,7 @@
 """Follows a growing history for the fault injector, and samples the nodes' memory."""
 
 import contextlib
+import math
 import threading
 from collections import defaultdict
 from pathlib import Path
@@ -11,6 +12,7 @@ from rookfl.cluster.local import LocalCluster
 from tests.robustness.history import (
     EVENT_DECODER,
     Exchange,
+    Fault,
     HistoryWriter,
     MemorySample,
     Run,
@@ -28,8 +30,10 @@ class HistoryFollower:
         # Version to the digest of its model, and the first version whose model is not pruned.
         self.model_digests: dict[int, str] = {}
         self.first_model_version = 0
-        # As the checker counts them.
-        self.features: set[str] = set()
+        # When each feature was last seen, as the checker counts them.
+        self._feature_times: dict[str, float] = {}
+        self._early_round_ids: set[int] = set()
+        self._first_fault_start = math.inf
         self._difference_digests: set[str] = set()
         self._directory = directory
         self._offsets: dict[Path, int] = defaultdict(int)
@@ -37,6 +41,12 @@ class HistoryFollower:
     @property
     def latest_version(self) -> int:
         return max(self.digests, default=-1)
+
+    @property
+    def features(self) -> set[str]:
+        """Those that were seen since the first fault began."""
+        times = self._feature_times
+        return {name for name, time in times.items() if time > self._first_fault_start}
 
     def is_pruned(self, version: int, digest: str) -> bool:
         return version < self.first_model_version and digest == self.model_digests[version]
@@ -50,6 +60,8 @@ class HistoryFollower:
             for event in EVENT_DECODER.decode_lines(complete_lines):
                 if isinstance(event, Run):
                     self.job_id = event.job_id
+                elif isinstance(event, Fault):
+                    self._first_fault_start = min(self._first_fault_start, event.start)
                 elif isinstance(event, Exchange):
                     self._record_exchange(event)
 
@@ -65,13 +77,18 @@ class HistoryFollower:
 
     def _record_features(self, exchange: Exchange) -> None:
         for item in exchange.reply.get("ended_rounds", []):
-            if item["phase"] == "published" and item["phase_started_at"] < item["deadline"]:
-                self.features.add("early_close")
+            is_early = item["phase"] == "published" and item["phase_started_at"] < item["deadline"]
+            if is_early and item["round_id"] not in self._early_round_ids:
+                self._early_round_ids.add(item["round_id"])
+                self._record_feature("early_close", exchange.end)
         difference = (exchange.reply.get("quantized_model") or {}).get("difference")
         if difference and difference["base_digest"]:
             self._difference_digests.add(difference["digest"])
         if exchange.content_digest in self._difference_digests:
-            self.features.add("difference_download")
+            self._record_feature("difference_download", exchange.end)
+
+    def _record_feature(self, name: str, time: float) -> None:
+        self._feature_times[name] = max(time, self._feature_times.get(name, time))
 
 
 def sample_memory(cluster: LocalCluster, writer: HistoryWriter, stop: threading.Event) -> None:

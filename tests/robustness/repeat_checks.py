@@ -2,13 +2,18 @@
 
 import re
 from collections import Counter, defaultdict
+from itertools import takewhile
 
 from tests.robustness.history import Decline, Endorsement
-from tests.robustness.index import Attempt, HistoryIndex
+from tests.robustness.index import FAULT_LEAD_SECONDS, Attempt, HistoryIndex
+from tests.robustness.secure_reports import replaces_declining_phones
 from tests.robustness.update_checks import Violations
 
 _HOLDER_NAMES = [f"key-holder-{index}" for index in range(4)]
 _HOLDER_QUORUM = 3
+_LEADER_LINK_FAULT_PATTERN = re.compile(
+    r"(?:drop_\w+|\w+_link|partition|pause) \S*(coordinator-\d+).*'leader': '\1'"
+)
 
 
 def is_rollback_advised(reason: str | None) -> bool:
@@ -90,32 +95,61 @@ def _find_missing_cause(index: HistoryIndex, attempt: Attempt) -> str | None:
         for name, count in item.items():
             stated[name].add(count)
     changed_names = {name for name, count in counts.items() if stated[name] - {count}}
-    start = index.get_publication_time(attempt.report.base_version)
-    holder_count = len(_HOLDER_NAMES if index.is_fault_free(start, attempt.start) else counts)
-    if not changed_names or holder_count - len(changed_names) >= _HOLDER_QUORUM:
+    endorser_names = {
+        item.holder_name
+        for item in index.history.select_events(Endorsement)
+        if (item.job_id, item.base_version) == (index.run.job_id, attempt.report.base_version)
+        and item.round_id < attempt.round_id
+    }
+    if names := changed_names - endorser_names - _find_wiped_holders(index, attempt):
+        return f"the counts of {sorted(names)} changed without an endorsement or a disk loss"
+    available_names = counts.keys() | (set(_HOLDER_NAMES) - _find_faulty_holders(index, attempt))
+    if not changed_names or len(available_names - changed_names) >= _HOLDER_QUORUM:
         return f"only the counts of {sorted(changed_names)} had changed, so a quorum was usable"
     return None
 
 
 def _has_enough_other_devices(index: HistoryIndex, attempt: Attempt) -> bool:
-    """True for a first shortage, if the largest cohort would have a quorum at its rate."""
+    """True if new phones or the largest cohort could give a quorum, and no larger one failed."""
     config, report = index.run.config, attempt.report
     max_size = config.max_cohort_size or 2 * config.cohort_size
     earlier = [a.report for a in index.attempts.values() if a.round_id < attempt.round_id]
-    update_counts = [item.update_count for item in earlier if item and item.sealed_at]
-    is_first = not update_counts or update_counts[-1] >= config.quorum
-    return is_first and report.update_count * max_size >= config.quorum * report.invited_count
+    sealed = [r for r in earlier if r and r.sealed_at and r.base_version == report.base_version]
+    has_grown = any(
+        report.invited_count >= min(item.invited_count + 1, max_size)
+        and (report.invited_at is None or item.phase_started_at <= report.invited_at)
+        for item in takewhile(lambda item: item.update_count < config.quorum, reversed(sealed))
+    )
+    return not has_grown and (
+        replaces_declining_phones(index.run, report.base_version)
+        or report.update_count * max_size >= config.quorum * report.invited_count
+    )
 
 
-def _can_repeat_base(index: HistoryIndex, attempt: Attempt) -> bool:
-    version = attempt.report.base_version
-    wiped_names = {
+def _find_faulty_holders(index: HistoryIndex, attempt: Attempt) -> set[str]:
+    """Return the holders that a fault of theirs or of the leader's links may have omitted."""
+    start, names = index.get_publication_time(attempt.report.base_version), set()
+    for fault in index.faults:
+        end = fault.end + fault.recovery_seconds
+        if fault.start - FAULT_LEAD_SECONDS <= attempt.start and start <= end:
+            has_link_fault = _LEADER_LINK_FAULT_PATTERN.search(fault.description)
+            names |= {name for name in _HOLDER_NAMES if has_link_fault or name in fault.description}
+    return names
+
+
+def _find_wiped_holders(index: HistoryIndex, attempt: Attempt) -> set[str]:
+    start = index.get_publication_time(attempt.report.base_version) - 1
+    return {
         name
         for fault in index.faults
-        if index.get_publication_time(version) - 1 < fault.end and fault.start < attempt.start
+        if start < fault.end and fault.start < attempt.start
         for names in re.findall(r"wipe_disk (key-holder\S+)", fault.description)
         for name in names.split(",")
     }
+
+
+def _can_repeat_base(index: HistoryIndex, attempt: Attempt) -> bool:
+    version, wiped_names = attempt.report.base_version, _find_wiped_holders(index, attempt)
     return not (
         index.manifests[version].rollback_version is not None
         or len(_count_endorsements(index, version)) > 1

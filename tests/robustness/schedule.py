@@ -74,7 +74,7 @@ class Script(Settings, frozen=True):
     faults: list[ScheduledFault]
     # The load continues until this version is published.
     end_version: int = 0
-    # It also continues, for a limited time, until the history has each of these.
+    # If one of these has not occurred since the first fault, a further fault lasts until it does.
     end_features: frozenset[Literal["early_close", "difference_download"]] = frozenset()
 
 

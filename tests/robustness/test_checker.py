@@ -49,7 +49,7 @@ from tests.robustness.history import (
     read_history,
 )
 from tests.robustness.index import HistoryIndex
-from tests.robustness.update_checks import check_replies, find_lost_updates
+from tests.robustness.update_checks import check_manifests, check_replies, find_lost_updates
 
 
 @pytest.fixture(scope="module")
@@ -179,7 +179,8 @@ def test_run_under_faults_keeps_every_promise(history):
 
     assert report.violations == []
     assert report.counts["lost_update_count"] == 0
-    assert report.counts["fault_count"] == 4
+    assert report.counts["fault_count"] in (4, 5)  # `end_features` may add one.
+    assert history.select_events(Fault)[3].kind == "kill/all"
     assert report.counts["published_count"] >= 4
 
 
@@ -343,6 +344,50 @@ def test_listed_upload_that_began_after_the_deadline_is_caught(history):
     broken = change_listed_upload(history, lambda upload: replace(upload, start=upload.start + 30))
 
     assert "P11" in get_broken_promises(broken)
+
+
+@pytest.mark.parametrize(
+    ("kind", "delay_seconds", "outage_seconds", "stated_seconds", "is_valid"),
+    [
+        ("kill/all", 0, 1000, 1000, True),
+        ("kill/all", 0, 1000, None, True),
+        ("kill/all", 0, 900, 1000, False),
+        ("kill/all", 0, 1000, 900, False),
+        ("kill/all", 100, 1000, 1000, False),
+        ("kill/majority", 0, 1000, 1000, False),
+    ],
+)
+def test_deadline_moves_only_by_an_outage_of_every_node(
+    history, kind, delay_seconds, outage_seconds, stated_seconds, is_valid
+):
+    """Uploads are 1000 s late. The outage begins `delay_seconds` after the first assignment."""
+
+    def delay_exchange(exchange, seconds):
+        return replace(exchange, start=exchange.start + seconds, end=exchange.end + seconds)
+
+    index = HistoryIndex(history)
+    attempt = index.attempts[index.manifests[1].round_id]
+    time, remaining_seconds = attempt.start - 1, attempt.latest_deadline - attempt.start + 1
+    reply = {"remaining_seconds": remaining_seconds}
+    start = attempt.earliest_deadline - remaining_seconds
+    check_ins = [
+        replace(item, start=min(start, time), end=time, reply=item.reply | reply)
+        for item, *_ in attempt.assignments.values()
+    ]
+    time += delay_seconds
+    read = replace(check_ins[0], url="", end=time, reply=check_ins[0].reply["model"])
+    fault = Fault(kind=kind, start=time + 0.1, end=time + 1, recovery_seconds=outage_seconds)
+    events = [index.run, *check_ins, read, fault]
+    events += [delay_exchange(upload.exchange, 1000) for upload in attempt.uploads]
+    if stated_seconds:
+        events.append(delay_exchange(check_ins[0], stated_seconds))
+
+    messages = run_checks(History(events, history.manifests[:2], []), check_manifests)
+
+    if is_valid:
+        assert messages == ""
+    else:
+        assert "began after the deadline" in messages
 
 
 def test_cluster_that_stops_answering_is_caught(history):
@@ -912,16 +957,53 @@ def test_abandonment_for_a_slice_needs_weights_below_the_effective_size(secure_h
         assert bool(find_lost_updates(index, attempt)) == is_loss
 
 
+def test_small_slice_does_not_excuse_a_round_without_a_quorum(secure_history):
+    index = HistoryIndex(secure_history)
+    attempt = index.attempts[index.manifests[1].round_id]
+    attempt.replies = [next(r for r in attempt.replies if r.reply.get("status") == "accepted")]
+    [reason] = index.list_small_slices(attempt.accepted_ids)
+    attempt.version = None
+    attempt.report = replace(attempt.report, update_count=1, abandon_reason=reason)
+
+    assert not index.is_ended_by_small_slice(attempt)
+
+
+@pytest.mark.parametrize(
+    ("omitted_count", "has_same_model", "is_valid"),
+    [(1, True, False), (0, True, True), (1, False, True)],
+)
+def test_lists_of_one_model_that_differ_by_one_phone_are_caught(
+    secure_history, omitted_count, has_same_model, is_valid
+):
+    index = HistoryIndex(secure_history)
+    base, first, second = index.manifests[:3]
+    index.attempts[second.round_id].uploads = index.attempts[first.round_id].uploads
+    index.manifests[2] = replace(second, updates=first.updates[omitted_count:])
+    if has_same_model:
+        index.manifests[1] = replace(first, model_digest=base.model_digest)
+
+    messages = str(list(secure_checks.check_list_differences(index)))
+
+    assert (f"rounds {first.round_id} and {second.round_id} have" not in messages) == is_valid
+
+
 REPEAT_REASON = "too many devices decline; version 1 repeats the model for another attempt"
 ROLLBACK_ADVICE = "too many devices decline; `rookfl job rollback --to 0` lets them train it again"
 
 
 def lose_first_sum(
-    history, reason, decline_count=5, endorsement_count=3, invited_count=80, max_version=None
+    history,
+    reason,
+    decline_count=5,
+    endorsement_count=3,
+    invited_count=80,
+    max_version=None,
+    has_new_phones=False,
 ):
     """Return a history whose round 1 loses its sum, and whose round 2 lacks 5 updates."""
     index = HistoryIndex(history)
     run = replace(index.run, config=replace(index.run.config, max_version=max_version))
+    run = replace(run, seed=0 if has_new_phones else 1)
     attempt = index.attempts[index.manifests[1].round_id]
     check_in, events = next(iter(attempt.assignments.values()))[0], [run]
     for round_id, count in [(1, 0), (2, endorsement_count)]:
@@ -967,6 +1049,7 @@ def test_unavoidable_repeat_passes(secure_history, endorsement_count):
         ({"decline_count": 4}, "and 4 declines"),
         ({"endorsement_count": 1}, "a quorum was usable"),
         ({"invited_count": 40}, "a larger cohort was not tried"),
+        ({"invited_count": 61, "has_new_phones": True}, "a larger cohort was not tried"),
     ],
 )
 def test_needless_repeat_or_block_is_caught(secure_history, changes, message):
@@ -976,6 +1059,54 @@ def test_needless_repeat_or_block_is_caught(secure_history, changes, message):
     assert message in messages
     assert "C3: the manifests restore the versions [0]" in messages
     assert message in check_repeats(blocked)
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_valid"),
+    [({}, True), ({"invited_count": 50}, False), ({"base_version": 7}, False)],
+)
+def test_repeat_needs_a_cohort_that_grew_after_a_shortage(secure_history, changes, is_valid):
+    history = lose_first_sum(secure_history, REPEAT_REASON, invited_count=50)
+    status = history.select_events(Exchange)[-1]
+    earlier = status.reply["ended_rounds"][0] | {"round_id": 1, "sealed_at": 1}
+    earlier |= {"abandon_reason": "15 updates arrived", "invited_count": 40} | changes
+
+    history = add_event(history, replace(status, reply={"ended_rounds": [earlier]}))
+
+    assert ("a larger cohort was not tried" not in check_repeats(history)) == is_valid
+
+
+def add_fault(history, description):
+    start = history.select_events(Exchange)[0].start
+    return add_event(history, Fault(kind="", start=start, end=start + 99, description=description))
+
+
+def test_changed_count_needs_an_endorsement_or_a_disk_loss(secure_history):
+    history = lose_first_sum(secure_history, REPEAT_REASON)
+    for endorsement in history.select_events(Endorsement)[1:]:
+        history.events.remove(endorsement)
+
+    assert "changed without an endorsement" in check_repeats(history)
+    assert check_repeats(add_fault(history, "wipe_disk key-holder-1,key-holder-2")) == ""
+
+
+@pytest.mark.parametrize(
+    ("description", "is_valid"),
+    [
+        ("kill aggregator-0", False),
+        ("kill key-holder-1", False),
+        ("lossy_link coordinator-1", False),
+        ("lossy_link coordinator-0", True),
+        ("kill key-holder-3", True),
+    ],
+)
+def test_omitted_holder_needs_a_related_fault(secure_history, description, is_valid):
+    history = lose_first_sum(secure_history, REPEAT_REASON, endorsement_count=1)
+    history.select_events(Exchange)[1].reply["secure"]["descriptor"]["attempt_keys"].pop()
+
+    history = add_fault(history, description + " {'leader': 'coordinator-0'}")
+
+    assert ("a quorum was usable" not in check_repeats(history)) == is_valid
 
 
 def test_repeat_with_updates_or_another_model_is_caught(secure_history):
