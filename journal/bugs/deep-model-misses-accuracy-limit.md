@@ -2,16 +2,44 @@
 
 Status: open
 
-A reviewer (a model) found that the project's own benchmark misses its limit of 3 points. This command shows it, and exits with 1:
+A reviewer (a model) found that the project's own benchmark misses its limit of 3 points. This command showed it, with a pooled gap of 3.30 (3.01 in 0.5.0):
 
 ```sh
 python -m benchmarks.generality tiers-0-lstm --seed 8821 --rounds 180 --arms '' --omit-link-class
 ```
 
-The pooled gap is 3.30, and was 3.01 in 0.5.0. The cause is not known. Two attempts failed, in one run each:
-`tail_rate_fraction = 0.45` gave 3.30 too, and [a longer average with a lower late rate](overlapping-speeds-hide-dropout.md) gave 3.69.
-
 With `--seed 4409`, 12 of 45 cases of 0.5.0 were over 3 points behind at round 60, the worst 7.9, and 0.4.0 had 9 and 5.8. At 91b1a7c, 11 of those 45 are, the worst 8.6 (`slow-text-1-lstm`),
-and 15 of all 65. A run of all 65 cases of seed 8821 on format 5 was stopped for lack of cores.
+and 15 of all 65.
 
-No test is marked as expected to fail, because the one case takes about 20 minutes.
+## The cause of the loss against 0.4.0
+
+Paired runs at 080c555, one each, of the two worst cases of seed 4409. A cell is the mean accuracy of versions 56 to 60.
+
+| Change | `slow-text-1-lstm` | `scale-1-lstm` |
+|---|---|---|
+| None | 45.15 | 51.04 |
+| All rules of 0.4.0 | 47.48 | 52.20 |
+| **Full work in every round** (`short_round_count = 0`) | 46.83 | 51.93 |
+| **`proximal_mu = 0.1`** | 45.18 | 51.97 |
+| No fast start; the shorter late average | 45.79; 45.58 | 51.30; 51.21 |
+| Decay of vectors; no row factor | 45.18; 45.15 | 51.39; 51.04 |
+| An oracle's weights, at full work | 47.22 | 52.90 |
+| Centralized training on the pooled text | 52.49 | 56.45 |
+
+Short time budgets cause most of the loss. Full work makes these rounds 2.5 to 2.7 times as long. Even the oracle misses, so the rest is the optimizer's speed on an LSTM.
+
+## Attempts that were not kept
+
+| Change | Mean gain of the worst late version, in 10 of seed 4409's 11 misses | Its worst gap | Pooled gap of `tiers-0-lstm` |
+|---|---|---|---|
+| None | | 8.6 | 3.30 |
+| `tail_rate_fraction = 0.45` | | | 3.30 |
+| [A longer average with a lower late rate](overlapping-speeds-hide-dropout.md) | | | 3.69 |
+| The budget grows from version 15 at the latest | 0.4 | 7.5 | 3.6 |
+| That, with `proximal_mu = 0.1` | | | 2.9 |
+| Both, with decay of vectors | 0.4 | 6.7 | 2.7 |
+
+None reaches 0.4.0's 5.8. The last two pass this one case, but that `proximal_mu` [costs another case 3 points](../heavy-writers.md), and the decay [nearly doubles a transformer's rounds](../fewer-rounds.md).
+With the earlier budget, a longer schedule, two other weight decays, a lower rate, 8 local steps and narrower direction factors each changed the two worst cases by −0.6 to 0.5.
+
+`tests/integration/test_accuracy_limit.py` shows the miss of `slow-text-1-lstm`.

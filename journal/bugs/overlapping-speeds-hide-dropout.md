@@ -5,10 +5,10 @@ Status: open
 An independent tester (a model) made fast phones drop out in one locale and slow ones in another, and a real cluster ended 5.9 points behind.
 The completion model had no interactions. Format 5 fits pairs of a declared and a measured feature, which `tests/unit/test_minority_weights.py` checks.
 
-On three seeds of the virtual clock the mean gaps are now 1.85, 1.68 and 2.18, but the worst versions have 3.91, 2.76 and 4.07. The groups that drop out get 54% of the weight for 60% of the text.
+On three seeds of the virtual clock the mean gaps are now 2.02, 1.59 and 2.09, but the worst versions have 4.42, 2.47 and 3.39. The groups that drop out get 54% of the weight for 60% of the text.
 
 Weights cannot do better, because the groups' speeds overlap. In a simulation of 2 million such phones, the exact completion rates of 64 speed classes and the text classes gave those groups 54.2%.
-The labels that they contest are then nearly tied, and the optimizer's late steps flip them from version to version. These attempts to damp that were not kept:
+The labels that they contest are then nearly tied, and the optimizer's late steps flip them from version to version. These attempts to damp that, before [the wider text ratios](few-heavy-writers-count-too-little.md), were not kept:
 
 | Change | Worst version of each seed that was run | `tiers-0-lstm` of seed 8821, at round 180 |
 |---|---|---|
