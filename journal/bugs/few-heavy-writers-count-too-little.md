@@ -10,6 +10,7 @@ The classes separate these writers well. Three limits held their weight down, an
 1. Example counts were capped at 8 times their 90th percentile, which is a light writer's if under a tenth are heavy. Now a count of up to 64 times
    that percentile counts in full if 30 devices reach it. Fewer devices, and absurd counts, keep the old cap.
 2. Direction factors and the groups' text ratios were at most 4. They are now at most 8, so a crafted delta can also reach a higher factor if such writers exist.
+   A first version also allowed 1/8. Another independent tester (a model) showed that a class of very light writers then halves the third limit, so the lowest factor stays 1/4.
 3. No weight may exceed 12 times the mean, whichever devices finish. The plan must therefore assume that no heavy writer does, and caps them at about 10 times a light one.
    **This limit remains.** It is the promise that bounds one faulty device.
 

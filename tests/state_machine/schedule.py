@@ -101,7 +101,8 @@ class Observer:
             if job.ended_rounds[-1].phase is Phase.PUBLISHED:
                 # A version can also have checkpoints that were not yet committed.
                 listed_count = len(decode_manifest(self.blobs[job.latest.manifest_digest]).updates)
-                update_count = max(update_count, listed_count)
+                assert listed_count >= update_count, "a version omits committed updates"
+                update_count = listed_count
             assert job.ended_rounds[-1].update_count == update_count, "a round ended miscounted"
         assert job.latest == self.versions[-1], "the head is not the last published version"
 

@@ -62,3 +62,19 @@ def test_only_a_plausible_count_of_many_devices_exceeds_the_cap(
     entries = [SimpleNamespace(text_class=value) for value in classes]
     counts = measured_weights.cap_example_counts(config, entries)
     assert counts.tolist() == [64] * 1000 + [expected] * device_count
+
+
+def test_class_of_very_light_writers_does_not_halve_the_weight_limit(monkeypatch):
+    fleet = test_direction_classes.Fleet()
+    remainders = np.arange(len(fleet.counts)) % 8
+    fleet.is_heavy, is_light = remainders == 0, remainders >= 6
+    fleet.counts = np.select([fleet.is_heavy, is_light], [512, 8], 64).tolist()
+    draw_deltas = fleet.draw_deltas
+
+    def draw_three_dialects():
+        deltas = draw_deltas()
+        deltas[is_light, :40] -= 0.002
+        return deltas
+
+    monkeypatch.setattr(fleet, "draw_deltas", draw_three_dialects)
+    assert fleet.run_rounds().get_share(fleet.is_heavy) > 0.4

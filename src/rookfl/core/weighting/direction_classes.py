@@ -32,6 +32,8 @@ _STANDARD_BOUNDS = (-1.15, -0.67, -0.32, 0.0, 0.32, 0.67, 1.15)
 _CLASS_COUNT = len(_STANDARD_BOUNDS) + 1
 # The stored factor of a class whose ratio is `max_direction_ratio`.
 _FACTOR_UNIT = 256
+# The weight limit is a multiple of the lowest factor, so a lower one would cap the highest.
+_MIN_RATIO = 0.25
 _MAX_DIRECTION_VALUE = 127
 # This fraction of the sketches' mean square is added to each index's, so that noise is not raised.
 _SQUARE_OFFSET = 0.25
@@ -48,7 +50,7 @@ def plan_directions(
         directions.statistics, _create_features(rows), measured_weights.PRIOR_DEVICE_COUNT
     )
     max_ratio = config.rules.max_direction_ratio
-    ratios = np.clip(ratios, 1 / max_ratio, max_ratio) / max_ratio
+    ratios = np.clip(ratios, max(1 / max_ratio, _MIN_RATIO), max_ratio) / max_ratio
     table = np.rint(_FACTOR_UNIT * ratios).astype(np.int64).reshape(-1, _CLASS_COUNT).tolist()
     factors = dict(zip(names, map(tuple, table), strict=True))
     # The limit must hold even if every update has its stratum's lowest factor.
