@@ -14,12 +14,14 @@ Another tester deleted that copy before the alarm. The deletion of a changed cop
 
 A file that was saved again with other metadata had another digest, and lost its flag too. A release now encodes the copy's tensors with the metadata of each job that has a flag, and compares that digest.
 A deletion stores each flagged model's digest without metadata.
+A third tester found that one job's lost models then blocked other releases, and that two further deletions cut a copy off from its original. Unreadable models are now skipped,
+a release also follows the source of an existing changed copy, and the deletion of any source job looks for its original.
 
 Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. The same holds for each deleted job that changed its source's model. The deletion reads each retained flagged model.
 The release of a version 0 reads one model of each other job that has a flag, and a withdrawal spends up to 5 s on that.
 A regression that is accepted after a restore is flagged again by the job's next deletion.
 
-Limits: no backup has the list, so another cluster does not recognize the file. Other metadata still hides a model that was pruned before its job's deletion.
+Limits: no backup has the list, so another cluster does not recognize the file. Other metadata still hides a model that was pruned before its job's deletion, and the extension of an upload that was deleted before the alarm.
 A job that has lost a page of version records on every coordinator leaves no list.
 
 `tests/integration/test_flagged_copies.py` shows uploads before and after the deletion, and both orders of backup and alarm.

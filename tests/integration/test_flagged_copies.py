@@ -1,6 +1,7 @@
 """Commands that must not remove the regression guard's flag from a model."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -179,3 +180,33 @@ async def test_retry_of_a_blocked_job_accepts_no_regression(create_job):
     assert status.regression.last_good_version == 1
     with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 5 "):
         await job.operator.release_version(job.job_id, 5)
+
+
+@pytest.mark.parametrize("deleted_name", ["trial", "upload"])
+async def test_deleted_link_in_a_chain_of_copies_removes_no_flag(create_job, deleted_name):
+    job = await create_flagged_job(create_job)
+    operator, job_id = job.operator, job.job_id
+    content = encode_tensors(decode_tensors(await operator.get_model(job_id, 3)), {"a": "b"})
+    await operator.create_job(f"{job_id}-upload", create_config(2, 2), content)
+    sizes = {"old_vocabulary_size": 1, "new_vocabulary_size": 2}
+    for origin, name in [("upload", "extended"), ("extended", "trial"), ("trial", "arm")]:
+        source = SourceConfig(f"{job_id}-{origin}", 0, **(sizes if name == "extended" else {}))
+        await operator.create_job(f"{job_id}-{name}", create_config(2, 2, source=source))
+    if deleted_name == "upload":
+        await run_rounds(job, [9])
+    await operator.stop_job(f"{job_id}-{deleted_name}")
+    await operator.delete_job(f"{job_id}-{deleted_name}")
+    if deleted_name == "trial":
+        await run_rounds(job, [9])
+    with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+        await operator.release_version(f"{job_id}-arm", 0)
+
+
+async def test_lost_models_of_a_flagged_job_block_no_other_release(create_job):
+    job, other = await create_flagged_job(create_job), await create_job(2, 2)
+    await run_rounds(job, [9])
+    await job.operator.stop_job(job.job_id)
+    for version in range(2, 6):
+        for path in list_version_directories(job, version):
+            shutil.rmtree(path, ignore_errors=True)
+    assert (await job.operator.release_version(other.job_id, 0)).releases[-1].model

@@ -256,6 +256,23 @@ def test_entry_job_with_an_arm_invites_routed_devices_by_their_share(routed_arm)
     run_fleet(check_fleet)
 
 
+def test_census_omits_the_routed_arm_that_the_entry_job_does_not_target():
+    async def check_fleet(fleet):
+        arm = TargetingConfig(experiment="a", arm=(0, 15), locales=("en",))
+        await fleet.create_job(ENTRY_ID, 50, targeting=arm)
+        targeting = structs.replace(SPANISH_TARGETING, experiment="a", arm=(15, 100))
+        await fleet.create_job(OTHER_ID, 50, targeting=targeting)
+        fleet.add_group(20, "en")
+        fleet.add_group(20, "es")
+        await asyncio.sleep(5)
+        hosts = fleet.environment.get_hosts("aggregator")
+        samples = [await host.service.check_ins.report_census(ENTRY_ID) for host in hosts]
+        causes = Counter(device.omission_cause for device in merge_samples(samples))
+        assert causes == {None: 20, "not_targeted": 20}
+
+    run_fleet(check_fleet)
+
+
 def test_census_has_the_devices_outside_the_arm_and_reads_no_model():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 10, targeting=TargetingConfig(experiment="a", arm=(0, 2)))

@@ -286,3 +286,15 @@ def test_noisy_app_versions_leave_a_unit_that_one_round_has_merged():
 
     rounds = map(create_round, [[0.1, 0.1, 0.1, 9, 9] * 3, *[[5] * 30] * 4])
     assert find_regression(rounds, CONFIG) is None
+
+
+@pytest.mark.parametrize(
+    "strata", [["nl/0/high"] * 15, [f"l{index}/0/low" for index in range(6)] * 3]
+)
+def test_group_that_alone_changes_its_unit_is_no_regression(strata):
+    rounds = [
+        [(f"l{index}/0/high", 2, 1, "1.0") for index in range(6)] * 40
+        + [(stratum, loss, 1, app_version) for stratum in strata]
+        for loss, app_version in [(0.8, "1.0")] * 4 + [(6.4, "2.0")] * 4
+    ]
+    assert find_regression(rounds, CONFIG) is None

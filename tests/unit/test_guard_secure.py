@@ -38,7 +38,9 @@ def test_arrival_of_a_locale_with_a_higher_loss_is_no_regression(night_count):
     assert find_regression(([(night_count, night_count)] * 2 + [(13, 13)] * 5) * 2) is None
 
 
-@pytest.mark.parametrize("hindi_counts", [[13] * 8, range(0, 24, 3), [0] * 4 + [13] * 4])
+@pytest.mark.parametrize(
+    "hindi_counts", [[13] * 8, range(0, 24, 3), [0] * 4 + [13] * 4, [30] * 5 + [38] * 3]
+)
 def test_harm_to_a_minority_is_found_between_larger_shifts(hindi_counts):
     rounds = zip(hindi_counts, [0] * 5 + [13] * 3, strict=True)
     assert find_regression(rounds) == (7, "the worst devices")

@@ -109,6 +109,12 @@ class CheckInService:
             )
             if entry_id != job_id or self.masking_support.is_known_outdated(routed, request):
                 routed = job
+            is_outside = not routed.is_secure and _is_outside_sample(
+                job, routed, device_id, request
+            )
+            if is_outside and _is_same_experiment(job, routed):
+                # No device of that arm evaluates, so only the job's own arm can represent it.
+                routed = job
             cause = None if request.can_evaluate else census.OLD_APP_CAUSE
             if routed.is_secure:
                 cause = census.SECURE_JOB_CAUSE
@@ -120,11 +126,6 @@ class CheckInService:
                 conditions = structs.replace(routed.targeting, experiment=None, arm=None)
                 if not matches_check_in(conditions, device_id, request):
                     cause = census.TARGETING_CAUSE
-            if _is_outside_sample(job, routed, device_id, request) and _is_same_experiment(
-                job, routed
-            ):
-                # No device of that arm evaluates. Those of the job's own arm represent them.
-                routed = job
             values = map((request.attributes or {}).get, job.config.stratum_attributes)
             is_ascii = not job.config.rules.has_distinct_strata
             stratum = format_stratum(request.locale, request.link_class, values, is_ascii)

@@ -92,7 +92,27 @@ async def find_flagged_original(
                 or flagged.model_digest != (await versions.read_version(other, 0)).model_digest
             ):
                 return describe_version(other.job_id, flagged)
+    # The job of a changed copy has its flag only through its own source.
+    for other in await _list_changed_copies(versions, others.values(), digests):
+        if original := await find_flagged_original(
+            versions, others, deleted_flags, other, 0, read_blob=read_blob
+        ):
+            return original
     return await find_deleted_original(versions, others, deleted_flags, digests)
+
+
+async def _list_changed_copies(
+    versions: VersionIndex, jobs: Iterable[Job], digests: Collection[object]
+) -> list[Job]:
+    """Return the `jobs` whose version 0 differs from its source, and has one of `digests`."""
+    copies: dict[str | None, Job] = {}
+    for job in jobs:
+        if source := job.config.source:
+            with contextlib.suppress(UnavailableError):
+                digest = (await versions.read_version(job, 0)).model_digest
+                if digest in digests and source.model_digest not in digests:
+                    copies[source.model_digest] = job
+    return list(copies.values())
 
 
 async def find_deleted_original(
@@ -123,10 +143,16 @@ async def list_flags_for_deletion(
 ) -> list[DeletedFlag]:
     try:
         # The copies of a changed copy lead to the original only through the job of that copy.
-        if job.config.source and await find_flagged_original(
-            replicator.versions, jobs, deleted_flags, job, 0
-        ):
-            job = flag_versions(job, 0, 0)
+        source_ids = {item.config.source.job_id for item in jobs.values() if item.config.source}
+        if job.config.source or job.job_id in source_ids:
+            arguments = replicator.versions, jobs, deleted_flags, job, 0
+            original = await find_flagged_original(*arguments)
+            with contextlib.suppress(UnavailableError):
+                original = original or await find_flagged_original(
+                    *arguments, read_blob=replicator.read_blob
+                )
+            if original:
+                job = flag_versions(job, 0, 0)
         flagged = await _read_flagged_versions(replicator.versions, job)
         initial = await replicator.versions.read_version(job, 0) if flagged else None
         links = await _list_source_links(replicator, job)
@@ -255,15 +281,14 @@ async def _read_metadata(
         retained = [
             r for r in records if r.model_size == size and job.retained.has_model(r.version)
         ]
-        for record in retained:
+        metadata: Metadata = {}
+        for record in [*retained, job.latest]:
+            # The lost models of one job must not block the releases of all others.
             with contextlib.suppress(UnavailableError):
-                content = await read_blob(job.create_blob_id(record.version, record.model_digest))
+                blob_id = job.create_blob_id(record.version, record.model_digest)
+                metadata = get_metadata(await read_blob(blob_id))
                 break
-        else:
-            content = await read_blob(
-                job.create_blob_id(job.latest.version, job.latest.model_digest)
-            )
-        variants.append(get_metadata(content))
+        variants.append(metadata)
     return variants
 
 

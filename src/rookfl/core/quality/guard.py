@@ -399,7 +399,9 @@ def _advance_pool(
     One is that of the ratio, which needs other devices in the pool's locales. The other is that of
     the mean at a fixed mix of locales, which needs the same locales in both rounds.
     """
-    ratio_level, changes = _compute_level(sign, 0, pool.ratio), []
+    # NaN marks a pool that has not had a ratio yet.
+    ratio_level = _compute_level(sign, 0, pool.ratio) if pool.ratio else (math.nan, 0.0)
+    changes = []
     ratio = _create_reference(*ratio_level, overall.total_increase)
 
     def measure_buckets(buckets: Iterable[MetricSum]) -> tuple[float, float]:
@@ -411,8 +413,11 @@ def _advance_pool(
     if state:
         packed, old_mix = state[: 2 * _PACKED_REFERENCE.size], state[2 * _PACKED_REFERENCE.size :]
         old_ratio, old = (_Reference(*item) for item in _PACKED_REFERENCE.iter_unpack(packed))
-        changes.append(_compute_change(old_ratio, *ratio_level))
-        ratio = _advance_reference(old_ratio, *ratio_level)
+        if pool.ratio is None:
+            ratio = old_ratio
+        elif not math.isnan(old_ratio.recent_level):
+            changes.append(_compute_change(old_ratio, *ratio_level))
+            ratio = _advance_reference(old_ratio, *ratio_level)
         buckets, absent_weight = locale_mix.standardize_buckets(pool.cells, old_mix)
         if absent_weight < _MAX_ABSENT_ODDS * sum(bucket.weight for bucket in buckets):
             fraction = _ABSENT_FACTORS[sign] * (math.exp(-sign * old.best_level) - offset)
@@ -436,7 +441,7 @@ def _advance_pool(
 def _test_pool_changes(mean: _Change, others: Iterable[_Change], limits: _Limits) -> _Verdict:
     """A pool is worse if `mean` and one of `others` show it."""
     verdicts = [_test_change(_combine_pool_changes(mean, item), limits) for item in others]
-    sudden, worse, steady, best = zip(*verdicts, strict=True)
+    sudden, worse, steady, best = zip(_Verdict(False, False, True, True), *verdicts, strict=True)
     return _Verdict(any(sudden), any(worse), all(steady), all(best))
 
 

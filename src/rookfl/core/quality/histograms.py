@@ -64,7 +64,8 @@ class TrimmedMean(NamedTuple):
 class PoolMeans(NamedTuple):
     mean: TrimmedMean
     # The mean of each value's ratio to the rest of its locale, or for a locale to that of its unit.
-    ratio: TrimmedMean
+    # It is None if most values have no such rest.
+    ratio: TrimmedMean | None
     # By locale and unit.
     cells: Mapping[str, Histogram]
 
@@ -294,12 +295,6 @@ def compute_attribute_means(
     def get_group(key: str) -> str:
         return _format_group(get_locale(key), get_unit(key))
 
-    locale_fractions = {
-        group: compute_trimmed_mean(config, sign, part.values()).fraction
-        for get_name in (get_group, get_locale, get_unit)
-        for group, part in _list_large_groups(merged, get_name, 1).items()
-    }
-
     def divide_bucket(fraction: float, bucket: MetricSum) -> MetricSum:
         if not bucket.weight:
             return bucket
@@ -311,14 +306,20 @@ def compute_attribute_means(
         others = dict(merged)
         for key, bucket in _merge_attributes(pool).items():
             others[key] = MetricSum(*map(operator.sub, astuple(merged[key]), astuple(bucket)))
-        fractions = locale_fractions | {
+        fractions = {
             group: compute_trimmed_mean(config, sign, part.values()).fraction
             for group, part in _list_large_groups(others, get_name, 1).items()
         }
-        ratios = (divide_bucket(fractions[get_name(key)], bucket) for key, bucket in pool.items())
-        mean = compute_trimmed_mean(config, sign, pool.values())
+        ratios = {
+            key: divide_bucket(fractions[get_name(key)], bucket)
+            for key, bucket in pool.items()
+            if get_name(key) in fractions
+        }
+        has_ratio = 2 * _count_devices(ratios) >= _count_devices(pool)
         return PoolMeans(
-            mean, compute_trimmed_mean(config, sign, ratios), _list_large_groups(pool, get_name, 1)
+            compute_trimmed_mean(config, sign, pool.values()),
+            compute_trimmed_mean(config, sign, ratios.values()) if has_ratio else None,
+            _list_large_groups(pool, get_name, 1),
         )
 
     # Each name gets a pool, then a mean for its largest locale and unit, and then for further ones.

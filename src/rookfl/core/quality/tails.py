@@ -16,6 +16,8 @@ from rookfl.core.quality.representation import Values
 _MAX_FALSE_SHARE = 0.1
 # A version with a larger increase is not named as the last good one.
 _MAX_GOOD_INCREASE = 0.03
+# The estimate of a shift is too low by up to this share, because it subtracts a sampling bias.
+_SHIFT_MARGIN = 0.05
 _STANDARD_ERROR_COUNT = 3
 # The start of each tail, above the recent level.
 _TAIL_LEVELS = np.log([2, 4, 8, 32])
@@ -89,5 +91,5 @@ def compare_tails(
         recent += group_share * history.shares
     error = np.sqrt(np.abs(current * (1 - current) + recent * (1 - recent)) / device_count)
     lower_bound = float((current - recent - _STANDARD_ERROR_COUNT * error).min(axis=0).max())
-    lower_bound -= shifted_share
-    return TailVerdict(lower_bound > _MAX_FALSE_SHARE, lower_bound <= _MAX_GOOD_INCREASE)
+    is_worse = lower_bound > max(_MAX_FALSE_SHARE, shifted_share + _SHIFT_MARGIN)
+    return TailVerdict(is_worse, lower_bound <= shifted_share + _MAX_GOOD_INCREASE)
