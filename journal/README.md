@@ -155,58 +155,64 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
+- [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns gets the proximal term again
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
-- [guard-misses-group-without-comparison](bugs/guard-misses-group-without-comparison.md): The guard misses harm to a spread group that is alone in its small locales
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
-- [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm can shorten one step of a secure average
-- [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that cannot reach each other commit no update
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
-- [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's pods read the TLS keys of their whole role
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
+- [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
-- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private or secure job if none or all of its names are those of embeddings
+- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
-- [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state can be read
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
 ## Fixed bugs
 
+- [abandoned-round-omits-receipts](bugs/abandoned-round-omits-receipts.md): An abandoned round showed fewer updates than devices had receipts for
+- [aborts-count-as-declines](bugs/aborts-count-as-declines.md): Ordinary aborts made a secure job repeat its base
 - [accumulation-multiplies-proximal-term](bugs/accumulation-multiplies-proximal-term.md): Gradient accumulation multiplied the proximal term
+- [adapter-initialization-changes-base](bugs/adapter-initialization-changes-base.md): A LoRA-GA adapter loaded onto another base model
 - [adapter-loads-as-another-model](bugs/adapter-loads-as-another-model.md): `load_adapter` returned another model than was saved
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
 - [archive-into-data-directory-loses-manifests](bugs/archive-into-data-directory-loses-manifests.md): An archive in a coordinator's data directory lost every copy
 - [async-client-hangs-on-stop-iteration](bugs/async-client-hangs-on-stop-iteration.md): The asynchronous clients hung if `train` raised `StopIteration`
 - [audit-archive-trusts-damaged-copy](bugs/audit-archive-trusts-damaged-copy.md): `audit archive` deleted entries whose saved copy was damaged
 - [averaged-tensor-precision](bugs/averaged-tensor-precision.md): Averaged tensors did not get the weighted mean delta
+- [averaged-tensors-hide-noise](bugs/averaged-tensors-hide-noise.md): Large averaged tensors hid noise from the density test
 - [backup-aborts-concurrent-archive](bugs/backup-aborts-concurrent-archive.md): A backup made a concurrent archive fail
 - [backup-misses-released-version](bugs/backup-misses-released-version.md): A backup could hold a release without its model
 - [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
+- [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
 - [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
+- [changed-clip-norm-isolates-device](bugs/changed-clip-norm-isolates-device.md): A rollback with a lower clip norm revealed the device that it clipped
 - [changed-device-blocks-repeated-base](bugs/changed-device-blocks-repeated-base.md): One changed device blocked a secure job's repeated base
+- [checker-ignores-stopped-cluster-clock](bugs/checker-ignores-stopped-cluster-clock.md): The fault test held a round that survived a full restart to its first deadline
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint timed out on a full link, although it kept moving
 - [checks-hide-failures](bugs/checks-hide-failures.md): Checks that passed although their promise was broken
 - [client-crashes-on-numpy-dtypes](bugs/client-crashes-on-numpy-dtypes.md): A float64 Flower client and a profile with NumPy numbers crashed
 - [client-hangs-on-broken-chunked-reply](bugs/client-hangs-on-broken-chunked-reply.md): A chunked reply with broken framing hung the Python SDK
 - [client-reports-wrong-outcome](bugs/client-reports-wrong-outcome.md): Clients reported the outcome of another request
 - [clock-correction-stops-device](bugs/clock-correction-stops-device.md): A clock correction during a call stopped a device for that long
+- [commands-between-cyclic-restores](bugs/commands-between-cyclic-restores.md): Commands between the restores of jobs that release each other left a release without its model
 - [compiling-coordinator-leads](bugs/compiling-coordinator-leads.md): A coordinator that still had to compile could take the leadership
 - [concurrent-restores-mix-evaluations](bugs/concurrent-restores-mix-evaluations.md): A restore could adopt the evaluations of a concurrent one
 - [concurrent-role-updates](bugs/concurrent-role-updates.md): Two concurrent role updates froze every tensor
 - [constants-inflate-the-step](bugs/constants-inflate-the-step.md): Large constants in a trained matrix inflated its steps
 - [control-variates-hide-flag](bugs/control-variates-hide-flag.md): Control variates hide that a model is a copy of a flagged one
 - [controls-dominate-the-norm](bugs/controls-dominate-the-norm.md): Controls and statistics inflated the first step, and got honest devices rejected
+- [controls-hide-repeated-model](bugs/controls-hide-repeated-model.md): Control variates hid from the key holders that two jobs trained one model
 - [copied-disk-duplicates-etcd-member](bugs/copied-disk-duplicates-etcd-member.md): A coordinator on a copy of another's disk never rejoined
 - [corrupt-etcd-page-never-recovers](bugs/corrupt-etcd-page-never-recovers.md): With etcd 3.5, a member with a damaged page crashed at every start
 - [counted-scores-reported-as-abandoned](bugs/counted-scores-reported-as-abandoned.md): Counted scores got `round_abandoned`, and an archived round got no answer
@@ -226,11 +232,15 @@ One entry per design decision. An entry names modules and figures as they were w
 - [descriptor-limit-excludes-devices](bugs/descriptor-limit-excludes-devices.md): At the descriptor limit, held check-ins and spilled uploads excluded invited devices
 - [device-client-hangs-after-concurrent-call](bugs/device-client-hangs-after-concurrent-call.md): A second call hung a blocking client
 - [device-trains-job-no-longer-named](bugs/device-trains-job-no-longer-named.md): A resumed round ignored that the app no longer names its job
+- [discarded-upload-outlasts-round](bugs/discarded-upload-outlasts-round.md): An upload that lacked its nonce could outlast its round
 - [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
+- [dither-corrupts-large-counter](bugs/dither-corrupts-large-counter.md): A secure job added noise to a large counter
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
 - [early-restore-stops-private-job](bugs/early-restore-stops-private-job.md): A restore before the aggregators' start stopped a private job for good
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
+- [entry-arm-skews-evaluation](bugs/entry-arm-skews-evaluation.md): An evaluation has a wrong mean if its entry job trains only an arm
+- [etcd-leadership-moves-to-failed-leader](bugs/etcd-leadership-moves-to-failed-leader.md): etcd's new leader tried to hand over to the coordinator that had just failed
 - [etcd-outage-costs-shards](bugs/etcd-outage-costs-shards.md): A healthy aggregator gave up its shards after a short outage of etcd
 - [evaluation-evicts-routed-round](bugs/evaluation-evicts-routed-round.md): A device repeated an evaluation and a routed round in a loop
 - [evaluation-omits-devices-of-earlier-schedule](bugs/evaluation-omits-devices-of-earlier-schedule.md): An evaluation omits devices that still follow an earlier schedule
@@ -240,8 +250,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [example-count-limit](bugs/example-count-limit.md): A high `max_example_count` rounded small deltas to zero
 - [expire-all-deletes-archive-of-other-job](bugs/expire-all-deletes-archive-of-other-job.md): `backup expire --all` deleted the archive of a later job with the same ID
 - [expire-keeps-noise-keys-of-deleted-job](bugs/expire-keeps-noise-keys-of-deleted-job.md): `backup expire` kept a deleted private job's sums and noise keys
+- [external-etcd-damage-is-not-reported](bugs/external-etcd-damage-is-not-reported.md): Nothing reported a damaged member of an external etcd
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
+- [fault-test-checks-were-weakened](bugs/fault-test-checks-were-weakened.md): Checks of the fault test had become weaker than in 0.5.0
+- [fetch-changes-output-permissions](bugs/fetch-changes-output-permissions.md): A fetch changed the owner and mode of an existing file
 - [fetch-truncates-output-file](bugs/fetch-truncates-output-file.md): A failed `job fetch` or `backup fetch` destroyed the existing output file
+- [first-progress-file-hides-lost-blobs](bugs/first-progress-file-hides-lost-blobs.md): A job's first progress file could cover blobs that were lost
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
 - [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
 - [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
@@ -251,15 +265,20 @@ One entry per design decision. An entry names modules and figures as they were w
 - [gate-loses-candidate-to-retention](bugs/gate-loses-candidate-to-retention.md): Retention deleted a gate's candidate before its release
 - [gate-omits-part-of-fleet](bugs/gate-omits-part-of-fleet.md): A gate passes although no evaluation can invite a part of the fleet
 - [gate-passes-without-evidence](bugs/gate-passes-without-evidence.md): A gate passes a group for which it has no evidence
+- [gate-skips-group-outside-metric-range](bugs/gate-skips-group-outside-metric-range.md): A gate passes a large group that has no valid value
+- [gate-skips-hidden-group](bugs/gate-skips-hidden-group.md): A gate does not test a large group whose mean is hidden
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
 - [generate-crashes-after-failed-run](bugs/generate-crashes-after-failed-run.md): After a failed run, `deployment generate` crashed on every repetition
+- [guard-misses-group-without-comparison](bugs/guard-misses-group-without-comparison.md): The guard misses harm to a spread group that is alone in its small locales
 - [guard-misses-groups](bugs/guard-misses-groups.md): The guard misses harm to a large group, or names a damaged version
 - [guard-misses-small-app-versions](bugs/guard-misses-small-app-versions.md): The guard misses harm to app versions with few reports per locale
 - [guard-misses-spread-attribute](bugs/guard-misses-spread-attribute.md): The guard misses an attribute value that is spread over locales
 - [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
+- [guard-pools-large-locale](bugs/guard-pools-large-locale.md): The guard does not test a large locale, and tests groups at another limit
 - [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
 - [heavy-outliers-lengthen-secure-step](bugs/heavy-outliers-lengthen-secure-step.md): A few faulty devices with more examples lengthened a normalized secure step by a third
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
+- [holder-restarts-hide-combination](bugs/holder-restarts-hide-combination.md): Key holders that were down in turn released four sums that isolated a device
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
 - [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
@@ -273,6 +292,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [keras-drops-raw-torch-tensors](bugs/keras-drops-raw-torch-tensors.md): The Keras adapter omitted PyTorch tensors that have no Keras variable
 - [keras-drops-torch-module-buffers](bugs/keras-drops-torch-module-buffers.md): The Keras adapter omitted the buffers of a wrapped PyTorch module
 - [keras-omits-untracked-state](bugs/keras-omits-untracked-state.md): The Keras adapter omitted unbuilt layers and PyTorch modules in lists
+- [key-holders-are-not-scraped](bugs/key-holders-are-not-scraped.md): The Prometheus configuration omitted the key holders
 - [kotlin-deleted-release-lowers-number](bugs/kotlin-deleted-release-lowers-number.md): Kotlin returned release 0 for a deleted release of 0.5.0
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
@@ -285,16 +305,21 @@ One entry per design decision. An entry names modules and figures as they were w
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
 - [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
+- [locale-shift-pauses-secure-job](bugs/locale-shift-pauses-secure-job.md): A shift between locales pauses a healthy secure job
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
+- [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm shortened one step of a secure average
+- [many-attribute-values-disable-pooled-tests](bugs/many-attribute-values-disable-pooled-tests.md): More than 24 attribute values disable the guard's pooled tests
 - [metrics-fail-after-archive](bugs/metrics-fail-after-archive.md): `job metrics` failed after `job archive`
 - [metrics-use-training-weights](bugs/metrics-use-training-weights.md): Metrics are weighted as the updates are
+- [missing-release-falls-back-to-flagged-model](bugs/missing-release-falls-back-to-flagged-model.md): A restore that withdrew a missing release served a flagged model
 - [mixed-apps-amplify-secure-step](bugs/mixed-apps-amplify-secure-step.md): Old and current apps that all sent controls made a secure step 43 times too long
 - [moved-coordinator-never-rejoins](bugs/moved-coordinator-never-rejoins.md): A coordinator that moved with its data never rejoined after minutes of downtime
 - [mutual-releases-prevent-restore](bugs/mutual-releases-prevent-restore.md): Jobs that had released each other's models could not be restored
 - [new-client-repeats-open-round](bugs/new-client-repeats-open-round.md): A new `DeviceClient` for each call trained one round again and again
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
+- [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that could not reach each other committed no update
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
 - [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step was up to an eighth too long or short
 - [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brought back retired secrets
@@ -302,7 +327,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions
 - [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that started while all coordinators were down excluded them
 - [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
+- [one-partitioned-device-evicts-uploads](bugs/one-partitioned-device-evicts-uploads.md): One device that could not reach its aggregator ended all uploads there
 - [one-request-hides-unreachable-aggregator](bugs/one-request-hides-unreachable-aggregator.md): One device's requests hid an aggregator that the others could not reach
+- [optimizer-amplifies-secure-rounding](bugs/optimizer-amplifies-secure-rounding.md): In a secure job, `adam`, `yogi` and plugins erased rows that no device changed
 - [optimizer-damages-pretrained-model](bugs/optimizer-damages-pretrained-model.md): The default optimizer erased pretrained values that devices hardly changed
 - [optimizer-kind-change-keeps-state](bugs/optimizer-kind-change-keeps-state.md): A change from `adaptive` to `whitened` kept the optimizer's state
 - [optimizer-state-exceeds-blob-limit](bugs/optimizer-state-exceeds-blob-limit.md): The backup of a model of narrow matrices could not be restored
@@ -311,8 +338,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
 - [partitioned-coordinator-retakes-leadership](bugs/partitioned-coordinator-retakes-leadership.md): A coordinator that reached no aggregator kept deposing a working leader
 - [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
+- [periodic-backup-makes-second-restore-stopped](bugs/periodic-backup-makes-second-restore-stopped.md): A periodic backup during a second restore left the job stopped
 - [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
+- [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's nodes read the TLS keys of their whole role
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
 - [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
@@ -324,6 +353,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [rebuilt-records-stop-periodic-backup](bugs/rebuilt-records-stop-periodic-backup.md): After the restore of rebuilt version records, the periodic backup refused the job
 - [reconnecting-devices-displace-uploads](bugs/reconnecting-devices-displace-uploads.md): At the descriptor limit, waiting devices that reconnected displaced uploads
 - [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache
+- [refused-aggregator-raises-no-alert](bugs/refused-aggregator-raises-no-alert.md): An aggregator that was refused for its cluster.key raised no alert
 - [refused-old-host-excludes-majority](bugs/refused-old-host-excludes-majority.md): With an external etcd, a refused old host took over and excluded a healthy majority
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
 - [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
@@ -334,12 +364,14 @@ One entry per design decision. An entry names modules and figures as they were w
 - [repeated-command-changes-recreated-job](bugs/repeated-command-changes-recreated-job.md): A retried command took effect again, in a later job with the same ID or after 4,096 others
 - [repeated-source-job-creation-fails](bugs/repeated-source-job-creation-fails.md): Repeating the creation of a `[source]` job failed after an update and the source's deletion
 - [replaced-gradient-multiplies-proximal-term](bugs/replaced-gradient-multiplies-proximal-term.md): The proximal term was multiplied if `backward` replaced a gradient
+- [restart-hides-sleeping-devices-from-gate](bugs/restart-hides-sleeping-devices-from-gate.md): An aggregator's restart hides sleeping devices from a gate
 - [restore-commits-lost-uploads](bugs/restore-commits-lost-uploads.md): A restore succeeded although its uploads were lost meanwhile
 - [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`
 - [restore-failover-drops-releases](bugs/restore-failover-drops-releases.md): A restore that changed its coordinator dropped releases
 - [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
 - [restore-of-pruned-job-fills-disks](bugs/restore-of-pruned-job-fills-disks.md): The restore of a pruned job filled the disks, and left its uploads
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
+- [restore-prunes-gate-candidate](bugs/restore-prunes-gate-candidate.md): A restore pruned the candidate of a recent comparison
 - [restore-prunes-model-released-during-backup](bugs/restore-prunes-model-released-during-backup.md): A restored job pruned a model that was released during its backup
 - [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
@@ -358,6 +390,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [salvage-omits-job-silently](bugs/salvage-omits-job-silently.md): `backup salvage` omitted a job with a damaged key, and exited with 0
 - [salvage-overwrites-newer-backup](bugs/salvage-overwrites-newer-backup.md): A salvage replaced a newer saved job record
 - [salvage-prefers-obsolete-job-record](bugs/salvage-prefers-obsolete-job-record.md): One flipped bit in an obsolete record made `backup salvage` omit intact versions
+- [salvage-revives-deleted-records](bugs/salvage-revives-deleted-records.md): A salvage of a damaged database revived records of deleted jobs
 - [salvage-saves-previous-job-record](bugs/salvage-saves-previous-job-record.md): After one flipped bit, `backup salvage` omitted the last version and exited with 0
 - [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
@@ -374,16 +407,25 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
+- [single-large-update-blocks-job](bugs/single-large-update-blocks-job.md): One large update cost a secure job of plain averaging two sums
+- [skipped-release-blocks-job-deletion](bugs/skipped-release-blocks-job-deletion.md): A release that a withdrawal had skipped prevented the deletion of its model's job
+- [slow-commits-lengthen-check-in-period](bugs/slow-commits-lengthen-check-in-period.md): After a short pause, devices slept five times as long as the job could afford
 - [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
 - [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
+- [sole-key-holder-path-retakes-leadership](bugs/sole-key-holder-path-retakes-leadership.md): The only coordinator with three key holders kept leading without aggregators
+- [source-job-fails-after-archive](bugs/source-job-fails-after-archive.md): No job could start from a version whose manifest was archived
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [three-sums-of-one-model](bugs/three-sums-of-one-model.md): Three secure sums of one model isolated a device
 - [tied-embeddings-diverge](bugs/tied-embeddings-diverge.md): A model with both names of a tied embedding hardly learned in a private or secure job
 - [trained-tensor-freezes](bugs/trained-tensor-freezes.md): A trained tensor became frozen once a value resembled a mask
 - [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
 - [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed
+- [training-thread-retains-model](bugs/training-thread-retains-model.md): The training thread sometimes kept a fourth copy of the model
 - [truncated-update-is-not-aborted](bugs/truncated-update-is-not-aborted.md): A truncated update of 0.5.0 did not abort its assignment
+- [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state could be read
+- [two-of-five-members-confirm-damage](bugs/two-of-five-members-confirm-damage.md): Two of five etcd members confirmed each other's damage
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback
 - [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
@@ -397,7 +439,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [valid-http-request-is-refused](bugs/valid-http-request-is-refused.md): A gzip body with two members and a 12 KB header were refused
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
+- [weight-drift-isolates-device](bugs/weight-drift-isolates-device.md): A small change of the dropout weights let a second sum isolate a device
 - [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
+- [withdrawal-forgets-passed-gate](bugs/withdrawal-forgets-passed-gate.md): Withdrawals forget that the full release passed a gate
+- [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
 - [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt
 - [young-model-accepts-weights](bugs/young-model-accepts-weights.md): A young model accepted the uploaded weights of a new app version
