@@ -96,7 +96,7 @@ async def test_list_with_one_clipped_update_is_not_unmasked_twice(cluster, trans
     assert np.subtract(values, base) == pytest.approx(8, rel=0.01)
 
 
-@pytest.mark.parametrize("change", ["controls", "metadata", "clip_norm"])
+@pytest.mark.parametrize("change", ["controls", "metadata", "clip_norm", "training"])
 async def test_second_job_with_the_same_tensors_cannot_isolate_a_device(cluster, transport, change):
     model = {"w": np.random.default_rng(list(change.encode())).random(SIZE, np.float32)}
 
@@ -114,5 +114,49 @@ async def test_second_job_with_the_same_tensors_cannot_isolate_a_device(cluster,
         "controls": {"device_count": 5, "control_variates": True},
         "metadata": {"device_count": 5, "metadata": {"format": "pt"}},
         "clip_norm": {"device_count": 6, "clip_norm": 2.0},
+        "training": {"device_count": 6, "training": {"learning_rate": 0.05}},
     }
     assert "differs from an earlier one" in await run_job(**arguments[change])
+
+
+async def retrain_after_rollback(job, clip_norm, norm_growth):
+    """Return the abandon reason of a normalized round that repeats the list of version 2.
+
+    The first device's norm is 0.5. The others are 2 to 4, times `norm_growth` from version 2 on.
+    """
+    generator = np.random.default_rng([clip_norm, norm_growth])
+    settings = {"adaptive_clipping": True, "clip_norm": float(clip_norm)}
+    config = create_secure_config(DEVICE_COUNT, DEVICE_COUNT, **settings)
+    await job.create(config, encode_tensors({"w": generator.random(SIZE, np.float32)}))
+    directions = generator.laplace(size=(DEVICE_COUNT, SIZE))
+    directions /= np.linalg.norm(directions, axis=1, keepdims=True)
+
+    async def report_deltas(factor):
+        norms = np.append(0.5, factor * np.linspace(2, 4, DEVICE_COUNT - 1))
+        await job.open_round()
+        await job.report_updates(*(({"w": row}, 8) for row in directions * norms[:, None]))
+        return (await job.wait_for_round_end())[1].abandon_reason or ""
+
+    assert not await report_deltas(1)
+    assert not await report_deltas(norm_growth)
+    assert not (await job.operator.get_manifest(job.job_id, 2)).plan.is_normalized
+    await job.operator.roll_back_job(job.job_id, 1)
+    return await report_deltas(norm_growth)
+
+
+async def test_fleet_of_one_quorum_continues_after_a_rollback(cluster, transport):
+    job = Job(cluster, transport)
+    assert not await retrain_after_rollback(job, clip_norm=100, norm_growth=1)
+    assert (await job.operator.get_manifest(job.job_id, 4)).plan.is_normalized
+
+
+async def test_normalized_round_cannot_isolate_the_unclipped_device(cluster, transport):
+    reason = await retrain_after_rollback(Job(cluster, transport), clip_norm=1, norm_growth=1)
+    assert "differs from an earlier one" in reason
+
+
+@mark_known_bug("risen-norms-isolate-unclipped-device")
+async def test_normalized_round_cannot_isolate_a_device_after_norms_rose(cluster, transport):
+    reason = await retrain_after_rollback(Job(cluster, transport), clip_norm=100, norm_growth=2)
+    with expect_bug():
+        assert "differs from an earlier one" in reason

@@ -7,7 +7,6 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-import msgspec
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
@@ -21,6 +20,7 @@ from rookfl.core.masking.endorsements import (
     decode_header,
     verify_endorsements,
 )
+from rookfl.key_holder.contribution_rules import decode_contribution_rule
 from rookfl.key_holder.endorsement_counts import ComparedList, EndorsementCounts
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -53,13 +53,6 @@ class _CheckedList(NamedTuple):
     message: bytes
     # By device ID.
     weights: dict[str, int]
-
-
-class _Clipping(msgspec.Struct):
-    """The fields of a descriptor's plan that scale some updates and not others."""
-
-    clip_norm: float
-    is_normalized: bool
 
 
 class AttemptState:
@@ -160,13 +153,8 @@ class AttemptState:
         return self._sums
 
     def _describe_list(self, checked: _CheckedList, tensor_digest: str) -> ComparedList:
-        try:
-            plan = msgspec.json.decode(self.descriptor.plan, type=_Clipping)
-        except msgspec.DecodeError:
-            # Masking does not depend on the plan, which may be any text.
-            return ComparedList(checked.weights, None, tensor_digest)
-        clip_norm = None if plan.is_normalized else plan.clip_norm
-        return ComparedList(checked.weights, clip_norm, tensor_digest)
+        rule = decode_contribution_rule(self.descriptor.plan)
+        return ComparedList(checked.weights, rule, tensor_digest)
 
     def _add_report(self, encoded: bytes, envelope: bytes, device_id: str | None) -> _Registration:
         descriptor, private_key = self.descriptor, self._private_key

@@ -13,6 +13,7 @@ import msgspec
 
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.masking.policy import HolderPolicy
+from rookfl.key_holder.contribution_rules import ContributionRule
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.hashing import hash_parts
 
@@ -32,8 +33,7 @@ _DEVICE_TAG_SIZE = 4
 class ComparedList(NamedTuple):
     # By device ID.
     weights: Mapping[str, int]
-    # None if the round normalizes its updates.
-    clip_norm: float | None = None
+    rule: ContributionRule = ContributionRule()
     # `EndorseList.tensor_digest`
     tensor_digest: str = ""
 
@@ -53,7 +53,7 @@ class EndorsementCounts:
                 "CREATE TABLE IF NOT EXISTS counts (key BLOB PRIMARY KEY, count INTEGER NOT NULL)"
             )
             database.execute(
-                "CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB, clip_norm REAL)"
+                "CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB, rule BLOB)"
             )
             database.execute("CREATE INDEX IF NOT EXISTS lists_by_base ON lists (base_digest)")
             database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
@@ -99,7 +99,7 @@ class EndorsementCounts:
                 return False
             for digest in _list_digests(attempt, compared):
                 tagged_weights = self._check_earlier_lists(database, digest, compared)
-                row = digest, msgspec.msgpack.encode(tagged_weights), compared.clip_norm
+                row = digest, *map(msgspec.msgpack.encode, (tagged_weights, compared.rule))
                 database.execute("INSERT INTO lists VALUES (?, ?, ?)", row)
             database.execute(
                 "DELETE FROM lists WHERE rowid <= last_insert_rowid() - ?", (_RETAINED_LIST_COUNT,)
@@ -116,13 +116,14 @@ class EndorsementCounts:
 
         A rollback or another job can have the same model, so only its digest selects the lists.
         """
-        query = "SELECT weights, clip_norm FROM lists WHERE base_digest = ? ORDER BY rowid"
+        query = "SELECT weights, rule FROM lists WHERE base_digest = ? ORDER BY rowid"
         policy, weights = self._policy, _tag_devices(digest, compared.weights)
         recent_lists: deque[dict[int, int]] = deque(maxlen=_COMBINED_LIST_COUNT)
-        for content, clip_norm in database.execute(query, (digest,)):
+        for content, encoded_rule in database.execute(query, (digest,)):
             earlier_weights = msgspec.msgpack.decode(content, type=dict[int, int])
             violation = policy.find_overlap_violation(earlier_weights, weights)
-            if clip_norm and compared.clip_norm and clip_norm != compared.clip_norm:
+            earlier_rule = msgspec.msgpack.decode(encoded_rule, type=ContributionRule)
+            if not compared.rule.can_repeat_list(earlier_rule):
                 violation = violation or policy.find_clipping_violation(earlier_weights, weights)
             if violation:
                 raise MaskingError(violation)

@@ -110,13 +110,15 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
     def find_clipping_violation(
         self, earlier_weights: Mapping[int, int], weights: Mapping[int, int]
     ) -> str | None:
-        """Check two sums with different clip norms, which also differ in any clipped update."""
+        """Check two sums whose clipping or training differs, which may change a single update."""
         if weights.keys().isdisjoint(earlier_weights):
             return None
         size = compute_difference_size(earlier_weights, weights)
         if 1 + _MAX_SHARE_FACTOR * size >= self.min_effective_size:
             return None
-        return self._format_overlap(f" in its clip norm, and in the weight of {size:.1f} devices")
+        return self._format_overlap(
+            f" in its clip norm or other settings, and in the weight of {size:.1f} devices"
+        )
 
     def _find_share_violation(self, weight_lists: Sequence[Mapping[int, int]]) -> str | None:
         """Many small weights raise an effective size, but they do not hide one large weight."""
