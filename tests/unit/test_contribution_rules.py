@@ -1,0 +1,32 @@
+"""The changes of a round's plan under which a key holder accepts an equal list."""
+
+import msgspec
+import pytest
+
+from rookfl.core.records.manifest import ExactValues
+from rookfl.key_holder.contribution_rules import decode_contribution_rule
+from testkit.masking import create_parameters
+
+
+@pytest.mark.parametrize(
+    ("is_normalized", "changes", "expected"),
+    [
+        (False, {"scale": 3.0, "bit_count": 32, "rotation_seed": 2, "max_weight": 9}, True),
+        (True, {"clip_norm": 1.0}, True),
+        (False, {"clip_norm": 1.0}, False),
+        (False, {"is_normalized": True}, False),
+        (False, {"is_private": True}, False),
+        (False, {"frozen_tensors": ("bias",)}, False),
+        (False, {"tensor_scales": {"mean": 0.5}}, False),
+        (True, {"training": {"batch_size": 4}}, False),
+        (True, {"exact": ExactValues(((0, 1),), 1.0)}, False),
+        (True, {"max_summed_norm": 1.0}, False),
+    ],
+)
+def test_list_repeats_only_if_no_update_can_change(is_normalized, changes, expected):
+    fields = {"is_normalized": is_normalized}
+    first, second = (
+        decode_contribution_rule(msgspec.json.encode(create_parameters(100, **item)).decode())
+        for item in (fields, fields | changes)
+    )
+    assert first.can_repeat_list(second) is second.can_repeat_list(first) is expected
