@@ -1,4 +1,7 @@
-"""The smallest sums that a key holder unmasks. Only its own node file sets them."""
+"""The smallest sums that a key holder unmasks. Only its own node file sets them.
+
+Operator commands import this module and must not load NumPy, so `combinations` is imported lazily.
+"""
 
 import operator
 import statistics
@@ -8,11 +11,6 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, structs
 
-from rookfl.core.masking.combinations import (
-    compute_difference_size,
-    estimate_min_effective_size,
-    find_excessive_share,
-)
 from rookfl.core.masking.endorsements import ListedUpdate
 
 # Starts every refusal that follows from an earlier list.
@@ -98,6 +96,8 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
         self, earlier_lists: Sequence[Mapping[int, int]], weights: Mapping[int, int]
     ) -> str | None:
         """Check three or more sums of one model, such as that of a fleet and its two halves."""
+        from rookfl.core.masking.combinations import estimate_min_effective_size
+
         if len(earlier_lists) <= 1 or all(map(weights.keys().isdisjoint, earlier_lists)):
             return None
         size = estimate_min_effective_size([*earlier_lists, weights])
@@ -111,6 +111,8 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
         self, earlier_weights: Mapping[int, int], weights: Mapping[int, int]
     ) -> str | None:
         """Check two sums whose clipping or training differs, which may change a single update."""
+        from rookfl.core.masking.combinations import compute_difference_size
+
         if weights.keys().isdisjoint(earlier_weights):
             return None
         size = compute_difference_size(earlier_weights, weights)
@@ -122,6 +124,8 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
 
     def _find_share_violation(self, weight_lists: Sequence[Mapping[int, int]]) -> str | None:
         """Many small weights raise an effective size, but they do not hide one large weight."""
+        from rookfl.core.masking.combinations import find_excessive_share
+
         share = find_excessive_share(weight_lists, _MAX_SHARE_FACTOR / self.min_effective_size)
         detail = f", and one device has {share:.0%} of the squared difference"
         return self._format_overlap(detail) if share else None
