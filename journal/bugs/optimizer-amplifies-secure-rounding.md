@@ -10,6 +10,6 @@ The same error reached the controls, and constant averaged tensors beyond the ex
 In format 5, `core/aggregation/secure_noise.py` sets each value of the sum to 0 that is within a bound of that error, before any optimizer sees it.
 Those values now stay equal. The trained tensors of `average` keep the unbiased mean, and a private job keeps its noise.
 
-Cost: a real mean delta below about 7 standard deviations of the rounding error is lost, and the decoding takes a few more passes over the sum.
+Cost: a real mean delta below about 7 standard deviations of the rounding error [can be lost](secure-noise-filter-freezes-small-deltas.md), and the decoding takes a few more passes over the sum.
 
 Test: `tests/unit/test_secure_noise.py`.

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from rookfl.tensors.control_variates import CONTROL_PREFIX
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_sum_precision import SECURE, InProcessJob
 
 DEVICE_COUNT = 24
@@ -77,6 +78,42 @@ def test_small_deltas_take_the_step_of_a_plain_job():
         job.publish_round(deltas, [4] * DEVICE_COUNT)
         steps.append(job.model["w"] - table)
     assert np.isclose(*steps, rtol=0.01).mean() > 0.99
+
+
+def compute_plain_and_secure_steps(factors):
+    """Return the changes of a tensor whose deltas are `factors` times those of another."""
+    generator, steps = np.random.default_rng(1), []
+    model = {"large": create_table((128, 64)), "w": create_table(factors.shape)}
+    deltas = create_deltas(generator, factors)
+    for delta, large in zip(deltas, create_deltas(generator, np.ones((128, 64))), strict=True):
+        delta["large"] = large["w"]
+    for settings in ({}, SECURE):
+        job = InProcessJob(model, DEVICE_COUNT, **ADAM, **settings)
+        for _ in range(3):
+            job.publish_round(deltas, [4] * DEVICE_COUNT)
+        steps.append(job.model["w"] - model["w"])
+    return steps
+
+
+@pytest.mark.parametrize("ratio", [3e-5, 1e-5])
+@pytest.mark.parametrize("shape", [(256, 256), (64, 64, 3, 3)], ids=["matrix", "convolution"])
+def test_tensor_with_small_deltas_follows_a_plain_job(shape, ratio):
+    rows, columns = np.indices(shape)[:2]
+    is_used = (rows >= 16) & (columns >= 2)
+    plain, secure = compute_plain_and_secure_steps(ratio * is_used)
+    assert not secure[~is_used].any()
+    assert (secure[is_used] != 0).mean() > 0.99
+    assert np.corrcoef(plain[is_used], secure[is_used])[0, 1] > 0.8
+
+
+@mark_known_bug("secure-noise-filter-freezes-small-deltas")
+@pytest.mark.parametrize("shape", [(256,), (256, 256)], ids=["vector", "masked_matrix"])
+def test_small_deltas_are_distinguished_from_zeros(shape):
+    is_used = np.random.default_rng(2).random(shape) < 0.5
+    plain, secure = compute_plain_and_secure_steps(1e-5 * is_used)
+    assert ((plain != 0) == is_used).mean() > 0.99
+    with expect_bug():
+        assert ((secure != 0) == is_used).mean() > 0.99
 
 
 def test_constant_buffer_without_an_exact_sum_stays_equal():

@@ -28,6 +28,28 @@ _ROUNDING_BOUND = 3.0
 _ROTATION_ERROR_FRACTION = 2.0**-19
 # Over the delta's norm. The float32 errors of a sparse delta can add up in a few values.
 _CONCENTRATED_ERROR_FRACTION = 2.0**-24
+# The squared norm of k errors with the variance proxy 1 exceeds k + 2 sqrt(k t) + 2 t with a
+# probability below exp(-t) (Hsu, Kakade and Zhang, 2012). This is t, for 2e-9.
+_ENERGY_TAIL_EXPONENT = 20.0
+
+
+def _detect_small_deltas(
+    values: NDArray[np.float64], bounds: NDArray[np.float64]
+) -> NDArray[np.bool_]:
+    """Return True where, on every axis, the values within `bounds` have more energy than errors.
+
+    The result is False for an unused row or column, whatever the rest of the tensor holds.
+    """
+    energies = np.divide(values, bounds, out=np.zeros_like(values), where=np.abs(values) < bounds)
+    # One rounding has the variance proxy 1/4.
+    energies *= 2 * _ROUNDING_BOUND
+    energies *= energies
+    has_delta = np.ones(values.shape, np.bool_)
+    for axis, length in enumerate(values.shape):
+        count, other_axes = values.size // length, tuple(i for i in range(values.ndim) if i != axis)
+        limit = count + 2 * math.sqrt(count * _ENERGY_TAIL_EXPONENT) + 2 * _ENERGY_TAIL_EXPONENT
+        has_delta &= energies.sum(other_axes, keepdims=True) > limit
+    return has_delta
 
 
 class _Candidate(NamedTuple):
@@ -61,7 +83,7 @@ class NoiseFilter:
     def restore_zeros(
         self, config: JobConfig, total: NDArray[np.float64], factors: Mapping[int, Sequence[float]]
     ) -> None:
-        """Set each value to 0 that is within its error. `factors` is by stride and offset."""
+        """Set the values to 0 that their errors explain. `factors` is by stride and offset."""
         scales = expand_tensor_scales(self._plan.tensor_scales, self._schema)
         bounds = scales * np.float64(self._concentrated_error) + self._rotation_error
         for index in range(self._parameters.slice_count):
@@ -73,6 +95,11 @@ class NoiseFilter:
         if isinstance(config.optimizer, AverageConfig):
             # It amplifies nothing, so its trained tensors keep the unbiased mean.
             is_noise &= scales < 1
+        for name, span in iterate_slices(self._schema):
+            shape = self._model[name].shape
+            if len(shape) > 1 and name not in self._plan.tensor_scales and is_noise[span].any():
+                arrays = total[span].reshape(shape), bounds[span].reshape(shape)
+                is_noise[span] &= ~_detect_small_deltas(*arrays).ravel()
         total[is_noise] = 0
 
     def equalize_copies(

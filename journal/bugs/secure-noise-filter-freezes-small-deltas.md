@@ -1,0 +1,28 @@
+# A secure job cannot tell very small deltas from unchanged values
+
+Status: open
+
+An independent tester (a model) saw, in process, that the fix of [optimizer-amplifies-secure-rounding](optimizer-amplifies-secure-rounding.md) froze a tensor
+whose deltas were 1e-5 of the largest under `adam`. It set every value to 0 that was within about 7 standard deviations of the rounding error.
+`average`, plain jobs and private jobs are not affected.
+
+It is fixed in part. A value of a trained tensor now keeps its sum if the small values of both its row and its column have more energy than rounding errors can have
+(`core/aggregation/secure_noise.py`). The rounding errors of an unused row or column pass that test with a probability below 3e-9.
+With 24 devices, these shares of a tensor's used values took no step in one round:
+
+| Shape | Deltas over the largest | Per value | Per row and column |
+|---|---|---|---|
+| 256 x 256 | 1e-4 | 19% | 5% |
+| 256 x 256 | 1e-5 | 91% | 0% |
+| 256 x 32 | 1e-4 | 29% | 19% |
+| 256 x 32 | 1e-5 | 98% | 54% |
+
+Two cases remain, both only for deltas of about the size of the rounding error:
+
+- Vectors, narrow matrices and a few rows of a large matrix still freeze, because they have too few values for the test.
+- Constant values that are scattered among such deltas, as under a pruning mask, keep the error, which the optimizer amplifies as in 0.5.0. This is the cost of the partial fix, with a few more passes over the sum.
+
+One sum cannot show whether a single value is 0 or below its error, so no threshold removes both cases. A test per tensor would erase the unused rows of such a tensor.
+A scale per trained tensor, applied before the rounding, has not been tried.
+
+Tests, in `tests/unit/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job`, and the expected failures of `test_small_deltas_are_distinguished_from_zeros`.
