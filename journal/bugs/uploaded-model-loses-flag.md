@@ -16,6 +16,7 @@ A file that was saved again with other metadata had another digest, and lost its
 A deletion stores each flagged model's digest without metadata.
 A third tester found that one job's lost models then blocked other releases, and that two further deletions cut a copy off from its original. Unreadable models are now skipped,
 a release also follows the source of an existing changed copy, and the deletion of any source job looks for its original.
+That tester's withdrawal also served the withdrawn tensors again, with other metadata. It now compares the released models' tensors, for up to 5 s more.
 
 Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. The same holds for each deleted job that changed its source's model. The deletion reads each retained flagged model.
 The release of a version 0 reads one model of each other job that has a flag, and a withdrawal spends up to 5 s on that.

@@ -210,3 +210,13 @@ async def test_lost_models_of_a_flagged_job_block_no_other_release(create_job):
         for path in list_version_directories(job, version):
             shutil.rmtree(path, ignore_errors=True)
     assert (await job.operator.release_version(other.job_id, 0)).releases[-1].model
+
+
+async def test_withdrawal_skips_the_same_tensors_with_other_metadata(create_job):
+    job, source = await create_job(2, 2, {"b": [1]}), await create_job(2, 2, {"b": [2]})
+    operator, copy_id = job.operator, f"{source.job_id}-copy"
+    content = encode_tensors(decode_tensors(await operator.get_model(source.job_id, 0)), {"a": "b"})
+    await operator.create_job(copy_id, create_config(2, 2), content)
+    for source_id in (job.job_id, source.job_id, copy_id):
+        await operator.release_version(job.job_id, 0, source_job_id=source_id)
+    assert (await operator.withdraw_release(job.job_id, 3)).releases[-1].model.job_id == job.job_id

@@ -9,7 +9,12 @@ from msgspec import UNSET, structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
-from rookfl.coordinator.releases.flags import BlobReader, find_flagged_original, read_plain_file
+from rookfl.coordinator.releases.flags import (
+    BlobReader,
+    find_flagged_original,
+    read_plain_file,
+    read_tensor_digest,
+)
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
@@ -115,6 +120,7 @@ class ReleaseCommands:
             async with asyncio.timeout(_COPY_SEARCH_TIMEOUT_SECONDS):
                 flagged = await self._find_flagged_releases(job_id, self._replicator.read_blob)
         absent = await self._find_absent_models(job_id)
+        absent += await self._find_equal_models(job_id, absent)
 
         def change(history: History) -> History:
             unix_time = self._view.get_unix_time()
@@ -123,6 +129,24 @@ class ReleaseCommands:
         command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"
         await self._commit_history(job_id, command, description, change, operator)
+
+    async def _find_equal_models(
+        self, job_id: str, absent: list[ReleasedModel]
+    ) -> list[ReleasedModel]:
+        """Return the released models with the last release's tensors that are readable in time."""
+        history, jobs = (await self._view.get_job(job_id)).releases, self._view.snapshot.jobs
+        last, digests = releases.get_last_release(history).model, dict[ReleasedModel, str]()
+        if last is None:
+            return []
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_COPY_SEARCH_TIMEOUT_SECONDS):
+                for model in dict.fromkeys([last, *releases.list_pinned_models(history)[::-1]]):
+                    if model.job_id in jobs and model not in absent:
+                        blob_id = jobs[model.job_id].create_blob_id(model.version, model.digest)
+                        with contextlib.suppress(UnavailableError):
+                            digest = await read_tensor_digest(self._replicator.read_blob, blob_id)
+                            digests[model] = digest
+        return [model for model, digest in digests.items() if digest == digests.get(last)]
 
     async def _find_absent_models(self, job_id: str) -> list[ReleasedModel]:
         """Return the released models whose job is not restored, or lacks them since."""

@@ -233,6 +233,11 @@ async def read_plain_file(read_blob: BlobReader, job: Job, record: VersionRecord
     return ModelFile(await asyncio.to_thread(compute_digest, content), len(content))
 
 
+async def read_tensor_digest(read_blob: BlobReader, blob_id: BlobId) -> str:
+    """Return the digest of a model without its metadata and control variates."""
+    return (await asyncio.to_thread(_describe_variant, await read_blob(blob_id), {})).digest
+
+
 async def _find_plain_file(
     read_blob: BlobReader | None, job: Job, record: VersionRecord
 ) -> ModelFile | None:
