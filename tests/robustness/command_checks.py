@@ -86,9 +86,12 @@ def check_audit_log(index: HistoryIndex) -> Violations:
             if exchange.status == 200:
                 ends.setdefault(key, exchange.end)
     for log in index.history.select_events(AuditLog):
-        if sorted(log.keys) != sorted(ends):
-            yield "A1", f"the audit log has the commands {log.keys}; expected {list(ends)}"
-        elif any(ends[later] < starts[key] for key, later in itertools.combinations(log.keys, 2)):
+        keys = [key for key in log.keys if key is not None]
+        if keyless_count := log.keys.count(None):
+            yield "A1", f"the audit log has entries without an idempotency key: {keyless_count}"
+        if sorted(keys) != sorted(ends):
+            yield "A1", f"the audit log has the commands {keys}; expected {list(ends)}"
+        elif any(ends[later] < starts[key] for key, later in itertools.combinations(keys, 2)):
             yield "A1", "the audit log lists a command before one that had ended at its start"
 
 

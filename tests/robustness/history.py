@@ -116,7 +116,8 @@ class ReleaseCommand(Event, frozen=True):
 class AuditLog(Event, frozen=True):
     """The idempotency keys of the job's audit entries at one coordinator, oldest first."""
 
-    keys: list[str]
+    # None for an entry without a key, such as the regression guard's.
+    keys: list[str | None]
 
 
 class RotationStep(Event, frozen=True):
