@@ -8,6 +8,7 @@ worse.
 """
 
 import math
+import statistics
 import struct
 import zlib
 from collections import defaultdict
@@ -96,6 +97,8 @@ _OVERALL_LIMITS = _Limits(math.log(1.25), math.log(2), math.log(1.02), 3, 2, 2, 
 _LOCALE_LIMITS = _Limits(math.log(1.25), math.log(2), math.log(1.1), 4, 6, 3, math.log(1.25))
 # Divided by a group's reports, this is added to its `recent_error_count`.
 _SMALL_GROUP_ERROR_COUNT = 30
+# Fewer reports often underestimate their own variance by far, and a single one has none.
+_MIN_VARIANCE_SAMPLE_SIZE = 10
 
 
 class _Change(NamedTuple):
@@ -252,6 +255,12 @@ def _advance_trend(
                 tested_groups[group + _POOLED_SUFFIX] = [key]
     counts = {key: mean.device_count for key, mean in means.items()}
     levels = {key: _compute_level(sign, offset, mean) for key, mean in means.items()}
+    # The median ignores a group whose variance has grown because a part of it is harmed.
+    report_variance = statistics.median_low(levels[key][1] * counts[key] for key in distributions)
+    for key in pools:
+        if counts[key] < _MIN_VARIANCE_SAMPLE_SIZE:
+            level, variance = levels[key]
+            levels[key] = level, max(variance, report_variance / counts[key])
     changes = {key: _compute_change(reference, *levels[key]) for key, reference in known.items()}
     overall = _average_changes({key: changes[key] for key in partition_keys}, counts)
     references = {}
