@@ -8,10 +8,11 @@ from msgspec import structs
 
 from rookfl.client import TrainingResult
 from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
+from rookfl.core.settings.source import SourceConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
 from rookfl.system.errors import ClusterError
-from rookfl.tensors import compute_digest
+from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from testkit.jobs import Job, create_config, decode_values
 from testkit.waiting import wait_until
 from tests.integration import test_privacy
@@ -254,3 +255,29 @@ async def test_release_that_a_withdrawal_has_skipped_prevents_no_deletion(create
     await run_rounds(source, [9])
     assert (await job.operator.withdraw_release(job.job_id, 2)).releases[-1].model is None
     await delete_job(source)
+
+
+async def test_withdrawal_of_a_missing_release_serves_no_copy_of_a_flagged_model(
+    create_job, tmp_path
+):
+    job, missing = await create_flagged_job(create_job), await create_job(1, 1, {"b": [-1]})
+    operator, copy_ids = job.operator, [f"{job.job_id}-derived", f"{job.job_id}-uploaded"]
+    tensors = decode_tensors(await operator.get_model(job.job_id, 3))
+    await operator.create_job(copy_ids[0], create_config(2, 2, source=SourceConfig(job.job_id, 3)))
+    await operator.create_job(copy_ids[1], create_config(2, 2), encode_tensors(tensors, {"a": "b"}))
+    # A deletion after the guard's verdict would store a flag for the copy itself.
+    for copy_id in copy_ids:
+        for source_id in (copy_id, missing.job_id):
+            await operator.release_version(copy_id, 0, source_job_id=source_id)
+        await back_up_job(operator, copy_id, tmp_path)
+        for number in (2, 3):
+            await operator.withdraw_release(copy_id, number)
+        await operator.stop_job(copy_id)
+        await operator.delete_job(copy_id)
+    await delete_job(missing)
+    await run_rounds(job, [9])
+    statuses = [
+        await restore_job(operator, copy_id, tmp_path, 0, 99, (), 9, True, served_release=2)
+        for copy_id in copy_ids
+    ]
+    assert [status.releases[-1].model is None for status in statuses] == [True, True]

@@ -328,16 +328,16 @@ class AdministrationRoutes:
     async def _resolve_dependencies(self, job: Job, restore: Restore) -> tuple[Job, RelatedWrites]:
         view, may_withdraw = self._view, restore.withdraw_missing_releases
 
-        async def read_version(version: int) -> VersionRecord:
-            if (index := version - PAGE_SIZE * len(restore.page_digests)) >= 0:
-                return restore.backup.versions[index]
-            page_id = job.create_blob_id(PAGES_VERSION, restore.page_digests[version // PAGE_SIZE])
+        async def read_page(page_index: int) -> list[VersionRecord]:
+            if (start := PAGE_SIZE * (page_index - len(restore.page_digests))) >= 0:
+                return list(restore.backup.versions[start : start + PAGE_SIZE])
+            page_id = job.create_blob_id(PAGES_VERSION, restore.page_digests[page_index])
             content = await self._replicator.read_blob(page_id)
-            return msgspec.json.decode(content, type=list[VersionRecord])[version % PAGE_SIZE]
+            return msgspec.json.decode(content, type=list[VersionRecord])
 
         later_ids = set(restore.cyclic_job_ids) - view.snapshot.jobs.keys() - {job.job_id}
         job = await remove_missing_releases(
-            view, self._replicator, job, may_withdraw, read_version, later_ids
+            view, self._replicator, job, may_withdraw, read_page, later_ids
         )
         related = await prepare_job_write(view, None, job, is_restore=True, later_job_ids=later_ids)
         return update_pins(job, view.snapshot.jobs.values()), related

@@ -1,5 +1,6 @@
 """The releases of a restored job, whose models may be in jobs that the cluster lacks."""
 
+import contextlib
 from collections.abc import Awaitable, Callable, Collection
 
 from msgspec import structs
@@ -13,7 +14,31 @@ from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.deleted_flags import read_deleted_flags
+from rookfl.storage.state.versions import PAGE_SIZE, VersionIndex
 from rookfl.storage.state.view import ClusterView
+
+PageReader = Callable[[int], Awaitable[list[VersionRecord]]]
+
+
+class _RestoredVersionIndex(VersionIndex):
+    """Also has the version records of `job`, whose restore is not committed yet."""
+
+    def __init__(
+        self, view: ClusterView, replicator: BlobReplicator, job: Job, read_own_page: PageReader
+    ) -> None:
+        super().__init__(view.store, replicator.read_blob)
+        self._job_id = job.job_id
+        self._read_own_page = read_own_page
+
+    async def read_version(self, job: Job, version: int) -> VersionRecord:
+        if job.job_id != self._job_id:
+            return await super().read_version(job, version)
+        return (await self._read_own_page(version // PAGE_SIZE))[version % PAGE_SIZE]
+
+    async def read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
+        if job.job_id != self._job_id:
+            return await super().read_page(job, page_index)
+        return await self._read_own_page(page_index)
 
 
 async def read_blob_unless_lost(replicator: BlobReplicator, blob_id: BlobId) -> bytes | None:
@@ -35,13 +60,14 @@ async def remove_missing_releases(
     replicator: BlobReplicator,
     job: Job,
     may_withdraw: bool,
-    read_own_version: Callable[[int], Awaitable[VersionRecord]],
+    read_own_page: PageReader,
     later_job_ids: Collection[str] = (),
 ) -> Job:
     """Return `job` with only the releases that it can serve, now or after a withdrawal.
 
     It keeps the models of `later_job_ids`, which can be restored only after it.
     """
+    versions = _RestoredVersionIndex(view, replicator, job, read_own_page)
 
     async def has_model(model: ReleasedModel) -> bool:
         if model.job_id in later_job_ids:
@@ -51,31 +77,22 @@ async def remove_missing_releases(
             return False
         if not source.retained.has_model(model.version):
             return False
-        if source is job:
-            record = await read_own_version(model.version)
-        else:
-            record = await replicator.versions.read_version(source, model.version)
+        record = await versions.read_version(source, model.version)
         # The ID may belong to another job by now, or the version may have been lost.
         if record.model_digest != model.digest or record.is_lost:
             return False
         return await has_blob(replicator, source.create_blob_id(model.version, model.digest))
 
     async def is_flagged(model: ReleasedModel) -> bool:
-        jobs = view.snapshot.jobs
-        if model.job_id == job.job_id:
-            # A rollback can repeat the model of a flagged version.
-            for version in filter(job.is_flagged, range(model.version, -1, -1)):
-                record = await read_own_version(version)
-                if record.model_digest == model.digest and not record.is_lost:
-                    return True
-        elif source := jobs.get(model.job_id):
-            flags = await read_deleted_flags(view.store)
-            return bool(
-                await find_flagged_original(
-                    replicator.versions, jobs, flags, source, model.version, model.plain_file
-                )
-            )
-        return False
+        jobs = {**view.snapshot.jobs, job.job_id: job}
+        if (source := jobs.get(model.job_id)) is None:
+            return False
+        flags = await read_deleted_flags(view.store)
+        arguments = versions, jobs, flags, source, model.version, model.plain_file or None
+        # The lost models of another job must not prevent a restore.
+        with contextlib.suppress(UnavailableError):
+            return bool(await find_flagged_original(*arguments, replicator.read_blob))
+        return bool(await find_flagged_original(*arguments))
 
     for other in view.snapshot.jobs.values():
         for release in list_served_releases(other.releases):
