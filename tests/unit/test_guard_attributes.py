@@ -9,6 +9,7 @@ from rookfl.core.records.evaluation import add_metric_sums
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds import transitions
 from rookfl.storage.state.records import JOB_PREFIX, decode_job, encode_record, get_max_value_size
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_guard import draw_fleet_rounds, find_regression
 
 CONFIG = JobConfig(stratum_attributes=("tier",))
@@ -298,3 +299,25 @@ def test_group_that_alone_changes_its_unit_is_no_regression(strata):
         for loss, app_version in [(0.8, "1.0")] * 4 + [(6.4, "2.0")] * 4
     ]
     assert find_regression(rounds, CONFIG) is None
+
+
+def create_group_update_rounds(updated_losses):
+    """Only `tier=low` installs app version 2.0, with which it reports `updated_losses`."""
+    return [
+        [(f"l{index}/0/high", 2, 1, "1.0") for index in range(6)] * 40
+        + [(f"l{index}/0/low", loss, 1, app_version) for index in range(6)] * 4
+        for loss, app_version in [(0.8, "1.0")] * 4 + [(loss, "2.0") for loss in updated_losses]
+    ]
+
+
+def test_harm_to_a_group_that_is_alone_in_its_unit_is_found():
+    regression = find_regression(create_group_update_rounds([6.4] + [20] * 3), CONFIG)
+    # Version 4 is the first in its unit, so the guard need not confirm it as good.
+    assert (regression.last_good_version, regression.version) in [(3, 7), (4, 7)]
+
+
+@mark_known_bug("new-unit-in-one-group-pauses-job")
+def test_new_unit_that_matches_the_level_of_other_devices_is_no_regression():
+    regression = find_regression(create_group_update_rounds([2.4] * 4), CONFIG)
+    with expect_bug():
+        assert regression is None
