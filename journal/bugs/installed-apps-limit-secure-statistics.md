@@ -22,4 +22,5 @@ Nor can the step with controls be exact. Let half of the devices have a delta of
 with controls of 1 in the second, give the same sum and histogram, and 100 times the mean. Likewise, an installed app compares only the density of all values, which can be
 equal for noise with constant statistics and for a sparse delta with changing ones.
 
-The tests are `test_normalized_secure_round_with_an_installed_app_restores_the_step_length` and `test_normalized_secure_step_with_an_installed_app_is_the_mean_if_half_send_controls`.
+The tests are `test_normalized_secure_round_with_an_installed_app_restores_the_step_length`, `test_controls_of_some_apps_do_not_amplify_a_normalized_secure_step`
+and `test_normalized_secure_step_with_an_installed_app_is_the_mean_if_half_send_controls`.

@@ -433,6 +433,22 @@ async def test_holder_with_a_key_that_is_not_listed_is_left_out(holder_cluster):
             await client.fetch_status(1)
 
 
+async def test_refusal_of_a_stricter_holder_names_it_and_its_minimum(tmp_path):
+    cluster = HolderCluster.create(tmp_path, use_key_holders=True, holder_policy=POLICY)
+    path = tmp_path / "key-holder-3/node.toml"
+    path.write_text(path.read_text().replace("min_effective_size = 3", "min_effective_size = 6"))
+    with cluster:
+        async with open_key_holder_client(cluster.read_node_config("aggregator-0")) as client:
+            holders = Harness(cluster, client)
+            first = await holders.open_attempt()
+            reports = holders.create_reports(first, 12)
+            for index in range(4):
+                await holders.send_list(index, first, reports)
+            repeat = await holders.open_attempt(2, 1)
+            with pytest.raises(AttemptLostError, match=r"key-holder-3: .*min_effective_size is 6"):
+                await holders.endorse_list(repeat, holders.create_reports(repeat, 8))
+
+
 async def test_idle_and_surplus_attempts_are_erased(tmp_path):
     cluster = HolderCluster.create(tmp_path, use_key_holders=True, holder_policy=POLICY)
     for name in cluster.key_holder_names:

@@ -12,7 +12,7 @@ from rookfl.core.aggregation.outliers import create_base_vector
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.records.manifest import decode_manifest
-from rookfl.core.records.migrations import downgrade_config
+from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.secure import encoding as secure_encoding
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
@@ -230,6 +230,36 @@ def test_secure_step_is_the_mean_if_installed_and_current_apps_send_controls(
             job.roll_back()
         error = publish_secure_round(job, DEVICE_COUNT, rate)[0]
         assert error < (0.125 if job.manifest.plan.is_normalized else 0.05)
+
+
+@mark_known_bug("installed-apps-limit-secure-statistics")
+@pytest.mark.parametrize(("rate", "is_upgraded"), [(2e-4, False), (2e-5, False), (0.02, True)])
+@pytest.mark.parametrize("control_count", [20, 32, 40])
+def test_controls_of_some_apps_do_not_amplify_a_normalized_secure_step(
+    rate, is_upgraded, control_count
+):
+    job = create_secure_job()
+    job.supports_masked_exact = is_upgraded
+    if is_upgraded:
+        job.config = upgrade_config(downgrade_config(job.config, 4))
+    publish_secure_round(job, control_count, rate)
+    # The trained deltas of the devices with controls are nearly absent from the sum.
+    expected = -rate * draw_gradients(0)[control_count:].mean(axis=0)
+    error = compute_relative_error(job.model["w"], expected)
+    with expect_bug():
+        assert error < 0.2
+
+
+@pytest.mark.parametrize("rate", [0.2, 2e-3, 2e-5])
+@pytest.mark.parametrize("has_controls", [False, True])
+def test_spread_norms_do_not_shorten_a_step_if_all_or_no_apps_send_controls(rate, has_controls):
+    job = create_secure_job()
+    job.supports_masked_exact = False
+    factors = np.geomspace(1, 10, DEVICE_COUNT, dtype=np.float32)
+    gradients = np.multiply.outer(factors, draw_gradients(0)[0])
+    deltas = [create_delta(job.model, gradient, has_controls, rate) for gradient in gradients]
+    job.publish_round(deltas, [1] * DEVICE_COUNT)
+    assert compute_relative_error(job.model["w"], -rate * np.mean(gradients, axis=0)) < 0.05
 
 
 def test_unequal_step_counts_do_not_shorten_a_secure_step_if_all_apps_send_controls():

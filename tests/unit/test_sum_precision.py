@@ -325,6 +325,34 @@ def test_retry_resolves_a_smaller_cohort_with_or_without_the_large_update(is_rep
     check_mean_step(job, np.array([0.001] * 74 + [0.1 if is_repeated else 0.001]), 1)
 
 
+def find_retry_error(seed, sigma):
+    """Return why a new job's second sum of log-normal norms fails, or None if it is published."""
+    settings = SECURE_AVERAGE | {"max_example_count": 10_000, "quorum": 50}
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 100, **settings)
+    norms = 0.001 * np.random.default_rng(seed).lognormal(0, sigma, 175)
+    with pytest.raises(publication.InvalidRoundError, match="rounding error") as caught:
+        check_mean_step(job, norms[:100], 5)
+    job.retry_norm = caught.value.max_norm
+    try:
+        check_mean_step(job, norms[100:], 5)
+    except publication.InvalidRoundError as error:
+        return str(error)
+    return None
+
+
+@pytest.mark.parametrize("seed", [2, 11, 20])
+def test_retry_keeps_a_margin_above_widely_spread_norms(seed):
+    assert find_retry_error(seed, 1.5) is None
+
+
+@mark_known_bug("spread-norms-fail-secure-retry")
+@pytest.mark.parametrize("seed", [6, 13])
+def test_retry_tolerates_a_norm_far_above_those_of_the_first_sum(seed):
+    error = find_retry_error(seed, 1.5)
+    with expect_bug():
+        assert error is None
+
+
 def test_device_with_constantly_large_norms_fails_no_round():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 400, **SECURE_AVERAGE)
     job.retry_norm = 0.01

@@ -168,7 +168,7 @@ class VersionPreparer:
         is_late = self._view.clock.get_time() > active.phase_started_at + self._view.poll_seconds
         if allows_early_derivation(job) and (is_large or (is_late and value_count is None)):
             request = peers.StoreVersion(job.job_id, active.round_id, heads, value_count)
-            confirmations = self._replicator.request_derivations(request)
+            confirmations = self._replicator.request_derivations(job, request)
         try:
             publication, histograms = await self._deriver.derive_version(
                 job, heads, value_count, self._plugin_process

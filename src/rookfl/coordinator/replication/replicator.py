@@ -147,17 +147,20 @@ class BlobReplicator:
             raise UnavailableError(f"the running coordinators with space, {names}, are no majority")
         await call_all(lambda name: self._put_blob(name, blob_id, content), names)
 
-    def request_derivations(self, request: StoreVersion) -> Confirmations:
+    def request_derivations(self, job: Job, request: StoreVersion) -> Confirmations:
         """Ask the other coordinators to derive the version. The caller cancels the tasks."""
 
         async def request_derivation(url: str) -> StoredVersion:
             reply = await self._transport.call(url, request)
             return msgspec.msgpack.decode(reply, type=StoredVersion)
 
+        # Below format 5, a coordinator has a list endorsed even if one key holder refuses it.
+        heartbeats = self._view.snapshot.heartbeats
+        upgraded_names = {name for name, item in heartbeats.items() if item.format_version >= 5}
         return {
             name: start_task(request_derivation(url))
             for name, url in self._coordinator_urls.items()
-            if name != self._view.node.name
+            if name != self._view.node.name and (name in upgraded_names or not job.is_secure)
         }
 
     async def store_publication(

@@ -51,6 +51,8 @@ _MAX_ERROR_FRACTION = 0.01
 _NORM_TOLERANCE = 1.001
 # With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
 _MIN_NORM_WORD = 8
+# A retry's cohort may lack the norms above this quantile.
+_TRIMMED_MEAN_QUANTILE = 0.95
 
 
 class ImpreciseSumError(MaskingError):
@@ -241,10 +243,11 @@ def _find_resolving_norm(
     # `clipped_norm_total` rounds norms far below the clip norm to 0, and the histogram does not.
     indices = np.repeat(np.arange(NORM_BINS.bin_count), totals.norm_counts).tolist()
     mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, indices)) / len(indices)
-    median_norm = min(mean_norm, NORM_BINS.get_lower_bound(indices[len(indices) // 2]))
+    trimmed = indices[: max(1, int(_TRIMMED_MEAN_QUANTILE * len(indices)))]
+    trimmed_mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, trimmed)) / len(trimmed)
     max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
     # If possible, the retry also resolves a smaller cohort that lacks the few large updates.
-    for expected_norm in (median_norm / 2, median_norm, mean_norm):
+    for expected_norm in (trimmed_mean_norm / 2, trimmed_mean_norm, mean_norm):
         norm = max_norm
         # The retry may lose its margin, but it would fail if it clipped one update.
         while (limit := compute_retry_clip_norm(config, norm)) >= min(max_norm, config.clip_norm):
