@@ -273,6 +273,55 @@ def test_census_omits_the_routed_arm_that_the_entry_job_does_not_target():
     run_fleet(check_fleet)
 
 
+async def select_evaluation_cohort(fleet):
+    await fleet.start_evaluation(ENTRY_ID, "evaluate")
+    await wait_until(lambda: fleet.evaluator_counts)
+    store = fleet.environment.get_hosts("coordinator")[0].view.store
+    return await read_cohort(store, ENTRY_ID, fleet.get_job(ENTRY_ID).active_round)
+
+
+@pytest.mark.parametrize(
+    ("routed_arms", "omitted_share"), [([(20, 100)], 0.5), ([(20, 100), (0, 20)], 0)]
+)
+def test_conditional_arm_is_omitted_unless_invited_devices_represent_it(routed_arms, omitted_share):
+    async def check_fleet(fleet):
+        targeting = TargetingConfig(experiment="a", arm=(0, 20), locales=("en",))
+        await fleet.create_job(ENTRY_ID, 10, targeting=targeting, check_in_period_seconds=10)
+        await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
+        for index, arm in enumerate(routed_arms):
+            route = structs.replace(SPANISH_TARGETING, experiment="a", arm=arm)
+            await fleet.create_job(f"arm-{index}", 4, targeting=route, check_in_period_seconds=10)
+        fleet.add_group(80, "en")
+        fleet.add_group(80, "es")
+        await asyncio.sleep(3)
+        cohort = await select_evaluation_cohort(fleet)
+        groups = decode_fleet_groups(cohort.underrepresented_groups)
+        shares = {group.name: group.fleet_share for group in groups}
+        assert shares.get("omitted=not_targeted", 0) == omitted_share
+
+    run_fleet(check_fleet)
+
+
+def test_routes_with_and_without_conditions_are_invited_at_the_same_rate():
+    async def check_fleet(fleet):
+        for job_id, targeting in [
+            (ENTRY_ID, TargetingConfig(experiment="a", arm=(0, 20))),
+            ("random", TargetingConfig(ENTRY_ID, "b", (0, 60))),
+            (OTHER_ID, structs.replace(SPANISH_TARGETING, experiment="b", arm=(60, 100))),
+        ]:
+            size = 50 if job_id == ENTRY_ID else 4
+            await fleet.create_job(job_id, size, targeting=targeting, check_in_period_seconds=10)
+        await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
+        fleet.add_group(150, "en")
+        fleet.add_group(150, "es")
+        cohort = await select_evaluation_cohort(fleet)
+        # The standard deviation is 0.065. All devices of that route would have a share of 0.88.
+        masks = decode_dimensions(cohort.dimensions)["job"].create_masks()
+        assert masks["random"].mean() == pytest.approx(0.6, abs=0.17)
+
+    run_fleet(check_fleet)
+
+
 def test_census_has_the_devices_outside_the_arm_and_reads_no_model():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 10, targeting=TargetingConfig(experiment="a", arm=(0, 2)))

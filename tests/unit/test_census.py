@@ -1,6 +1,7 @@
 """The sample of a job's fleet, and its comparison with a cohort."""
 
 import random
+import tracemalloc
 from types import SimpleNamespace
 
 import pytest
@@ -24,6 +25,7 @@ from tests.unit.test_gate import LOWER, create_group, create_scores
 JOB = SimpleNamespace(
     job_id="job",
     generation=0,
+    config=JobConfig(stratum_attributes=("os",)),
     targeting=None,
     state="running",
     is_finished=False,
@@ -79,6 +81,28 @@ def test_copies_between_aggregators_do_not_prolong_an_entry():
         assert [
             item.request.locale for item in census.get_entries(JOB).values()
         ] == expected_locales
+
+
+def test_only_a_change_of_a_named_attribute_is_replicated():
+    census = create_census()
+    for system, battery, change_count in [("ios", "9", 1), ("ios", "8", 0), ("android", "8", 1)]:
+        request = CheckIn(attributes={"os": system, "battery": battery})
+        census.record_check_in("job", "job", "a", request)
+        assert len(census.take_changes()) == change_count
+        assert [item.request for item in census.get_entries(JOB).values()] == [request]
+
+
+def test_entry_takes_less_memory_than_the_largest_request_body():
+    census, device_count = create_census(), 100
+    tracemalloc.start()
+    try:
+        for index in range(device_count):
+            request = CheckIn(attributes={f"a{number}": "vv" for number in range(260)})
+            census.record_check_in("job", "job", str(index), request)
+        allocated_size = tracemalloc.get_traced_memory()[0]
+    finally:
+        tracemalloc.stop()
+    assert allocated_size < 4096 * device_count
 
 
 def test_small_group_of_the_fleet_has_no_name():

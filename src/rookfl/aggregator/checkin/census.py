@@ -1,9 +1,11 @@
 """A uniform sample of the distinct devices that have recently checked in at each job."""
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
+
+import msgspec
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.routing import matches_check_in
@@ -18,6 +20,7 @@ from rookfl.storage.state.view import ClusterView
 MIN_EPOCH_SECONDS = 1200.0
 _RANK_SIZE = 6
 _MIN_TARGETED_COUNT = CENSUS_SAMPLE_SIZE // 4
+_REQUEST_DECODER = msgspec.msgpack.Decoder(CheckIn)
 
 
 class CensusEntry(NamedTuple):
@@ -26,14 +29,12 @@ class CensusEntry(NamedTuple):
     checked_in_at: float
     entry_id: str
     device_id: str
-    request: CheckIn
+    # A later setting may name any attribute. Decoded, they take up to 20 times the memory.
+    encoded_request: bytes
 
     @property
-    def profile(self) -> tuple[object, ...]:
-        """The fields that decide the device's groups."""
-        item = self.request
-        capabilities = item.can_evaluate, item.encodings, item.routed_round_ids is None
-        return item.locale, item.link_class, item.app_version, item.attributes, *capabilities
+    def request(self) -> CheckIn:
+        return _REQUEST_DECODER.decode(self.encoded_request)
 
 
 class CensusRow(NamedTuple):
@@ -54,14 +55,17 @@ class _Epoch:
     # A heap.
     negated_ranks: list[int] = field(default_factory=list)
 
+    def is_sampled(self, rank: int) -> bool:
+        return len(self.entries) < CENSUS_SAMPLE_SIZE or rank <= -self.negated_ranks[0]
+
     def add_entry(self, rank: int, entry: CensusEntry) -> None:
+        if not self.is_sampled(rank):
+            return
         if rank not in self.entries:
             if len(self.entries) < CENSUS_SAMPLE_SIZE:
                 heapq.heappush(self.negated_ranks, -rank)
-            elif rank < -self.negated_ranks[0]:
-                del self.entries[-heapq.heapreplace(self.negated_ranks, -rank)]
             else:
-                return
+                del self.entries[-heapq.heapreplace(self.negated_ranks, -rank)]
         self.entries[rank] = entry
 
 
@@ -81,11 +85,13 @@ class FleetCensus:
             # A routed device has the same rank in both of its jobs.
             key = self._caches.get_job_key(self._view.snapshot.jobs.get(entry_id, job))
             digest = hash_device(key, b"census", 0, device_id)
-            entry = CensusEntry(now, entry_id, device_id, request)
             epoch, rank = self._rotate_epochs(job, now)[-1], int.from_bytes(digest[:_RANK_SIZE])
-            previous = epoch.entries.get(rank)
+            if not epoch.is_sampled(rank):
+                return
+            entry = CensusEntry(now, entry_id, device_id, msgspec.msgpack.encode(request))
+            previous, jobs = epoch.entries.get(rank), self._view.snapshot.jobs.values()
             epoch.add_entry(rank, entry)
-            if rank in epoch.entries and (previous is None or previous.profile != entry.profile):
+            if previous is None or not _has_same_groups(previous.request, request, jobs):
                 self._changes[job_id, rank] = CensusRow(job_id, job.generation, rank, entry)
 
     def take_changes(self) -> list[CensusRow]:
@@ -154,3 +160,19 @@ class FleetCensus:
     def _discard_deleted_job(self, job_id: str, before: Job | None, job: Job | None) -> None:
         if job is None or (before and before.salt != job.salt):
             self._epochs.pop(job_id, None)
+
+
+def _has_same_groups(first: CheckIn, second: CheckIn, jobs: Iterable[Job]) -> bool:
+    """Compare the fields that decide a device's groups under the settings of `jobs`."""
+    names: list[str] = []
+    if first.attributes != second.attributes:
+        for job in jobs:
+            names += job.config.stratum_attributes
+            names += job.targeting.attributes if job.targeting else ()
+    return _get_profile(first, names) == _get_profile(second, names)
+
+
+def _get_profile(request: CheckIn, attribute_names: list[str]) -> tuple[object, ...]:
+    values = map((request.attributes or {}).get, attribute_names)
+    capabilities = request.can_evaluate, request.encodings, request.routed_round_ids is None
+    return request.locale, request.link_class, request.app_version, *capabilities, *values

@@ -103,18 +103,18 @@ class CheckInService:
     async def report_census(self, job_id: str) -> dict[int, census.SampledDevice]:
         """Describe the job's sampled devices, by rank, under the current settings and routes."""
         job, devices = await self._view.get_job(job_id), {}
-        for rank, (time, entry_id, device_id, request) in self.census.get_fleet(job).items():
+        routed_jobs = self._list_routed_jobs(job_id)
+        for rank, item in self.census.get_fleet(job).items():
+            (time, entry_id, device_id, _), request = item, item.request
             routed = self._view.snapshot.jobs.get(
                 self._router.route_check_in(job_id, device_id, request)[0], job
             )
             if entry_id != job_id or self.masking_support.is_known_outdated(routed, request):
                 routed = job
-            is_outside = not routed.is_secure and _is_outside_sample(
-                job, routed, device_id, request
-            )
-            if is_outside and _is_same_experiment(job, routed):
+            is_outside = _is_outside_sample(job, routed, routed_jobs, device_id, request)
+            if is_outside and not routed.is_secure and _is_same_experiment(job, routed):
                 # No device of that arm evaluates, so only the job's own arm can represent it.
-                routed = job
+                routed = _find_job_in_arm(job, routed_jobs, device_id, request)
             cause = None if request.can_evaluate else census.OLD_APP_CAUSE
             if routed.is_secure:
                 cause = census.SECURE_JOB_CAUSE
@@ -132,6 +132,10 @@ class CheckInService:
             profile = Candidate(stratum, False, request.app_version, routed.job_id)
             devices[rank] = census.SampledDevice(time, profile, cause)
         return devices
+
+    def _list_routed_jobs(self, entry_id: str) -> list[Job]:
+        job_ids = self._router.list_routed_job_ids(entry_id)
+        return list(filter(None, map(self._view.snapshot.jobs.get, job_ids)))
 
     async def _find_evaluator_route(
         self, entry_id: str, job_id: str, device_id: str, request: CheckIn, completed_round_id: int
@@ -151,7 +155,7 @@ class CheckInService:
             round_ = membership.round
             is_due = round_.evaluation_id and round_.round_id != request.completed_round_id
             return route if is_due else None
-        if _is_outside_sample(entry, job, device_id, request):
+        if _is_outside_sample(entry, job, self._list_routed_jobs(entry_id), device_id, request):
             return None
         if membership := self.find_membership(*route, device_id):
             round_ = membership.round
@@ -330,15 +334,35 @@ class CheckInService:
         return reply
 
 
-def _is_outside_sample(entry: Job, routed: Job, device_id: str, request: CheckIn) -> bool:
+def _is_outside_sample(
+    entry: Job, routed: Job, routed_jobs: list[Job], device_id: str, request: CheckIn
+) -> bool:
     """An entry job invites only its arm, so all devices of a route would be overrepresented.
 
-    A route without conditions is a random sample itself.
+    A route without conditions is a random sample itself. In another experiment, it must have the
+    sampling rate of any of `routed_jobs` that has conditions.
     """
-    if not (entry.targeting and entry.targeting.arm and has_conditions(routed)):
+    if not (entry.targeting and entry.targeting.arm):
+        return False
+    if not any(
+        map(has_conditions, [routed] if _is_same_experiment(entry, routed) else routed_jobs)
+    ):
         return False
     arm = TargetingConfig(experiment=entry.targeting.experiment, arm=entry.targeting.arm)
     return not matches_check_in(arm, device_id, request)
+
+
+def _find_job_in_arm(entry: Job, routed_jobs: list[Job], device_id: str, request: CheckIn) -> Job:
+    """Return the job that has the devices with the fields of `request` in the arm of `entry`."""
+    start, end = (entry.targeting or TargetingConfig()).arm or (0, 100)
+    for job in routed_jobs if request.routed_round_ids is not None else ():
+        targeting = job.targeting or TargetingConfig()
+        if targeting.arm and not job.is_secure and _is_same_experiment(entry, job):
+            covers_arm = targeting.arm[0] <= start and end <= targeting.arm[1]
+            conditions = structs.replace(targeting, experiment=None, arm=None)
+            if covers_arm and matches_check_in(conditions, device_id, request):
+                return job
+    return entry
 
 
 def _is_same_experiment(first: Job, second: Job) -> bool:
