@@ -11,5 +11,6 @@ cause a repeat in that retry. So can a first cohort with no update at all. S5 of
 
 A first fix retried only if `max_cohort_size` devices would give a quorum at the failed round's rate, and took any next round for the retry. An independent reviewer (a model)
 showed that S5 shared both gaps: other devices can replace those that declined, and a cohort that was invited ahead has not grown.
+An independent tester (a model) then showed that a cohort that was invited ahead can have only declining devices, so the updates of earlier short rounds count too.
 
 The tests are `test_base_is_repeated_only_if_a_larger_cohort_cannot_help` and `test_base_is_exhausted_only_by_a_cohort_that_was_selected_after_a_shortage`.

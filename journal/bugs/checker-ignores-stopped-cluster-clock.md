@@ -10,6 +10,7 @@ The round was sealed 2.7 s before its stored deadline. The checker assumed one d
 Other full restarts pass because their round has already closed, or loses a shard and is abandoned, as in this run's second one.
 
 **Fix.** `tests/robustness/deadlines.py` bounds the deadline on each side of a restart. Only a kill of every node moves it, only if it had not passed, by at most the time from
-the last read to the recovery, and no further than later assignments state. docs/guarantees.md now says that the clock stops. The product is unchanged.
+the last read to a second after the next one, and no further than later assignments state. docs/guarantees.md now says that the clock stops. The product is unchanged.
+A first version allowed the time until every node had recovered. An independent tester (a model) showed that one slow node then hid late uploads.
 
 **Test.** `test_deadline_moves_only_by_an_outage_of_every_node` accepts such a round, and has a mutation for each of those four conditions.

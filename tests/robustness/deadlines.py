@@ -8,6 +8,8 @@ from tests.robustness.index import FAULT_LEAD_SECONDS, Attempt, HistoryIndex
 
 # The cluster clock on one node lags another's by at most a heartbeat's transit time.
 CLOCK_ERROR_SECONDS = 0.5
+# A restarted node can answer a read just before it has read the stored heartbeats.
+_CLOCK_START_SECONDS = 1.0
 
 
 class DeadlineBounds:
@@ -47,9 +49,11 @@ class DeadlineBounds:
 
 
 def _find_outage(index: HistoryIndex, fault: Fault) -> tuple[float, float]:
-    """Return the times of the last read before `fault`, and of the recovery of every node."""
+    """Return the times of the last read before `fault`, and of the first one after it."""
     start = fault.start - FAULT_LEAD_SECONDS
     count = bisect.bisect_left(index.reads, fault.start, key=lambda read: read.exchange.end)
     if count:
         start = min(start, index.reads[count - 1].exchange.end)
-    return start, fault.end + fault.recovery_seconds
+    ends = (read.exchange.end for read in index.reads[count:] if read.exchange.start > fault.end)
+    end = next(ends, math.inf) + _CLOCK_START_SECONDS
+    return start, min(end, fault.end + fault.recovery_seconds)

@@ -127,11 +127,13 @@ def _should_retry_base(job: Job, active: Round, progress: Progress) -> bool:
         for item in reversed(job.ended_rounds)
         if item.sealed_at and item.base_version == active.base_version and not item.evaluation_id
     ]
+    short_rounds = list(takewhile(lambda item: item.update_count < job.config.quorum, sealed))
     has_retried = any(
         active.invited_at is None or item.phase_started_at <= active.invited_at
-        for item in takewhile(lambda item: item.update_count < job.config.quorum, sealed)
+        for item in short_rounds
     )
-    return progress.update_count > 0 and not has_retried
+    has_update = progress.update_count > 0 or any(item.update_count for item in short_rounds)
+    return has_update and not has_retried
 
 
 def choose_invited_count(job: Job) -> int:
