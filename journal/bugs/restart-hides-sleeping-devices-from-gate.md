@@ -16,7 +16,7 @@ Each aggregator now sends its new census entries to the others four times a seco
 **Cost.** Each other aggregator gets a sampled device's check-in once per 20 minutes. After an aggregator restarts or fails, gates can refuse for up to 19 minutes if a steered job excludes over about 1,200 devices per aggregator, or for up to two periods of a secure routed job.
 A heartbeat lists up to 32 jobs, and one bound for all others.
 
-**Limits.** The times of a removed aggregator, and of one that ran 0.5.0, are unknown. If all aggregators stop at once, the census lacks offline devices until they check in again.
+**Limits.** The times of a removed aggregator, and of one that ran 0.5.0, are unknown. If all aggregators stop at once, the census [lacks offline devices](census-loses-offline-devices.md) until they check in again.
 So does it lack a device whose first check-in came just before its aggregator's crash.
 
 **Tests.** `tests/state_machine/test_evaluation_restarts.py` and `tests/integration/test_gate_census.py`.

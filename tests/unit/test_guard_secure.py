@@ -6,6 +6,7 @@ from msgspec import structs
 from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.rounds import transitions
 from rookfl.storage.state.records import decode_job, encode_record
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_secure_encoding import DEVICE_COUNT, SecureJob
 
 
@@ -44,3 +45,13 @@ def test_arrival_of_a_locale_with_a_higher_loss_is_no_regression(night_count):
 def test_harm_to_a_minority_is_found_between_larger_shifts(hindi_counts):
     rounds = zip(hindi_counts, [0] * 5 + [13] * 3, strict=True)
     assert find_regression(rounds) == (7, "the worst devices")
+
+
+@mark_known_bug("locale-shift-raises-secure-mean")
+def test_shift_of_half_of_the_reports_to_a_locale_with_a_higher_loss_is_no_regression():
+    hindi_count = DEVICE_COUNT // 2
+    shifted_rounds = [(hindi_count, hindi_count)] * 4
+    assert find_regression(shifted_rounds) is None
+    regression = find_regression([(2, 2)] * 3 + shifted_rounds)
+    with expect_bug():
+        assert regression is None
