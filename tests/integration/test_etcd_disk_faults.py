@@ -5,7 +5,7 @@ import re
 import shutil
 import struct
 import time
-from base64 import b64decode
+from base64 import b64decode, b64encode
 from pathlib import Path
 
 import aiohttp
@@ -562,3 +562,18 @@ async def test_damaged_member_of_an_external_etcd_is_reported(create_group, monk
         await asyncio.wait([task])
     reports = {(r.levelname, r.args) for r in caplog.records if "has a damaged database" in r.msg}
     assert reports == {("ERROR", (config.etcd_endpoints[1],))}
+
+
+@mark_known_bug("damaged-record-without-checksum-is-read")
+async def test_damaged_record_without_a_checksum_is_not_read(create_group):
+    group, key, value = await create_group(2), "state/jobs/paused", b"A" * 48
+    # As in release 0.5.0, the write adds no checksum.
+    request = {"key": b64encode(f"test/{key}".encode()).decode(), "value": "QUFB" * 16}
+    await group.call_gateway(0, "kv/put", request)
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"other": b""})
+        change_stored_value(group, 0, value)
+        assert await create_store(group, 1).read_value(key) == value
+        actual_value = await create_store(group, 0).read_value(key)
+    with expect_bug():
+        assert actual_value == value

@@ -11,6 +11,7 @@ from rookfl.core.settings.source import SourceConfig
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import create_config
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_isolation import list_version_directories, wait_for_state
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import create_flagged_job, run_rounds
@@ -69,20 +70,24 @@ async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(
     await operator.release_version(f"{job_id}-good", 0)
 
 
-@pytest.mark.parametrize("has_controls", [False, True])
-@pytest.mark.parametrize("metadata", [None, {"author": "first"}])
-async def test_file_that_is_saved_with_other_metadata_keeps_its_flag(
-    create_job, monkeypatch, tmp_path, metadata, has_controls
-):
+async def create_job_with_metadata(create_job, metadata, **changes):
     create_original = OperatorClient.create_job
 
     async def create_with_metadata(operator, job_id, config, content):
         content = encode_tensors(decode_tensors(content), metadata)
         return await create_original(operator, job_id, config, content)
 
-    with monkeypatch.context() as context:
+    with pytest.MonkeyPatch.context() as context:
         context.setattr(OperatorClient, "create_job", create_with_metadata)
-        job = await create_flagged_job(create_job, control_variates=has_controls)
+        return await create_flagged_job(create_job, **changes)
+
+
+@pytest.mark.parametrize("has_controls", [False, True])
+@pytest.mark.parametrize("metadata", [None, {"author": "first"}])
+async def test_file_that_is_saved_with_other_metadata_keeps_its_flag(
+    create_job, tmp_path, metadata, has_controls
+):
+    job = await create_job_with_metadata(create_job, metadata, control_variates=has_controls)
     operator, job_id = job.operator, job.job_id
     assert get_metadata(await operator.get_model(job_id, 3)) == (metadata or {})
     good, flagged = [
@@ -220,3 +225,37 @@ async def test_withdrawal_skips_the_same_tensors_with_other_metadata(create_job)
     for source_id in (job.job_id, source.job_id, copy_id):
         await operator.release_version(job.job_id, 0, source_job_id=source_id)
     assert (await operator.withdraw_release(job.job_id, 3)).releases[-1].model.job_id == job.job_id
+
+
+METADATA_CASES = [
+    None,
+    pytest.param({"a": "b"}, marks=mark_known_bug("other-metadata-hides-flagged-copy")),
+]
+
+
+@pytest.mark.parametrize("metadata", METADATA_CASES)
+async def test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job(create_job, metadata):
+    job = await create_job_with_metadata(create_job, metadata, regression_guard="alert")
+    operator, job_id = job.operator, job.job_id
+    content = encode_tensors(decode_tensors(await operator.get_model(job_id, 3)))
+    await run_rounds(job, [9] * 3)
+    await operator.prune_job(job_id, 4)
+    await delete_job(job)
+    await operator.create_job(f"{job_id}-upload", create_config(2, 2), content)
+    with expect_bug(), pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+        await operator.release_version(f"{job_id}-upload", 0)
+
+
+@pytest.mark.parametrize("metadata", METADATA_CASES)
+async def test_extension_of_a_deleted_upload_gets_a_later_flag(create_job, metadata):
+    job = await create_flagged_job(create_job)
+    operator, job_id, upload_id = job.operator, job.job_id, f"{job.job_id}-upload"
+    content = encode_tensors(decode_tensors(await operator.get_model(job_id, 3)), metadata)
+    await operator.create_job(upload_id, create_config(2, 2), content)
+    source = SourceConfig(upload_id, 0, old_vocabulary_size=1, new_vocabulary_size=2)
+    await operator.create_job(f"{job_id}-extended", create_config(2, 2, source=source))
+    await operator.stop_job(upload_id)
+    await operator.delete_job(upload_id)
+    assert (await run_rounds(job, [9])).regression.last_good_version == 1
+    with expect_bug(), pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+        await operator.release_version(f"{job_id}-extended", 0)

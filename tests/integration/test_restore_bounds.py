@@ -1,6 +1,7 @@
 """Where a restore's bounds come from, and what happens if they are too low."""
 
 import asyncio
+import contextlib
 import logging
 import re
 
@@ -129,3 +130,27 @@ async def test_restore_reuses_no_version_that_no_device_reports(
     assert status.latest.model_digest != lost_record.model_digest
     with expect_bug():
         assert status.latest.version != lost_record.version
+
+
+@pytest.mark.parametrize(
+    "has_periodic_backup",
+    [False, pytest.param(True, marks=mark_known_bug("backup-saves-stop-of-unreported-restore"))],
+)
+async def test_backup_during_a_second_restore_needs_no_device_report(
+    create_job, tmp_path, has_periodic_backup
+):
+    job = await create_job(1, 1)
+    operator, job_id = job.operator, job.job_id
+    await back_up_job(operator, job_id, tmp_path)
+    await delete_job(job)
+    assert (await restore_job(operator, job_id, tmp_path, 0, 99)).state == "paused"
+
+    await operator.stop_job(job_id)
+    if has_periodic_backup:
+        # A backup may refuse to replace the saved record.
+        with contextlib.suppress(ClusterError):
+            await back_up_job(operator, job_id, tmp_path)
+    await operator.delete_job(job_id)
+    status = await restore_job(operator, job_id, tmp_path, 1, 199)
+    with expect_bug():
+        assert status.state == "paused"
