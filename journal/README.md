@@ -164,14 +164,18 @@ One entry per design decision. An entry names modules and figures as they were w
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
+- [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
+- [risen-norms-isolate-unclipped-device](bugs/risen-norms-isolate-unclipped-device.md): After a sudden rise of norms, a rollback reveals the one unclipped device
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
+- [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
+- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
@@ -196,6 +200,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
 - [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
+- [census-keeps-decoded-check-ins](bugs/census-keeps-decoded-check-ins.md): Ignored attributes inflate the census's memory and replication
 - [changed-clip-norm-isolates-device](bugs/changed-clip-norm-isolates-device.md): A rollback with a lower clip norm revealed the device that it clipped
 - [changed-device-blocks-repeated-base](bugs/changed-device-blocks-repeated-base.md): One changed device blocked a secure job's repeated base
 - [checker-ignores-stopped-cluster-clock](bugs/checker-ignores-stopped-cluster-clock.md): The fault test held a round that survived a full restart to its first deadline
@@ -265,6 +270,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [gate-loses-candidate-to-retention](bugs/gate-loses-candidate-to-retention.md): Retention deleted a gate's candidate before its release
 - [gate-omits-part-of-fleet](bugs/gate-omits-part-of-fleet.md): A gate passes although no evaluation can invite a part of the fleet
 - [gate-passes-without-evidence](bugs/gate-passes-without-evidence.md): A gate passes a group for which it has no evidence
+- [gate-refuses-mixed-routes](bugs/gate-refuses-mixed-routes.md): A gate refuses a better model because it samples routes at different rates
 - [gate-skips-group-outside-metric-range](bugs/gate-skips-group-outside-metric-range.md): A gate passes a large group that has no valid value
 - [gate-skips-hidden-group](bugs/gate-skips-hidden-group.md): A gate does not test a large group whose mean is hidden
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
@@ -310,7 +316,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
 - [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm shortened one step of a secure average
+- [lowered-rate-isolates-clipped-device](bugs/lowered-rate-isolates-clipped-device.md): A rollback with a lower local rate revealed the one clipped device
 - [many-attribute-values-disable-pooled-tests](bugs/many-attribute-values-disable-pooled-tests.md): More than 24 attribute values disable the guard's pooled tests
+- [median-retry-blocks-new-job](bugs/median-retry-blocks-new-job.md): A retry that resolved the median norm clipped widely spread updates
 - [metrics-fail-after-archive](bugs/metrics-fail-after-archive.md): `job metrics` failed after `job archive`
 - [metrics-use-training-weights](bugs/metrics-use-training-weights.md): Metrics are weighted as the updates are
 - [missing-release-falls-back-to-flagged-model](bugs/missing-release-falls-back-to-flagged-model.md): A restore that withdrew a missing release served a flagged model
@@ -321,9 +329,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that could not reach each other committed no update
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
+- [normalized-round-isolates-unclipped-device](bugs/normalized-round-isolates-unclipped-device.md): The normalized round after a rollback revealed the one unclipped device
 - [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step was up to an eighth too long or short
 - [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brought back retired secrets
 - [old-disk-without-witness-loses-version](bugs/old-disk-without-witness-loses-version.md): An old disk lost a version while its only witness was down
+- [old-follower-endorses-refused-list](bugs/old-follower-endorses-refused-list.md): A follower of release 0.5.0 had a list endorsed that the leader abandoned
 - [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions
 - [old-host-starts-during-outage](bugs/old-host-starts-during-outage.md): With an external etcd, an old host that started while all coordinators were down excluded them
 - [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
@@ -373,6 +383,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
 - [restore-prunes-gate-candidate](bugs/restore-prunes-gate-candidate.md): A restore pruned the candidate of a recent comparison
 - [restore-prunes-model-released-during-backup](bugs/restore-prunes-model-released-during-backup.md): A restored job pruned a model that was released during its backup
+- [restore-serves-copy-of-flagged-model](bugs/restore-serves-copy-of-flagged-model.md): A restore that withdrew a missing release served a copy of a flagged model
 - [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
@@ -417,8 +428,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [stricter-holder-blocks-rollback](bugs/stricter-holder-blocks-rollback.md): The manual omitted that one stricter key holder can block a job after a rollback
 - [three-sums-of-one-model](bugs/three-sums-of-one-model.md): Three secure sums of one model isolated a device
 - [tied-embeddings-diverge](bugs/tied-embeddings-diverge.md): A model with both names of a tied embedding hardly learned in a private or secure job
+- [tiny-locale-pauses-healthy-job](bugs/tiny-locale-pauses-healthy-job.md): A locale with a few reports makes the guard pause a healthy job
 - [trained-tensor-freezes](bugs/trained-tensor-freezes.md): A trained tensor became frozen once a value resembled a mask
 - [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
 - [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed

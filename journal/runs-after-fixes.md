@@ -14,16 +14,22 @@ These runs had six cores of their own. None lost an update. [Runs on busy cores]
 | Seeds 9418 and 9424, 300 s | a163251, 10fe2e7 | 12 and 2 |
 | Seeds 9500 and 9505, 600 s | c3cdcbb, 022d40a | 9 and 15 |
 | Seeds 9418 and 9424 again, with the corrected reference | f8ad54d, 4b408fd | 0 |
+| Seeds 9506, 9507 and 9509, 600 s | 080c555, f596347 | 0 |
+| Seed 9511, 600 s | 303316e | 32, from [a wrong check](bugs/checker-ignores-stopped-cluster-clock.md). Its histories pass the corrected one. |
+| Seeds 9513, 9514, 9515 and 9519, 600 s | 3067630 to 235ecdf | 0 |
+| `damaged_disks.toml` and `replaced_disks.toml`, with `--backups` | 6f90d41, 4cec61b | 0 |
+| Seed 9517, 600 s | 4cec61b | The guard paused a healthy job, and the checker could not decode that audit entry. |
 
-**The reference was wrong in those four runs.** It kept the optimizer's state across a change between `whitened` and `adaptive`, as 0.5.0 did against its
+**The reference was wrong in the first runs of seeds 9418, 9424, 9500 and 9505.** It kept the optimizer's state across a change between `whitened` and `adaptive`, as 0.5.0 did against its
 own manual, and so reported P1. With that one rule corrected, the recorded histories pass. An independent tester (a model) found the correction as strict as before.
 
-Three further runs, on two or three busy cores, failed for lack of progress, and their causes were not found: `key_holders.toml` (P13, after a restart of all nodes),
+Three further runs, on two or three busy cores, failed for lack of progress: `key_holders.toml` (P13, after a restart of all nodes),
 one of three runs of `short.toml` (P18 and P13, also after such a restart), and seed 7101 (P18, and then a timeout).
+Later, so did four more runs of `short.toml`, and one of a disk script on two cores.
 
-Fifteen of the 18 unchecked seeds from 9500 to 9529, and a full-size history, have not run on format 5.
+Seeds 9525 to 9529, and a full-size history, have not run on format 5.
 
-These runs had [weaker checks](bugs/fault-test-checks-were-weakened.md) of secure jobs.
+The runs before 303316e had [weaker checks](bugs/fault-test-checks-were-weakened.md) of secure jobs.
 No run changes tensor roles or starts untrained.
 
 ## Populations
@@ -32,9 +38,10 @@ Each figure is the worst gap of the last 10 versions, in points. Independent tes
 
 | Population | Commit | Virtual clock, three seeds | Real cluster |
 |---|---|---|---|
-| A slow minority | 7a6c3df | 0.00, 0.05, 0.00 | |
-| A late, slow minority | 7a6c3df | 0.00, 0.00, 0.00 | |
+| A slow minority | 0466482 | 0.00, 0.05, 0.00 | |
+| A late, slow minority | 0466482 | 0.00, 0.00, 0.00 | |
 | 15% heavy writers | 7a6c3df | 0.17, 1.30, 0.43 | 0.16 |
+| The same | 0466482 | 0.17, 1.00, 0.12 | |
 | Old phones, written after the fixes | b4c1de2 | 0.08, 0.01, 0.03 | |
 
 The other population that was written after the fixes [misses the limit](bugs/few-heavy-writers-count-too-little.md).
