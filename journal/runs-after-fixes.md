@@ -18,7 +18,7 @@ These runs had six cores of their own. None lost an update. [Runs on busy cores]
 | Seed 9511, 600 s | 303316e | 32, from [a wrong check](bugs/checker-ignores-stopped-cluster-clock.md). Its histories pass the corrected one. |
 | Seeds 9513, 9514, 9515 and 9519, 600 s | 3067630 to 235ecdf | 0 |
 | `damaged_disks.toml` and `replaced_disks.toml`, with `--backups` | 6f90d41, 4cec61b | 0 |
-| Seed 9517, 600 s | 4cec61b | The guard paused a healthy job, and the checker could not decode that audit entry. |
+| Seed 9517, 600 s | 4cec61b | 5, because [the guard paused a healthy job](bugs/tiny-locale-pauses-healthy-job.md) |
 
 **The reference was wrong in the first runs of seeds 9418, 9424, 9500 and 9505.** It kept the optimizer's state across a change between `whitened` and `adaptive`, as 0.5.0 did against its
 own manual, and so reported P1. With that one rule corrected, the recorded histories pass. An independent tester (a model) found the correction as strict as before.
@@ -41,7 +41,7 @@ Each figure is the worst gap of the last 10 versions, in points. Independent tes
 | A slow minority | 0466482 | 0.00, 0.05, 0.00 | |
 | A late, slow minority | 0466482 | 0.00, 0.00, 0.00 | |
 | 15% heavy writers | 7a6c3df | 0.17, 1.30, 0.43 | 0.16 |
-| The same | 0466482 | 0.17, 1.00, 0.12 | |
+| The same | c923e04 | 0.17, 1.29, 0.12 | |
 | Old phones, written after the fixes | b4c1de2 | 0.08, 0.01, 0.03 | |
 
 The other population that was written after the fixes [misses the limit](bugs/few-heavy-writers-count-too-little.md).

@@ -24,6 +24,6 @@ One run per seed, on the virtual clock:
 | The first lifted, with wider class bounds and counts to the power 9/8 | 2.34, 3.56, 2.64 | 54% to 55% |
 | **The first two lifted, as built** | 2.52, 3.20, 2.19 | 54% to 56% |
 
-With these writers in a locale of their own, the first seed has 3.48, and had 3.53. The populations with 15% heavy writers and with a slow minority pass all their seeds, with at most 1.0.
+With these writers in a locale of their own, the first seed has 3.48, and had 3.53. The populations with 15% heavy writers and with a slow minority pass all their seeds, with at most 1.3.
 
 `test_few_heavy_writers_count_nearly_as_their_text` in `tests/unit/test_direction_classes.py` shows the missing weight. `tests/unit/test_minority_weights.py` tests the first two limits.
