@@ -16,7 +16,7 @@ These runs had six cores of their own. None lost an update. [Runs on busy cores]
 | Seeds 9418 and 9424 again, with the corrected reference | f8ad54d, 4b408fd | 0 |
 | Seeds 9506, 9507 and 9509, 600 s | 080c555, f596347 | 0 |
 | Seed 9511, 600 s | 303316e | 32, from [a wrong check](bugs/checker-ignores-stopped-cluster-clock.md). Its histories pass the corrected one. |
-| Seeds 9513, 9514, 9515 and 9519, 600 s | 3067630 to 235ecdf | 0 |
+| Seeds 9513, 9514, 9515, 9519 and 9523, 600 s | 3067630 to bcc9157 | 0 |
 | `damaged_disks.toml` and `replaced_disks.toml`, with `--backups` | 6f90d41, 4cec61b | 0 |
 | Seed 9517, 600 s | 4cec61b | 5, because [the guard paused a healthy job](bugs/tiny-locale-pauses-healthy-job.md) |
 

@@ -5,6 +5,7 @@ Status: open
 This remains from [two-members-cannot-outvote-damage](two-members-cannot-outvote-damage.md), where a developer (a model) recorded it as a limit of that fix.
 If one of two etcd members has a flipped bit in a record that 0.5.0 wrote last, a node that reads from that member gets the damaged value, and no error.
 The same holds if the record's checksum is lost with it, or did not fit into its transaction.
+An independent tester (a model) also flipped a bit in an old key of a deleted job, which aggregators then logged as a blocked job.
 
 **Cause.** Two different replies have no majority. Without a checksum, nothing shows which is damaged, so the node accepts the reply of the member that it asked.
 

@@ -77,7 +77,10 @@ def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[
     if new.number == old.number:
         yield "release.extended", text, {"release": new}
     elif structs.replace(old, is_withdrawn=True) in after.releases:
-        text = f"has withdrawn release {old.number}, and {text}"
-        yield "release.withdrawn", text, {"release": new, "withdrawn_release": old.number}
+        for item in after.releases:
+            if item.is_withdrawn and item not in before.releases:
+                summary = f"has withdrawn release {item.number}, and {text}"
+                data = {"release": new, "withdrawn_release": item.number}
+                yield "release.withdrawn", summary, data
     else:
         yield "release.created", text, {"release": new}
