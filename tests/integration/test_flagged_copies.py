@@ -227,9 +227,10 @@ async def test_withdrawal_skips_the_same_tensors_with_other_metadata(create_job)
     assert (await operator.withdraw_release(job.job_id, 3)).releases[-1].model.job_id == job.job_id
 
 
+# A search tries the metadata of every flagged job, so no other test's job may have this one.
 METADATA_CASES = [
     None,
-    pytest.param({"a": "b"}, marks=mark_known_bug("other-metadata-hides-flagged-copy")),
+    pytest.param({"c": "d"}, marks=mark_known_bug("other-metadata-hides-flagged-copy")),
 ]
 
 
@@ -250,6 +251,7 @@ async def test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job(create_job
 async def test_extension_of_a_deleted_upload_gets_a_later_flag(create_job, metadata):
     job = await create_flagged_job(create_job)
     operator, job_id, upload_id = job.operator, job.job_id, f"{job.job_id}-upload"
+    metadata = metadata and {"upload": job_id}
     content = encode_tensors(decode_tensors(await operator.get_model(job_id, 3)), metadata)
     await operator.create_job(upload_id, create_config(2, 2), content)
     source = SourceConfig(upload_id, 0, old_vocabulary_size=1, new_vocabulary_size=2)
