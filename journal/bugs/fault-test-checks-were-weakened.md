@@ -14,7 +14,7 @@ unless it names another test.
 | The load rolled back on a `blocked_reason` that no check read | S5 requires a round with that reason on that base, and checks it like a repeat. |
 | No fleet had new phones after a lost sum | For every other base, declining phones are replaced and no operator helps. See also `test_enough_other_devices_train_a_base_without_a_repeat`. |
 | S5 took any earlier short round for the larger attempt | The cohort must have been selected after a shortage on that base, and be larger or at the limit. |
-| S5 accepted a repeat at the first shortage although declining phones were replaced | Such a base always needs that retry. |
+| S5 accepted a repeat at the first shortage | Every base needs that retry, unless the largest cohort gave no update and its phones are not replaced. |
 | S5 trusted the stated endorsement counts | Each changed count needs that holder's logged endorsement or disk loss. |
 | Any fault excused an omitted holder | Only a fault of that holder or of the leader's links does. |
 | A small slice excused a round that counted 1 of 67 uploads | The round must have counted a quorum. |

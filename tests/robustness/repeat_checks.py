@@ -110,7 +110,7 @@ def _find_missing_cause(index: HistoryIndex, attempt: Attempt) -> str | None:
 
 
 def _has_enough_other_devices(index: HistoryIndex, attempt: Attempt) -> bool:
-    """True if new phones or the largest cohort could give a quorum, and no larger one failed."""
+    """Without a retry, only a cohort of the maximum size with no update exhausts a fixed fleet."""
     config, report = index.run.config, attempt.report
     max_size = config.max_cohort_size or 2 * config.cohort_size
     earlier = [a.report for a in index.attempts.values() if a.round_id < attempt.round_id]
@@ -122,7 +122,8 @@ def _has_enough_other_devices(index: HistoryIndex, attempt: Attempt) -> bool:
     )
     return not has_grown and (
         replaces_declining_phones(index.run, report.base_version)
-        or report.update_count * max_size >= config.quorum * report.invited_count
+        or report.update_count > 0
+        or report.invited_count < max_size
     )
 
 

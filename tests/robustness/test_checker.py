@@ -994,13 +994,14 @@ ROLLBACK_ADVICE = "too many devices decline; `rookfl job rollback --to 0` lets t
 def lose_first_sum(
     history,
     reason,
-    decline_count=5,
+    decline_count=20,
     endorsement_count=3,
     invited_count=80,
     max_version=None,
     has_new_phones=False,
+    update_count=0,
 ):
-    """Return a history whose round 1 loses its sum, and whose round 2 lacks 5 updates."""
+    """Return a history whose round 1 loses its sum, and whose round 2 lacks its quorum of 20."""
     index = HistoryIndex(history)
     run = replace(index.run, config=replace(index.run.config, max_version=max_version))
     run = replace(run, seed=0 if has_new_phones else 1)
@@ -1016,7 +1017,7 @@ def lose_first_sum(
         for i in range(endorsement_count)
     ]
     ended = {"round_id": 2, "phase": "abandoned", "phase_started_at": 0, "abandon_reason": reason}
-    ended |= {"update_count": run.config.quorum - 5, "invited_count": invited_count}
+    ended |= {"update_count": update_count, "invited_count": invited_count}
     status = {"ended_rounds": [ended]}
     events.append(Exchange(client="operator", method="GET", url="", start=0, end=0, reply=status))
     if reason != REPEAT_REASON:
@@ -1046,10 +1047,12 @@ def test_unavoidable_repeat_passes(secure_history, endorsement_count):
     ("changes", "message"),
     [
         ({"decline_count": 0}, "and 0 declines"),
-        ({"decline_count": 4}, "and 4 declines"),
+        ({"decline_count": 4, "update_count": 15}, "and 4 declines"),
         ({"endorsement_count": 1}, "a quorum was usable"),
         ({"invited_count": 40}, "a larger cohort was not tried"),
-        ({"invited_count": 61, "has_new_phones": True}, "a larger cohort was not tried"),
+        ({"invited_count": 40, "update_count": 9}, "a larger cohort was not tried"),
+        ({"update_count": 15}, "a larger cohort was not tried"),
+        ({"has_new_phones": True}, "a larger cohort was not tried"),
     ],
 )
 def test_needless_repeat_or_block_is_caught(secure_history, changes, message):

@@ -115,6 +115,4 @@ def test_base_is_exhausted_only_by_a_cohort_that_was_selected_after_a_shortage(
         active_round=Round(4, Phase.SEALED, 40, invited_at=invited_at, invited_count=invited_count),
     )
     assert bool(find_exhausted_base(job, Progress(15, 25))) == is_exhausted
-    if update_counts[-1] < job.config.quorum:
-        # The previous round's updates show that the fleet has other devices.
-        assert bool(find_exhausted_base(job, Progress(0, 40))) == is_exhausted
+    assert bool(find_exhausted_base(job, Progress(0, 40))) == is_exhausted

@@ -118,7 +118,7 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
 
 
 def _should_retry_base(job: Job, active: Round, progress: Progress) -> bool:
-    """An update shows that the fleet has other devices, but one cohort does not show how many.
+    """Only a cohort of the maximum size without an update shows that no other device is left.
 
     The retries end with the first cohort that was sized and selected after a shortage.
     """
@@ -133,7 +133,8 @@ def _should_retry_base(job: Job, active: Round, progress: Progress) -> bool:
         for item in short_rounds
     )
     has_update = progress.update_count > 0 or any(item.update_count for item in short_rounds)
-    return has_update and not has_retried
+    can_grow = active.invited_count < job.config.invitation_limit
+    return (has_update or can_grow) and not has_retried
 
 
 def choose_invited_count(job: Job) -> int:
