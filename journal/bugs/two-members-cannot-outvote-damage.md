@@ -15,7 +15,7 @@ Heartbeats, shard heads and the change log get checksums only with two members.
 jobs for good.
 
 **Cost and limits.** One more put for each such record. Two members now confirm reads of the state, like three. They still cannot repair the damage.
-A difference without that proof [is accepted](damaged-record-without-checksum-is-read.md): in a record that 0.5.0 wrote last, in one whose checksum is lost with it or did not fit into etcd's 128 operations (about 60 shards), or from a lost deletion.
+A difference without that proof [blocks its job](damaged-record-without-checksum-is-read.md): in a record that 0.5.0 wrote last, in one whose checksum is lost with it or did not fit into etcd's 128 operations (about 60 shards), or from a lost deletion.
 
 **Test.** In `tests/integration/test_etcd_disk_faults.py`, `test_damaged_one_of_two_members_is_not_read`, `test_damaged_key_of_one_of_two_members_hides_no_job`
 and `test_damaged_one_of_two_members_does_not_stop_the_other`.

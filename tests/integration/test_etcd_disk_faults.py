@@ -1,7 +1,9 @@
 """An etcd member votes only on a disk that is its own, current, complete and of its cluster."""
 
 import asyncio
+import math
 import re
+import secrets
 import shutil
 import struct
 import time
@@ -14,6 +16,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.cluster.local import choose_loopback_address
+from rookfl.core.config import JobConfig
 from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member import EtcdMember
@@ -23,9 +26,14 @@ from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.etcd import gateway
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import KeyRange, Transaction
+from rookfl.storage.state.local_status import LocalStatus
+from rookfl.storage.state.records import decode_job, encode_record
+from rookfl.storage.state.replica import StateReplica
+from rookfl.storage.state.snapshot import Snapshot, update_snapshot
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration import test_etcd_membership
 from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, MemberGroup, wait_until
+from tests.unit.test_restore import create_history
 
 create_group, group = test_etcd_membership.create_group, test_etcd_membership.group
 
@@ -294,12 +302,12 @@ async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_grou
     await group.assert_complete_data(0)
 
 
-def change_stored_value(group, index, value):
+def change_stored_value(group, index, value, mask=2):
     path = group.get_directory(index).etcd_data_directory / "member/snap/db"
     with path.open("r+b") as file:
         for match in re.finditer(value, file.read()):
             file.seek(match.start())
-            file.write(bytes([value[0] ^ 2]))
+            file.write(bytes([value[0] ^ mask]))
 
 
 async def test_equal_members_under_writes_do_not_diverge(group, monkeypatch):
@@ -564,16 +572,102 @@ async def test_damaged_member_of_an_external_etcd_is_reported(create_group, monk
     assert reports == {("ERROR", (config.etcd_endpoints[1],))}
 
 
-@mark_known_bug("damaged-record-without-checksum-is-read")
-async def test_damaged_record_without_a_checksum_is_not_read(create_group):
-    group, key, value = await create_group(2), "state/jobs/paused", b"A" * 48
-    # As in release 0.5.0, the write adds no checksum.
-    request = {"key": b64encode(f"test/{key}".encode()).decode(), "value": "QUFB" * 16}
-    await group.call_gateway(0, "kv/put", request)
+async def store_without_checksums(group, puts):
+    """Write as release 0.5.0 does."""
+    for key, value in puts.items():
+        fields = {"key": f"test/{key}".encode(), "value": value}
+        await group.call_gateway(0, "kv/put", {k: b64encode(v).decode() for k, v in fields.items()})
+    for _ in range(2):
+        await store_durably(group, {secrets.token_hex(): b""})
+
+
+def encode_job(job_id, salt):
+    job = decode_job(create_history(JobConfig(), version_count=1)[0].job_record)
+    return encode_record(structs.replace(job, job_id=job_id, salt=salt))
+
+
+def create_state_reader(store):
+    replica, snapshot = StateReplica(store), Snapshot()
+
+    async def read_state():
+        nonlocal snapshot
+        changes = await replica.run_transaction(Transaction(()), snapshot)
+        snapshot = update_snapshot(snapshot, changes)
+        return snapshot
+
+    return read_state
+
+
+@pytest.mark.parametrize(
+    ("damaged_bytes", "mask"), [(b"A" * 48, 2), (b"test/state/jobs/paused", 128)]
+)
+async def test_damaged_record_without_a_checksum_blocks_only_its_job(
+    create_group, damaged_bytes, mask
+):
+    group, key = await create_group(2), "state/jobs/paused"
+    puts = {key: encode_job("paused", "A" * 48), "state/jobs/intact": encode_job("intact", "")}
     async with aiohttp.ClientSession() as group.store_session:
-        await store_durably(group, {"other": b""})
-        change_stored_value(group, 0, value)
-        assert await create_store(group, 1).read_value(key) == value
-        actual_value = await create_store(group, 0).read_value(key)
+        await store_without_checksums(group, puts)
+        change_stored_value(group, 0, damaged_bytes, mask)
+        stores = [create_store(group, index) for index in range(2)]
+        readers = [create_state_reader(store) for store in stores]
+        for store, read_state in zip(stores, readers, strict=True):
+            # The second read gets no confirmation, as after a timeout of the other member.
+            for store._confirmer._suspended_until in (-math.inf, math.inf, -math.inf):
+                snapshot = await read_state()
+                assert (*snapshot.jobs,) == ("intact",)
+                assert (*snapshot.unreadable_jobs,) == ("paused",)
+                assert "members have different data" in snapshot.unreadable_jobs["paused"]
+            with pytest.raises(UnavailableError, match=key):
+                await store.read_value(key)
+
+        await stores[1].transact(Transaction((), puts={key: puts[key]}))
+        for read_state in readers:
+            assert (await read_state()).jobs["paused"].salt == "A" * 48
+
+
+async def test_damaged_change_log_entry_without_a_checksum_is_not_read(create_group, monkeypatch):
+    monkeypatch.setattr(gateway, "_MAX_UNCONFIRMED_SECONDS", 0)
+    group, key, value = await create_group(2), "state/jobs/paused", encode_job("paused", "A" * 48)
+    heartbeat = encode_record(LocalStatus().create_heartbeat("node/1", 0.0, True))
+    async with aiohttp.ClientSession() as group.store_session:
+        await create_store(group, 0).transact(
+            Transaction((), {}, {"state/heartbeats/a": heartbeat})
+        )
+        read_state = create_state_reader(create_store(group, 0))
+        await read_state()
+        await store_without_checksums(group, {f"changes/keys/{key}": value})
+        change_stored_value(group, 0, b"A" * 48)
+        await store_without_checksums(group, {key: value})
+        snapshot = await read_state()
+    assert snapshot.values[key] == value
+
+
+@mark_known_bug("damaged-node-record-without-checksum-is-read")
+async def test_damaged_node_record_without_a_checksum_is_not_read(create_group, caplog):
+    group = await create_group(2)
+    heartbeat = LocalStatus().create_heartbeat("A" * 48, 0.0, True)
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_without_checksums(group, {"state/heartbeats/a": encode_record(heartbeat)})
+        change_stored_value(group, 0, b"A" * 48)
+        snapshot = await create_state_reader(create_store(group, 0))()
+    assert "state/heartbeats/a" in caplog.text
     with expect_bug():
-        assert actual_value == value
+        assert snapshot.heartbeats["a"].instance == heartbeat.instance
+
+
+async def test_checksums_decide_between_two_pairs_of_four_members(create_group):
+    """A damaged leader's snapshot gives a second member the same damage."""
+    group, value = await create_group(4), encode_job("new", "A" * 48)
+    async with aiohttp.ClientSession() as group.store_session:
+        await create_store(group, 0).transact(Transaction((), puts={"state/jobs/new": value}))
+        puts = {"state/jobs/old": encode_job("old", "A" * 48), "versions/new": b"A" * 48}
+        await store_without_checksums(group, puts)
+        for index in range(2):
+            change_stored_value(group, index, b"A" * 48)
+        for index in range(4):
+            snapshot = await create_state_reader(create_store(group, index))()
+            assert snapshot.values["state/jobs/new"] == value
+            assert [*snapshot.unreadable_jobs] == ["old"]
+            with pytest.raises(UnavailableError, match="members have different data"):
+                await create_store(group, index).read_value("versions/new")

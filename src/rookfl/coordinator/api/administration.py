@@ -207,7 +207,7 @@ class AdministrationRoutes:
         self, job_id: str, version: int, digest: str, content: bytes
     ) -> int:
         """Return the generation that holds the blob."""
-        if job_id in (await self._read_snapshot()).jobs:
+        if records.JOB_PREFIX + job_id in (await self._read_snapshot()).values:
             raise _create_exists_error(job_id)
         tombstone, _ = await read_tombstone(self._view.store, job_id)
         blob_id = BlobId(job_id, version, digest, tombstone.next_generation)

@@ -81,6 +81,18 @@ class _TransactionResponse(Struct):
     succeeded: bool = False
 
 
+class _Comparison(Struct):
+    """The ranges that the member at `source_index` has sent, and how the others differ."""
+
+    results: Sequence[tuple[KeyRange, list[_KeyValue]]]
+    header: _Header
+    source_index: int
+    # By the index of each member that has answered: whether it supports `results`.
+    votes: dict[int, bool] = {}
+    # By member index and range: the keys that differ, and that no checksum has decided.
+    disputed_keys: dict[tuple[int, KeyRange], set[bytes]] = {}
+
+
 class EtcdStore(MetadataStore):
     """Uses no lease or watch, which are unreliable in old etcd releases."""
 
@@ -127,24 +139,35 @@ class EtcdStore(MetadataStore):
             ]
             if failure_count != self._last_failure_count:
                 unconfirmed.append(results[-1])
-            others = [other for other in range(len(self._endpoints)) if other != index]
-            compare_reply = partial(self._compare_ranges, unconfirmed, header, index)
-            if unconfirmed and await self._confirmer.is_contradicted(compare_reply, others):
+            comparison = _Comparison(unconfirmed, header, index)
+            if unconfirmed and await self._is_contradicted(comparison):
                 _logger.warning("etcd member %s has other data than the rest", header.member_id)
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
+            raw_keys = set[bytes]().union(*comparison.disputed_keys.values())
+            try:
+                entries = [
+                    Entry(self._decode_key(item.key), item.value, int(item.mod_revision))
+                    for _, items in results[:-1]
+                    for item in items
+                    if item.key not in raw_keys or self._decode_key(item.key, "replace").isascii()
+                ]
+            except UnicodeDecodeError:
+                if len(self._endpoints) == 1:
+                    raise
+                self._preferred_index = (index + 1) % len(self._endpoints)
+                continue
             self._last_failure_count, self._has_oversized_values = failure_count, False
-            if any(key_range.min_revision for key_range in ranges):
+            disputed_keys = frozenset(self._decode_key(key, "replace") for key in raw_keys)
+            if disputed_keys:
+                _logger.error("etcd's members have different data in %s", sorted(disputed_keys))
+            elif any(key_range.min_revision for key_range in ranges):
                 self._changes_read_at = started_at
-            entries = [
-                Entry(self._decode_key(item.key), item.value, int(item.mod_revision))
-                for _, items in results[:-1]
-                for item in items
-            ]
-            return Reply(entries, int(header.revision), response.succeeded, origin)
+            revision, is_compared = int(header.revision), bool(comparison.votes)
+            return Reply(entries, revision, response.succeeded, origin, disputed_keys, is_compared)
         raise UnavailableError(
-            "etcd's members have different data, and no two agree; start every coordinator, or "
-            "if all run, recover with `rookfl backup salvage` (docs/runbook.md)"
+            "etcd's members have different data, and no majority agrees; start every coordinator, "
+            "or if all run, recover with `rookfl backup salvage` (docs/runbook.md)"
         )
 
     async def _send_transaction(self, transaction: Transaction) -> tuple[int, _TransactionResponse]:
@@ -184,43 +207,64 @@ class EtcdStore(MetadataStore):
             items += page.kvs
         return items
 
-    async def _compare_ranges(
-        self,
-        results: Sequence[tuple[KeyRange, list[_KeyValue]]],
-        header: _Header,
-        source_index: int,
-        index: int,
-    ) -> bool:
+    async def _is_contradicted(self, comparison: _Comparison) -> bool:
+        member_count, votes = len(self._endpoints), comparison.votes
+
+        async def compare_reply(index: int) -> bool:
+            votes[index] = await self._compare_ranges(comparison, index, is_tie=member_count == 2)
+            return votes[index]
+
+        others = [index for index in range(member_count) if index != comparison.source_index]
+        if not await self._confirmer.is_contradicted(compare_reply, others):
+            return False
+        differing = [index for index, is_equal in votes.items() if not is_equal]
+        if member_count == 2 or len(votes) < len(others) or 2 * len(differing) != member_count:
+            return True
+        break_tie = partial(self._compare_ranges, comparison, is_tie=True)
+        return not all(await call_all(break_tie, differing))
+
+    async def _compare_ranges(self, comparison: _Comparison, index: int, *, is_tie: bool) -> bool:
+        """If a difference `is_tie` between the members, only proof of damage refuses the source."""
+        header, source_index = comparison.header, comparison.source_index
+
         async def compare_range(result: tuple[KeyRange, list[_KeyValue]]) -> bool:
             key_range, items = result
             other_items = await self._read_range(index, key_range, header)
-            if other_items == items or len(self._endpoints) != 2:
+            if other_items == items or not is_tie:
                 return other_items == items
-            if not (
-                key_range is _FAILURE_COUNT_RANGE or key_range.start.startswith(SHARED_PREFIXES)
-            ):
+            if key_range is _FAILURE_COUNT_RANGE:
+                return await count_failures(source_index) <= await count_failures(index)
+            if not key_range.start.startswith(SHARED_PREFIXES):
                 return False
+            # They stay disputed if one of the following reads fails.
+            differences = _subtract_items(items, other_items) + _subtract_items(other_items, items)
+            keys = comparison.disputed_keys[index, key_range] = {item.key for item in differences}
             # A member that has skipped a write has outdated records with valid checksums.
             count, other_count = [await count_failures(i) for i in (source_index, index)]
-            if count != other_count or key_range is _FAILURE_COUNT_RANGE:
-                return count <= other_count
-            return not await self._is_damaged(source_index, key_range, header, items, other_items)
+            if count != other_count:
+                if count < other_count:
+                    keys.clear()
+                return count < other_count
+            if await self._find_damaged_keys(source_index, key_range, header, items, other_items):
+                return False
+            keys -= await self._find_damaged_keys(index, key_range, header, other_items, items)
+            return True
 
         async def count_failures(index: int) -> int:
             items = await self._read_range(index, _FAILURE_COUNT_RANGE, header)
             return sum(int(item.version) for item in items)
 
-        return all(await call_all(compare_range, results))
+        return all(await call_all(compare_range, comparison.results))
 
-    async def _is_damaged(
+    async def _find_damaged_keys(
         self,
         index: int,
         key_range: KeyRange,
         header: _Header,
         items: list[_KeyValue],
         other_items: list[_KeyValue],
-    ) -> bool:
-        """Return whether the member's own checksum keys support `other_items` against `items`."""
+    ) -> set[bytes]:
+        """Return the keys whose checksums on this member support `other_items` against `items`."""
         start, end = (CHECKSUM_PREFIX + key for key in (key_range.start, key_range.end))
         found = await self._read_range(index, KeyRange(start, end, 4), header)
         checksums = {(item.key, item.mod_revision): item.value for item in found}
@@ -233,22 +277,18 @@ class EtcdStore(MetadataStore):
                 not key_range.max_value_size or checksum == compute_checksum(key, item.value)
             )
 
-        # No checksum covers the other fields, which no reader of these ranges uses.
-        known = {(item.key, item.mod_revision, item.value) for item in items}
-        if any(
-            has_checksum(i) for i in other_items if (i.key, i.mod_revision, i.value) not in known
-        ):
-            return True
+        damaged_keys = {i.key for i in _subtract_items(other_items, items) if has_checksum(i)}
         # A flipped bit in the key of an obsolete revision adds a record, and removes none.
         other_keys = {item.key for item in other_items}
-        return any(
-            item.create_revision == original.create_revision
-            and (int.from_bytes(item.key) ^ int.from_bytes(original.key)).bit_count() == 1
-            and has_checksum(original)
+        return damaged_keys | {
+            item.key
             for item in items
             if item.key not in other_keys and not has_checksum(item)
             for original in other_items
-        )
+            if item.create_revision == original.create_revision
+            and (int.from_bytes(item.key) ^ int.from_bytes(original.key)).bit_count() == 1
+            and has_checksum(original)
+        }
 
     def request_choice(self, avoided_hosts: Collection[str]) -> None:
         """Choose the endpoint again, because etcd's leader is moving or a host is impaired."""
@@ -353,8 +393,8 @@ class EtcdStore(MetadataStore):
     def _encode_key(self, key: str) -> str:
         return b64encode(f"{self._prefix}{key}".encode()).decode()
 
-    def _decode_key(self, key: bytes) -> str:
-        return key.decode().removeprefix(self._prefix)
+    def _decode_key(self, key: bytes, errors: str = "strict") -> str:
+        return key.decode(errors=errors).removeprefix(self._prefix)
 
     def _encode_range(self, start: str, end: str) -> dict[str, object]:
         return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
@@ -370,6 +410,12 @@ class EtcdStore(MetadataStore):
             "min_mod_revision": key_range.min_revision,
             "keys_only": not value_size,
         }
+
+
+def _subtract_items(items: list[_KeyValue], other_items: list[_KeyValue]) -> list[_KeyValue]:
+    """No checksum covers the other fields, which no reader of the state uses."""
+    known = {(item.key, item.mod_revision, item.value) for item in other_items}
+    return [item for item in items if (item.key, item.mod_revision, item.value) not in known]
 
 
 def _may_be_damaged(key_range: KeyRange, items: list[_KeyValue], header: _Header) -> bool:

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     MAX_TRANSACTION_SIZE,
     OversizedRecordError,
@@ -86,6 +87,10 @@ class Reply(NamedTuple):
     is_applied: bool
     # Identifies the etcd cluster and member. Revisions of different origins are not comparable.
     origin: str = ""
+    # The members differ in these keys, and neither a majority nor a checksum supports `entries`.
+    disputed_keys: frozenset[str] = frozenset()
+    # Whether another member's data was compared with `entries`.
+    is_compared: bool = True
 
 
 class MetadataStore(abc.ABC):
@@ -95,7 +100,10 @@ class MetadataStore(abc.ABC):
 
     async def transact(self, transaction: Transaction) -> dict[str, bytes]:
         """Like `run_transaction`, but return only the values by key."""
-        return {key: value for key, value, _ in (await self.run_transaction(transaction)).entries}
+        reply = await self.run_transaction(transaction)
+        if keys := reply.disputed_keys:
+            raise UnavailableError(f"etcd's members have different data in {sorted(keys)}")
+        return {key: value for key, value, _ in reply.entries}
 
     async def read_value(self, key: str) -> bytes | None:
         return (await self.transact(Transaction(key))).get(key)
