@@ -1,16 +1,17 @@
-# A periodic backup during a second restore leaves the job stopped if no device has reported a later version
+# A periodic backup during a second restore left the job stopped if no device had reported a later version
 
-Status: open
+Status: fixed
 
-This remains from [an independent tester's (a model's) find](periodic-backup-makes-second-restore-stopped.md). If `backup create` runs between the stop and the deletion
-of the runbook's "restore again", that directory restores the job as stopped, and it cannot be resumed. The runbook's copy of the directory, made before the stop, is not affected.
+This remained from [an independent tester's (a model's) find](periodic-backup-makes-second-restore-stopped.md). If `backup create` ran between the stop and the deletion
+of the runbook's "restore again", that directory restored the job as stopped, and it could not be resumed.
 
-**Cause.** A backup holds one record of each job. It keeps the earlier one only if devices have reported a later version.
-Without a report, this stop looks like a final one, which a restore must keep.
+**Cause.** A backup holds one record of each job. Without a device's report, it cannot tell this stop from a final one, which a restore must keep.
 
-**Attempts.** No fix was tried for this case.
+**Fix.** The restore decides, because it has more evidence. It discards a saved stop if the saved job was itself restored, this cluster has deleted it, and `--last-version` is above its latest version.
+The job is then paused, as it is without that backup. Every other restore keeps the stop, and a private job with lost versions stays stopped.
 
-**Proposed fix.** When a backup first saves a job's stop, it also keeps the previous record and its blobs. The operator can then choose that record in `backup restore`.
-Or a restore replaces a paused job in place, so that the procedure needs no stop, withdrawal or deletion.
+**Cost and limits.** A final stop that meets all three conditions also becomes a pause. The job trains only after a `resume`.
+A job that 0.5.0 restored has no sign of that, and keeps its stop. Saved withdrawals stay, so the operator releases the model again, or restores from the runbook's copy of the directory.
 
-**Test.** `test_backup_during_a_second_restore_needs_no_device_report` in `tests/integration/test_restore_bounds.py`. It passes without the periodic backup.
+**Test.** `test_backup_during_a_second_restore_needs_no_device_report` in `tests/integration/test_restore_bounds.py`, and
+`test_only_a_repeated_restore_with_a_higher_bound_discards_a_stop` in `tests/unit/test_restore.py`.

@@ -132,10 +132,7 @@ async def test_restore_reuses_no_version_that_no_device_reports(
         assert status.latest.version != lost_record.version
 
 
-@pytest.mark.parametrize(
-    "has_periodic_backup",
-    [False, pytest.param(True, marks=mark_known_bug("backup-saves-stop-of-unreported-restore"))],
-)
+@pytest.mark.parametrize("has_periodic_backup", [False, True])
 async def test_backup_during_a_second_restore_needs_no_device_report(
     create_job, tmp_path, has_periodic_backup
 ):
@@ -152,5 +149,6 @@ async def test_backup_during_a_second_restore_needs_no_device_report(
             await back_up_job(operator, job_id, tmp_path)
     await operator.delete_job(job_id)
     status = await restore_job(operator, job_id, tmp_path, 1, 199)
-    with expect_bug():
-        assert status.state == "paused"
+    assert status.state == "paused"
+    await operator.resume_job(job_id)
+    await publish_versions(job, 1)

@@ -383,7 +383,11 @@ def _create_restored_job(
         and cluster_key_id is not None
         and cluster_key_id == restore.backup.cluster_key_id
     )
-    is_paused = is_continuable and job.requested_state != "stopped"
+    # To raise the bound of an earlier restore, an operator must stop and delete the job. The result
+    # must not depend on whether a backup has saved that stop.
+    is_repeated = bool(job.lineage_digest) and lineage_digest in tombstone.last_versions
+    raises_bound = is_repeated and last_old_version > job.latest.version
+    is_paused = is_continuable and (job.requested_state != "stopped" or raises_bound)
     if job.regression and job.requested_state == "running":
         # Only the restore pauses this job, so the resumption must not accept its regression.
         job = structs.replace(job, regression=structs.replace(job.regression, is_unseen=True))
