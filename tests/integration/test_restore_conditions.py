@@ -2,24 +2,28 @@
 
 import asyncio
 import secrets
+import shutil
 
 import pytest
 from msgspec import structs
 
 from rookfl.client import TrainingResult
 from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
+from rookfl.core.rounds.transitions import flag_versions
 from rookfl.core.settings.source import SourceConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from testkit.jobs import Job, create_config, decode_values
-from testkit.waiting import wait_until
+from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration import test_privacy
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import assert_flagged, create_flagged_job, run_rounds
 from tests.integration.test_retention import run_command
+from tests.unit.test_restore import create_history
 
 
 async def test_first_resume_after_a_restore_accepts_no_regression(create_job, tmp_path):
@@ -281,3 +285,46 @@ async def test_withdrawal_of_a_missing_release_serves_no_copy_of_a_flagged_model
         for copy_id in copy_ids
     ]
     assert [status.releases[-1].model is None for status in statuses] == [True, True]
+
+
+async def test_lost_page_of_another_job_prevents_no_restore(create_cluster, transport, tmp_path):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    source, job, missing = (Job(cluster, transport, name) for name in ("job", "saved", "missing"))
+    backup, blobs = create_history(create_config(1, 1), version_count=120)
+    record = encode_record(flag_versions(decode_job(backup.job_record), 5, 6))
+
+    async def fetch_blob(blob_id):
+        return blobs[blob_id.version][blob_id.digest]
+
+    operator = job.operator
+    await write_backup(structs.replace(backup, job_record=record), fetch_blob, tmp_path)
+    await restore_job(operator, "job", tmp_path, 119, 9)
+    await job.create(create_config(1, 1), {"a": [2, 2]})
+    await missing.create(create_config(1, 1), {"a": [3, 3]})
+    for source_id in ("job", "saved", "missing"):
+        await operator.release_version("saved", 0, source_job_id=source_id)
+    await back_up_job(operator, "saved", tmp_path)
+    directory = get_job_directory(source, *cluster.coordinator_names)
+
+    async def delete_saved_job():
+        while (release := (await operator.get_job("saved")).releases[-1]).model:
+            await operator.withdraw_release("saved", release.number)
+        await delete_job(job)
+
+    async def restore_releases():
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            status = await restore_job(operator, "saved", tmp_path, 0, 99, (), 99, True, 3)
+        return [r.model and r.model.job_id for r in status.releases if not r.is_withdrawn]
+
+    await delete_saved_job()
+    await delete_job(missing)
+    (directory / "pages").rename(tmp_path / "pages")
+    assert await restore_releases() == ["job", "saved", "saved"]
+
+    shutil.copytree(tmp_path / "pages", directory / "pages", dirs_exist_ok=True)
+    await delete_saved_job()
+    shutil.rmtree(directory / "pages")
+    # Without the manifests, nothing shows that the earlier releases are no flagged models.
+    [manifest_path] = directory.glob(f"*/{backup.versions[50].manifest_digest}*")
+    manifest_path.unlink()
+    assert await restore_releases() == [None]

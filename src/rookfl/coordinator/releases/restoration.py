@@ -1,7 +1,9 @@
 """The releases of a restored job, whose models may be in jobs that the cluster lacks."""
 
 import contextlib
+import logging
 from collections.abc import Awaitable, Callable, Collection
+from functools import partial
 
 from msgspec import structs
 
@@ -14,19 +16,22 @@ from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.state.deleted_flags import read_deleted_flags
-from rookfl.storage.state.versions import PAGE_SIZE, VersionIndex
+from rookfl.storage.state.version_recovery import RebuildingVersionIndex
+from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.storage.state.view import ClusterView
+
+logger = logging.getLogger(__name__)
 
 PageReader = Callable[[int], Awaitable[list[VersionRecord]]]
 
 
-class _RestoredVersionIndex(VersionIndex):
+class _RestoredVersionIndex(RebuildingVersionIndex):
     """Also has the version records of `job`, whose restore is not committed yet."""
 
     def __init__(
         self, view: ClusterView, replicator: BlobReplicator, job: Job, read_own_page: PageReader
     ) -> None:
-        super().__init__(view.store, replicator.read_blob)
+        super().__init__(view.store, partial(read_blob_unless_lost, replicator))
         self._job_id = job.job_id
         self._read_own_page = read_own_page
 
@@ -77,10 +82,15 @@ async def remove_missing_releases(
             return False
         if not source.retained.has_model(model.version):
             return False
-        record = await versions.read_version(source, model.version)
-        # The ID may belong to another job by now, or the version may have been lost.
-        if record.model_digest != model.digest or record.is_lost:
-            return False
+        try:
+            record = await versions.read_version(source, model.version)
+            # The ID may belong to another job by now, or the version may have been lost.
+            if record.model_digest != model.digest or record.is_lost:
+                return False
+        except RefusalError as error:
+            # The blob's ID alone then identifies the model.
+            if error.code != ErrorCode.BLOB_LOST:
+                raise
         return await has_blob(replicator, source.create_blob_id(model.version, model.digest))
 
     async def is_flagged(model: ReleasedModel) -> bool:
@@ -89,10 +99,17 @@ async def remove_missing_releases(
             return False
         flags = await read_deleted_flags(view.store)
         arguments = versions, jobs, flags, source, model.version, model.plain_file or None
-        # The lost models of another job must not prevent a restore.
-        with contextlib.suppress(UnavailableError):
-            return bool(await find_flagged_original(*arguments, replicator.read_blob))
-        return bool(await find_flagged_original(*arguments))
+        try:
+            # The lost models of another job must not prevent a restore.
+            with contextlib.suppress(UnavailableError):
+                return bool(await find_flagged_original(*arguments, replicator.read_blob))
+            return bool(await find_flagged_original(*arguments))
+        except RefusalError as error:
+            if error.code != ErrorCode.BLOB_LOST:
+                raise
+            message = "job %s: version %d of job %s may be a flagged model, and is no fallback: %s"
+            logger.warning(message, job.job_id, model.version, model.job_id, error)
+            return True
 
     for other in view.snapshot.jobs.values():
         for release in list_served_releases(other.releases):

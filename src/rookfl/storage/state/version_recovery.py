@@ -1,6 +1,7 @@
-"""Version records for a backup, which are rebuilt from the manifests if their page is damaged."""
+"""Version records that are rebuilt from the manifests if their page is damaged."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
@@ -38,7 +39,7 @@ class VersionRecovery:
             MissingVersionError,
             *damage_errors,
         )
-        self._index = VersionIndex(store, self._read_page_blob)
+        self._index = VersionIndex(store, partial(_read_required_page, read_blob))
         self._pages: dict[int, list[VersionRecord]] = {}
 
     async def read_versions(
@@ -64,11 +65,6 @@ class VersionRecovery:
         if len(page) != len(list_page_versions(self._job, page_index)):
             raise _LostPageError
         return page
-
-    async def _read_page_blob(self, blob_id: BlobId) -> bytes:
-        if (content := await self._read_blob(blob_id)) is None:
-            raise _LostPageError
-        return content
 
     async def _rebuild_page(self, page_index: int) -> list[VersionRecord]:
         """Each manifest has its parent's digest, so an intact later record proves the result."""
@@ -109,3 +105,33 @@ class VersionRecovery:
                 "version is lost or archived; `rookfl backup salvage` into its archive reads it",
             )
         return content
+
+
+class RebuildingVersionIndex(VersionIndex):
+    """Rebuilds lost pages, or raises `blob_lost`. It caches them, so it suits only one command."""
+
+    def __init__(
+        self, store: MetadataStore, read_blob: Callable[[BlobId], Awaitable[bytes | None]]
+    ) -> None:
+        self._create_recovery = partial(VersionRecovery, store, read_blob=read_blob)
+        self._recoveries: dict[tuple[str, str, int], VersionRecovery] = {}
+        super().__init__(store, partial(_read_required_page, read_blob))
+
+    async def read_version(self, job: Job, version: int) -> VersionRecord:
+        try:
+            return await super().read_version(job, version)
+        except (_LostPageError, MissingVersionError):
+            return (await self.read_page(job, version // PAGE_SIZE))[version % PAGE_SIZE]
+
+    async def read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
+        key = job.job_id, job.salt, job.latest.version
+        recovery = self._recoveries.setdefault(key, self._create_recovery(job))
+        return await recovery.read_versions(PAGE_SIZE * page_index, PAGE_SIZE)
+
+
+async def _read_required_page(
+    read_blob: Callable[[BlobId], Awaitable[bytes | None]], blob_id: BlobId
+) -> bytes:
+    if (content := await read_blob(blob_id)) is None:
+        raise _LostPageError
+    return content
