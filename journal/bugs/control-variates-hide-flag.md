@@ -8,7 +8,7 @@ Copies were found by the digests of the stored files, which include the controls
 The digests of the files without controls are now compared too.
 
 Cost: an ungated release or rollout of a version 0 reads one flagged model of each other job with control variates, and all of them if the sizes match.
-It fails while one of them is unavailable. A withdrawal reads none, so its fallback can still be a file exported from such a job, if the flag came after that file's release.
+It fails while one of them is unavailable. A [withdrawal](withdrawal-misses-flag.md) omits those that are lost.
 A flagged model with controls that has been pruned cannot be compared.
 
 `tests/integration/test_flagged_copies.py` shows each combination.

@@ -1,20 +1,22 @@
-# Other metadata can still hide a copy of a flagged model
+# Other metadata hides a copy of a flagged model
 
-Status: open
+Status: fixed
 
-This remains from [uploaded-model-loses-flag](uploaded-model-loses-flag.md), where a developer (a model) recorded it as a limit of that fix.
-An exported model is saved again with other metadata, and uploaded as a new job. It is then released without a gate in two cases:
+A developer (a model) recorded it as a limit of [an earlier fix](uploaded-model-loses-flag.md).
+An exported model was saved again with other metadata, and uploaded as a new job. It was then released without a gate in two cases:
 
 1. The flagged model had metadata of its own and was pruned, and then its job was deleted.
-2. A job extended the upload's vocabulary, and the upload's job was deleted before the guard's alarm. The extension has no flag.
+2. A job extended the upload's vocabulary, and the upload was deleted or pruned before the guard's alarm.
 
-**Cause.** Version records and `[source]` hold only the digest of the whole file. The digest of the tensors is computed from the file when it is needed,
-and in both cases that file is gone by then.
+**Cause.** Version records and `[source]` hold only the digest of the whole file. The digest of the tensors is computed from the file, which was gone by then.
 
-**Attempts.** No fix was tried for these two cases.
+**Fix.** A deletion stores the metadata of its unreadable flagged models under `deleted-metadata/`, in chunks, and a search encodes the copy with it.
+Before a deletion or a prune removes a version 0 that is a source, it stores the digests that its tensors have without metadata and with that of each trained job.
 
-**Proposed fix.** For the first, a deletion stores its flagged models' metadata under `deleted-flags/`, and a release encodes the copy with it, as it does for existing jobs.
-For the second, the deletion of any source job stores a link from the digest of its version 0 to that of its tensors, and a release compares that with the flagged models' tensors.
+**Cost.** etcd keeps each distinct metadata and up to 400 bytes per link permanently. Each upload encodes its model once more per stored metadata.
+Such a deletion or prune reads one or two models of each trained job.
 
-**Test.** In `tests/integration/test_flagged_copies.py`, `test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job` and `test_extension_of_a_deleted_upload_gets_a_later_flag`.
-Both pass if neither file has metadata.
+**Limits.** The second case remains if the upload is unreadable at its deletion, or if the original has metadata and its job is absent then, and is restored and flagged later.
+If a job changes its tensor roles repeatedly, the metadata between two changes can be unknown. A pruned model with [control variates](control-variates-hide-flag.md) cannot be compared.
+
+**Tests.** The last three of `tests/integration/test_flagged_copies.py`.

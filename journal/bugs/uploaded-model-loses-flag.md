@@ -19,10 +19,10 @@ a release also follows the source of an existing changed copy, and the deletion 
 That tester's withdrawal also served the withdrawn tensors again, with other metadata. It now compares the released models' tensors, for up to 5 s more.
 
 Cost: up to 400 bytes of etcd for each flagged version of a deleted job, permanently. The same holds for each deleted job that changed its source's model. The deletion reads each retained flagged model.
-The release of a version 0 reads one model of each other job that has a flag, and a withdrawal spends up to 5 s on that.
+The release of a version 0 reads one model of each other job that has a flag, and so does a [withdrawal](withdrawal-misses-flag.md) that returns to one.
 A regression that is accepted after a restore is flagged again by the job's next deletion.
 
-Limits: no backup has the list, so another cluster does not recognize the file. [Other metadata still hides](other-metadata-hides-flagged-copy.md) a model that was pruned before its job's deletion, and the extension of an upload that was deleted before the alarm.
+Limits: no backup has the list, so another cluster does not recognize the file. Pruned models and deleted uploads needed [another fix](other-metadata-hides-flagged-copy.md).
 A job that has lost a page of version records on every coordinator leaves no list.
 
 `tests/integration/test_flagged_copies.py` shows uploads before and after the deletion, and both orders of backup and alarm.

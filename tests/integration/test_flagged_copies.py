@@ -1,6 +1,7 @@
 """Commands that must not remove the regression guard's flag from a model."""
 
 import asyncio
+import secrets
 import shutil
 
 import pytest
@@ -11,7 +12,6 @@ from rookfl.core.settings.source import SourceConfig
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import create_config
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_isolation import list_version_directories, wait_for_state
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import create_flagged_job, run_rounds
@@ -227,37 +227,78 @@ async def test_withdrawal_skips_the_same_tensors_with_other_metadata(create_job)
     assert (await operator.withdraw_release(job.job_id, 3)).releases[-1].model.job_id == job.job_id
 
 
-# A search tries the metadata of every flagged job, so no other test's job may have this one.
-METADATA_CASES = [
-    None,
-    pytest.param({"c": "d"}, marks=mark_known_bug("other-metadata-hides-flagged-copy")),
-]
+def create_metadata(size):
+    """A search tries the metadata of every flagged job, so no other test's job may have this."""
+    return {"comment": secrets.token_hex(size // 2)} if size else None
 
 
-@pytest.mark.parametrize("metadata", METADATA_CASES)
-async def test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job(create_job, metadata):
+async def delete_jobs(operator, *job_ids):
+    for job_id in job_ids:
+        await operator.stop_job(job_id)
+        await operator.delete_job(job_id)
+
+
+@pytest.mark.parametrize("metadata_size", [0, 16, 300_000])
+async def test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job(
+    create_job, tmp_path, metadata_size
+):
+    metadata = create_metadata(metadata_size)
     job = await create_job_with_metadata(create_job, metadata, regression_guard="alert")
     operator, job_id = job.operator, job.job_id
-    content = encode_tensors(decode_tensors(await operator.get_model(job_id, 3)))
+    good, flagged = [
+        encode_tensors(decode_tensors(await operator.get_model(job_id, n))) for n in (1, 3)
+    ]
+    await operator.create_job(f"{job_id}-before", create_config(2, 2), flagged)
     await run_rounds(job, [9] * 3)
     await operator.prune_job(job_id, 4)
     await delete_job(job)
-    await operator.create_job(f"{job_id}-upload", create_config(2, 2), content)
-    with expect_bug(), pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
-        await operator.release_version(f"{job_id}-upload", 0)
+    await operator.create_job(f"{job_id}-after", create_config(2, 2), flagged)
+    await operator.create_job(f"{job_id}-good", create_config(2, 2), good)
+    for copy_id in (f"{job_id}-before", f"{job_id}-after"):
+        with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+            await operator.release_version(copy_id, 0)
+        await back_up_job(operator, copy_id, tmp_path)
+        assert read_backup(tmp_path, copy_id).job.is_flagged(0)
+    await operator.release_version(f"{job_id}-good", 0)
 
 
-@pytest.mark.parametrize("metadata", METADATA_CASES)
-async def test_extension_of_a_deleted_upload_gets_a_later_flag(create_job, metadata):
-    job = await create_flagged_job(create_job)
-    operator, job_id, upload_id = job.operator, job.job_id, f"{job.job_id}-upload"
-    metadata = metadata and {"upload": job_id}
-    content = encode_tensors(decode_tensors(await operator.get_model(job_id, 3)), metadata)
-    await operator.create_job(upload_id, create_config(2, 2), content)
-    source = SourceConfig(upload_id, 0, old_vocabulary_size=1, new_vocabulary_size=2)
-    await operator.create_job(f"{job_id}-extended", create_config(2, 2, source=source))
-    await operator.stop_job(upload_id)
-    await operator.delete_job(upload_id)
+@pytest.mark.parametrize(
+    ("metadata_size", "has_controls", "deleted_names"),
+    [(0, False, ["upload"]), (16, True, ["upload"]), (16, False, ["extended", "upload"])],
+)
+async def test_extension_of_a_deleted_upload_gets_a_later_flag(
+    create_job, metadata_size, has_controls, deleted_names
+):
+    metadata, config = create_metadata(metadata_size), create_config(2, 2)
+    job = await create_job_with_metadata(create_job, metadata, control_variates=has_controls)
+    operator, job_id = job.operator, job.job_id
+    for version in (1, 3):
+        prefix = f"{job_id}-{version}"
+        model = decode_tensors(remove_controls(await operator.get_model(job_id, version)))
+        content = encode_tensors(model, create_metadata(16))
+        await operator.create_job(f"{prefix}-upload", config, content)
+        source = SourceConfig(f"{prefix}-upload", 0, old_vocabulary_size=1, new_vocabulary_size=2)
+        await operator.create_job(f"{prefix}-extended", create_config(2, 2, source=source))
+        source = SourceConfig(f"{prefix}-extended", 0)
+        await operator.create_job(f"{prefix}-arm", create_config(2, 2, source=source))
+        await delete_jobs(operator, *(f"{prefix}-{name}" for name in deleted_names))
     assert (await run_rounds(job, [9])).regression.last_good_version == 1
-    with expect_bug(), pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
-        await operator.release_version(f"{job_id}-extended", 0)
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job_id}:3"):
+        await operator.release_version(f"{job_id}-3-arm", 0)
+    await delete_job(job)
+    with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+        await operator.release_version(f"{job_id}-3-arm", 0)
+    await operator.release_version(f"{job_id}-1-arm", 0)
+
+
+async def test_extension_of_a_pruned_upload_gets_a_later_flag(create_job):
+    job = await create_job_with_metadata(create_job, create_metadata(16))
+    operator, extended_id = job.operator, f"{job.job_id}-extended"
+    upload = await create_job(2, 2, decode_tensors(await operator.get_model(job.job_id, 3)))
+    source = SourceConfig(upload.job_id, 0, old_vocabulary_size=1, new_vocabulary_size=2)
+    await operator.create_job(extended_id, create_config(2, 2, source=source))
+    await run_rounds(upload, [1] * 5)
+    await operator.prune_job(upload.job_id, 1)
+    await run_rounds(job, [9])
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job.job_id}:3"):
+        await operator.release_version(extended_id, 0)

@@ -19,7 +19,11 @@ from rookfl.coordinator.api.dependencies import prepare_job_write
 from rookfl.coordinator.api.idempotency import Command, identify_command, is_command_stored
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
-from rookfl.coordinator.releases.flags import find_deleted_original, find_flagged_original
+from rookfl.coordinator.releases.flags import (
+    find_deleted_original,
+    find_flagged_original,
+    list_metadata_variants,
+)
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.restore_bounds import log_restore_bounds
@@ -182,7 +186,7 @@ class JobCommands:
         if job.config.source:
             return bool(await find_flagged_original(versions, jobs, flags, job, 0))
         digests = {job.latest.model_digest}
-        for variant in (metadata, None) if flags else ():
+        for variant in (metadata, *list_metadata_variants(flags)) if flags else ():
             content = await asyncio.to_thread(encode_tensors, model, variant)
             digests.add(await asyncio.to_thread(compute_digest, content))
         return bool(await find_deleted_original(versions, jobs, flags, digests))

@@ -16,7 +16,7 @@ from rookfl.coordinator.api.targeting import (
     get_reservation,
     list_protections,
 )
-from rookfl.core.records.releases import list_pinned_models
+from rookfl.core.records.releases import ReleasedModel, list_pinned_models
 from rookfl.core.rounds import dependencies
 from rookfl.core.rounds.dependencies import Dependency
 from rookfl.core.rounds.jobs import Job
@@ -73,13 +73,17 @@ async def prepare_job_write(
 
 
 def prepare_job_deletion(
-    snapshot: Snapshot, fence: RelatedWrites, job_id: str, flagged_copy_ids: Collection[str]
+    snapshot: Snapshot,
+    fence: RelatedWrites,
+    job_id: str,
+    flagged_copy_ids: Collection[str],
+    flagged_fallbacks: Collection[tuple[str, ReleasedModel]],
 ) -> tuple[RelatedWrites, int]:
     """Return the writes of one transaction, and the number of jobs that need further ones.
 
     `snapshot` and `fence` are the result of `read_fenced_snapshot`.
     """
-    if reason := dependencies.find_deletion_conflict(snapshot.jobs, job_id):
+    if reason := dependencies.find_deletion_conflict(snapshot.jobs, job_id, flagged_fallbacks):
         raise RefusalError(ErrorCode.INVALID_REQUEST, reason)
     jobs = dependencies.remove_references(snapshot.jobs, job_id, flagged_copy_ids)
     # Pins go last, because an interrupted deletion leaves a job that may use their models.

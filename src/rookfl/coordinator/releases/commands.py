@@ -9,6 +9,7 @@ from msgspec import UNSET, structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
+from rookfl.coordinator.releases.fallbacks import FallbackSearch
 from rookfl.coordinator.releases.flags import (
     BlobReader,
     find_flagged_original,
@@ -51,6 +52,7 @@ class ReleaseCommands:
         self._view = view
         self._replicator = replicator
         self._commands = commands
+        self._fallbacks = FallbackSearch(view, replicator)
 
     async def release_version(
         self, job_id: str, key: str, request: NewRelease, operator: str
@@ -114,17 +116,19 @@ class ReleaseCommands:
     async def withdraw_release(
         self, job_id: str, key: str, request: Withdrawal, operator: str
     ) -> None:
-        # A withdrawal is urgent, so it must not depend on reading the models of other jobs.
-        flagged = await self._find_flagged_releases(job_id, None)
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(_COPY_SEARCH_TIMEOUT_SECONDS):
-                flagged = await self._find_flagged_releases(job_id, self._replicator.read_blob)
+        searched = (await self._view.read_job(job_id)).releases
+        last, flagged = releases.get_last_release(searched), set[str]()
         absent = await self._find_absent_models(job_id)
         absent += await self._find_equal_models(job_id, absent)
+        if last.model and last.number == request.release:
+            flagged = await self._fallbacks.list_skipped_digests(searched, absent)
 
         def change(history: History) -> History:
             unix_time = self._view.get_unix_time()
-            return releases.withdraw_release(history, request.release, unix_time, flagged, absent)
+            result = releases.withdraw_release(history, request.release, unix_time, flagged, absent)
+            if history != searched:
+                raise UnavailableError(f"the releases of job {job_id!r} changed meanwhile")
+            return result
 
         command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"

@@ -8,6 +8,9 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 
+import msgspec
+from msgspec import structs
+
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.records.identifiers import BlobId
@@ -23,6 +26,10 @@ from rookfl.tensors import Metadata, compute_digest, encode_tensors, get_metadat
 from rookfl.tensors.control_variates import remove_controls, split_controls
 
 BlobReader = Callable[[BlobId], Awaitable[bytes]]
+
+
+class LostBlobError(UnavailableError):
+    """If a `BlobReader` raises this, a search omits only the comparisons that need that blob."""
 
 
 async def find_flagged_original(
@@ -63,19 +70,25 @@ async def find_flagged_original(
         plain_file and plain_file.digest,
     }
     sizes = {plain_file.size} if plain_file else set()
-    flagged_versions = {key: await _read_flagged_versions(versions, x) for key, x in others.items()}
+    flagged_versions: dict[str, list[VersionRecord]] = {job_id: [] for job_id in others}
+    for job_id, other in others.items():
+        with contextlib.suppress(LostBlobError):
+            flagged_versions[job_id] = await _read_flagged_versions(versions, other)
     if read_blob and job.retained.has_model(version):
         # A tool that saves the file again can change its metadata, and so its digest.
-        variants: list[Metadata] = [{}] if deleted_flags else []
+        variants = list_metadata_variants(deleted_flags)
         for job_id, records in flagged_versions.items():
             variants += await _read_metadata(read_blob, others[job_id], records)
         if variants:
             content = await read_blob(job.create_blob_id(version, record.model_digest))
-            for items in {frozenset(metadata.items()) for metadata in variants}:
-                variant = await asyncio.to_thread(_describe_variant, content, dict(items))
+            for variant in await _describe_variants(content, variants):
                 digests.add(variant.digest)
                 sizes.add(variant.size)
-    digests |= _trace_sources(deleted_flags, digests)
+    source_digests = _trace_sources(deleted_flags, digests)
+    if source or source_digests - digests:
+        # A source with a smaller vocabulary has another size.
+        sizes.clear()
+    digests |= source_digests
     for other in others.values():
         reader = read_blob
         for flagged in flagged_versions[other.job_id]:
@@ -87,10 +100,7 @@ async def find_flagged_original(
                 flagged_file and flagged_file.digest in digests
             )
             # Many jobs share an initial model, which a job repeats if its deltas are zero.
-            if is_copy and (
-                other.is_flagged(0)
-                or flagged.model_digest != (await versions.read_version(other, 0)).model_digest
-            ):
+            if is_copy and (other.is_flagged(0) or not await _is_initial(versions, other, flagged)):
                 return describe_version(other.job_id, flagged)
     # The job of a changed copy has its flag only through its own source.
     for other in await _list_changed_copies(versions, others.values(), digests):
@@ -99,6 +109,18 @@ async def find_flagged_original(
         ):
             return original
     return await find_deleted_original(versions, others, deleted_flags, digests)
+
+
+async def _is_initial(versions: VersionIndex, job: Job, record: VersionRecord) -> bool:
+    with contextlib.suppress(LostBlobError):
+        return record.model_digest == (await versions.read_version(job, 0)).model_digest
+    return False
+
+
+def list_metadata_variants(deleted_flags: Sequence[DeletedFlag]) -> list[Metadata]:
+    """Return each metadata with which a copy can have a digest of `deleted_flags`."""
+    variants = {flag.metadata for flag in deleted_flags} - {b""}
+    return [{}, *map(msgspec.json.decode, variants)] if deleted_flags else []
 
 
 async def _list_changed_copies(
@@ -166,13 +188,51 @@ async def list_flags_for_deletion(
     if initial and not job.is_flagged(0):
         # Other jobs may share the initial model.
         by_digest.pop(initial.model_digest, None)
-    return links + [
-        DeletedFlag(
-            describe_version(job.job_id, record),
-            *await _find_plain_digests(replicator, job, record),
-        )
-        for record in by_digest.values()
-    ]
+    flags, metadata_by_size = [], dict[int, bytes]()
+    for record in by_digest.values():
+        digests = await _find_plain_digests(replicator, job, record)
+        flag, size = DeletedFlag(describe_version(job.job_id, record), *digests), record.model_size
+        if flag.tensor_digest is None and not job.config.control_variates:
+            if size not in metadata_by_size:
+                records = [r for r in [*flagged, initial] if r and r.model_size == size]
+                (metadata,) = await _read_metadata(replicator.read_blob, job, records)
+                metadata_by_size[size] = msgspec.json.encode(metadata) if metadata else b""
+            flag = structs.replace(flag, metadata=metadata_by_size[size])
+        flags.append(flag)
+    return links + flags
+
+
+async def list_variant_links(
+    replicator: BlobReplicator,
+    jobs: Mapping[str, Job],
+    deleted_flags: Sequence[DeletedFlag],
+    job: Job,
+) -> list[DeletedFlag]:
+    """Link version 0 of `job`, if it is a source, to its digests with the other jobs' metadata.
+
+    It may be a version of one of them, which its changed copies cannot show once it is deleted.
+    """
+    others = [other for other in jobs.values() if other.job_id != job.job_id]
+    sources = {other.config.source.model_digest for other in others if other.config.source}
+    sources |= {flag.source_digest for flag in deleted_flags}
+    try:
+        record = await replicator.versions.read_version(job, 0)
+        if record.model_digest not in sources or not job.retained.has_model(0):
+            return []
+        content = await replicator.read_blob(job.create_blob_id(0, record.model_digest))
+    except UnavailableError:
+        # A job with lost blobs must stay deletable.
+        return []
+    variants: list[Metadata] = [{}]
+    for other in others:
+        if other.latest.version:
+            records = [other.latest]
+            with contextlib.suppress(UnavailableError):
+                records.append(await replicator.versions.read_version(other, 0))
+            variants += await _read_metadata(replicator.read_blob, other, records)
+    digests = {variant.digest for variant in await _describe_variants(content, variants)}
+    model = describe_version(job.job_id, record)
+    return [DeletedFlag(model, source_digest=digest) for digest in digests - {record.model_digest}]
 
 
 async def _list_source_links(replicator: BlobReplicator, job: Job) -> list[DeletedFlag]:
@@ -215,6 +275,11 @@ async def list_copy_ids(
             record = await replicator.versions.read_version(job, 0)
             if digests & {record.model_digest, *await _find_plain_digests(replicator, job, record)}:
                 job_ids.add(job.job_id)
+            elif any(flag.metadata for flag in flags):
+                content = await replicator.read_blob(job.create_blob_id(0, record.model_digest))
+                variants = await _describe_variants(content, list_metadata_variants(flags))
+                if any(variant.digest in digests for variant in variants):
+                    job_ids.add(job.job_id)
     return job_ids
 
 
@@ -244,7 +309,8 @@ async def _find_plain_file(
     if not job.config.control_variates:
         return ModelFile(record.model_digest, record.model_size)
     if read_blob and job.retained.has_model(record.version):
-        return await read_plain_file(read_blob, job, record)
+        with contextlib.suppress(LostBlobError):
+            return await read_plain_file(read_blob, job, record)
     return None
 
 
@@ -272,6 +338,13 @@ def _describe_variant(content: bytes, metadata: Metadata) -> ModelFile:
     model, _ = split_controls(view_tensors(content))
     variant = encode_tensors(model, metadata)
     return ModelFile(compute_digest(variant), len(variant))
+
+
+async def _describe_variants(content: bytes, variants: Iterable[Metadata]) -> list[ModelFile]:
+    return [
+        await asyncio.to_thread(_describe_variant, content, dict(items))
+        for items in {frozenset(metadata.items()) for metadata in variants}
+    ]
 
 
 async def _read_metadata(

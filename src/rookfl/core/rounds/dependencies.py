@@ -10,7 +10,7 @@ from msgspec import structs
 
 from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.quality.guard import list_reference_versions
-from rookfl.core.records.releases import list_pinned_models, list_served_releases
+from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list_served_releases
 from rookfl.core.rounds.jobs import Job
 
 DependencyKind = Literal[
@@ -96,8 +96,15 @@ def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
     ]
 
 
-def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
-    """Return why `job_id` cannot be deleted. Devices depend on the releases that it serves."""
+def find_deletion_conflict(
+    jobs: Mapping[str, Job],
+    job_id: str,
+    flagged_fallbacks: Collection[tuple[str, ReleasedModel]] = (),
+) -> str | None:
+    """Return why `job_id` cannot be deleted. Devices depend on the releases that it serves.
+
+    `flagged_fallbacks` has the models that withdrawals skip, each with the releasing job's ID.
+    """
     for job in jobs.values():
         for dependency in list_dependencies(job):
             if job.job_id == job_id:
@@ -111,7 +118,10 @@ def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
     for job in jobs.values():
         # A withdrawal never returns to a release that reached only some devices.
         for model in list_pinned_models(item for item in job.releases if item.percentage == 100):
-            if job.job_id != job_id == model.job_id:
+            if (
+                job.job_id != job_id == model.job_id
+                and (job.job_id, model) not in flagged_fallbacks
+            ):
                 return (
                     f"job {job.job_id!r} would serve version {model.version} of job {job_id!r} "
                     "after a withdrawal; `rookfl job prune` deletes the other models"
