@@ -50,3 +50,33 @@ async def test_job_starts_from_a_version_whose_manifest_is_archived(create_job, 
     config = create_config(1, 1, source=SourceConfig(source.job_id, version))
     await job.operator.create_job(job.job_id, config)
     assert (await job.operator.get_manifest(job.job_id, 0)).model_age == 1
+
+
+async def train_round(job, delta):
+    (device,) = await job.open_round()
+    await job.report_updates((delta, 1))
+    version = device.assignment.model.version + 1
+    await job.operator.wait_for_version(job.job_id, version, WAIT_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+async def test_rollback_and_source_have_the_age_of_their_version(create_job, tmp_path, is_archived):
+    """The step to version 3 is large beside version 0, and those to versions 1 and 5 are small."""
+    source = await create_job(1, 1, DELTA)
+    operator, large_step = source.operator, np.resize([0.02, -0.02], 300)
+    for index, factor in enumerate([0.001, 1, 0.002]):
+        if index:
+            await operator.roll_back_job(source.job_id, 0)
+        await train_round(source, {"w": factor * large_step})
+    for _ in range(2):
+        await train_round(source, {"w": 0.002 * large_step})
+    if is_archived:
+        await operator.archive_manifests(source.job_id, 4, DirectoryArchive(tmp_path))
+    job = Job(source.cluster, source.transport)
+    config = create_config(1, 1, source=SourceConfig(source.job_id, 3))
+    await operator.create_job(job.job_id, config)
+    assert (await operator.get_manifest(job.job_id, 0)).model_age == 1
+    for version, restored_version, expected_age in [(8, 1, None), (9, 3, 1)]:
+        await operator.roll_back_job(source.job_id, restored_version)
+        assert (await operator.get_manifest(source.job_id, version)).model_age == expected_age
+        assert (await operator.verify_version(source.job_id, version)).is_rederived

@@ -6,6 +6,8 @@ from unittest import mock
 
 import pytest
 
+from rookfl.aggregator import round_cache
+from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import reduction
 from rookfl.core.records.rounds import Phase
@@ -91,6 +93,55 @@ def test_leader_with_slow_commits_keeps_its_term(monkeypatch):
             snapshot = await view.commit({}, {})
             with expect_bug():
                 assert snapshot.leader == leader
+
+    run_scenario(check_cluster)
+
+
+def test_round_loads_after_a_prefetch_that_preceded_its_opening(monkeypatch):
+    """The failed prefetch stays in the cache for one iteration of the event loop."""
+
+    async def check_cluster(environment):
+        host = environment.get_hosts("aggregator")[0]
+        devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
+        tasks = [asyncio.create_task(device.run()) for device in devices]
+        while not (active := host.view.snapshot.jobs[JOB_ID].active_round):
+            await host.view.events.changed.wait()
+        for task in tasks:
+            task.cancel()
+        await asyncio.sleep(1)
+        cache = JobCaches(host.view, Connection(environment, host.name), b"", None).rounds
+
+        async def read_absent_plan(store, job_id, round_id):
+            monkeypatch.undo()
+            raise UnavailableError(f"round {round_id} has ended")
+
+        monkeypatch.setattr(round_cache, "read_planned_round", read_absent_plan)
+        loads = [load(JOB_ID, active.round_id) for load in (cache.load_plan, cache.load_round)]
+        error, context = await asyncio.gather(*loads, return_exceptions=True)
+        assert isinstance(error, UnavailableError)
+        assert len(context.members) == active.invited_count
+
+    run_scenario(check_cluster)
+
+
+def test_rollback_follows_a_version_that_was_published_meanwhile():
+    async def check_cluster(environment):
+        coordinator = environment.get_hosts("coordinator")[0].service
+        view, commands = coordinator.view, coordinator.commands
+        devices = [Device(environment, History(), str(index)) for index in range(DEVICE_COUNT)]
+        tasks = [asyncio.create_task(device.run()) for device in devices]
+        commit_change = commands.commit_change
+
+        async def commit_after_version_1(*arguments):
+            while not view.snapshot.jobs[JOB_ID].latest.version:
+                await view.events.changed.wait()
+            await commit_change(*arguments)
+
+        commands.commit_change = commit_after_version_1
+        await commands.roll_back(JOB_ID, "key", 0)
+        initial, trained, restored = view.snapshot.jobs[JOB_ID].recent_versions
+        assert initial.model_digest == restored.model_digest != trained.model_digest
+        assert not any(task.done() for task in tasks)
 
     run_scenario(check_cluster)
 

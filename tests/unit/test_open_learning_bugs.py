@@ -1,11 +1,10 @@
 """Open bugs of budgets, weights and outlier tests. Each mark names its journal file."""
 
-import numpy as np
 import pytest
 
 from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_measured_weights import Fleet, Group
-from tests.unit.test_outliers import HONEST_DELTAS, NOISE, VALUE_COUNT, Job
+from tests.unit.test_outliers import HONEST_DELTAS, Job
 
 
 @mark_known_bug("overlapping-speeds-hide-dropout")
@@ -22,20 +21,3 @@ def test_flipped_update_is_rejected():
     rejections = job.run_attempt([*HONEST_DELTAS, -HONEST_DELTAS[0]])
     with expect_bug():
         assert rejections.total() == 1
-
-
-@mark_known_bug("rollback-ages-young-model")
-def test_rollback_keeps_the_age_of_a_young_version_with_a_high_number():
-    job = Job(np.zeros(VALUE_COUNT, np.float32), quorum=3)
-    for _ in range(20):
-        job.run_attempt(3 * [NOISE])
-    job.roll_back(job.initial)
-    job.run_attempt(3 * [NOISE])
-    young = job.latest
-    assert job.manifest.model_age == 1
-    for _ in range(3):
-        job.run_attempt(3 * [NOISE])
-    job.roll_back(young)
-    rejections = [job.run_attempt(3 * [NOISE]) for _ in range(3)]
-    with expect_bug():
-        assert not rejections[-1]

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.coordinator.monitoring.outlier_metrics import (
@@ -33,7 +33,12 @@ from rookfl.core.records.outliers import (
 )
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.settings.privacy import PrivacyConfig
-from rookfl.core.versions.publication import create_initial_version, derive_rollback, derive_version
+from rookfl.core.versions.publication import (
+    create_initial_version,
+    derive_base_repeat,
+    derive_rollback,
+    derive_version,
+)
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.tensors import compute_digest, decode_tensors, flatten_tensors, get_schema
@@ -101,7 +106,9 @@ class Job:
     def roll_back(self, restored):
         record = restored.record
         arguments = self.config, record.version, restored.blobs[record.model_digest]
-        self.latest = derive_rollback(self.latest.record, self.manifest, *arguments)
+        age = decode_manifest(restored.blobs[record.manifest_digest]).model_age
+        age = 0 if age is UNSET else age
+        self.latest = derive_rollback(self.latest.record, self.manifest, *arguments, model_age=age)
 
 
 @pytest.mark.parametrize(("format_version", "has_outliers"), [(3, True), (4, False)])
@@ -255,6 +262,15 @@ def test_rollback_to_zero_makes_the_model_young_again():
     job.roll_back(job.initial)
     job.run_attempt(3 * [NOISE])
     assert (job.latest.record.version, job.manifest.model_age) == (22, 1)
+
+
+def test_repeated_model_keeps_its_age():
+    """As in successive restores, and in the repeats of a secure job's base."""
+    job = Job(np.zeros(VALUE_COUNT, np.float32), quorum=3)
+    job.run_attempt(3 * [NOISE])
+    for _ in range(20):
+        job.latest = derive_base_repeat(job.latest.record, job.latest.blobs, job.config)
+    assert (job.latest.record.version, job.manifest.model_age) == (21, 1)
 
 
 def test_relaxed_round_does_not_make_weights_ordinary():

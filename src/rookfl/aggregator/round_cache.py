@@ -129,8 +129,8 @@ class RoundCache:
         try:
             planned = await self.load_plan(job_id, round_id)
         except UnavailableError:
-            # The call may have joined a read that preceded the opening.
-            planned = await self.load_plan(job_id, round_id)
+            # The read may have preceded the opening, and its error can still be in the cache.
+            planned = await self._fetch_plan(job_id, round_id)
         members = await self._load_cohort(job_id, round_id)
         classes = dict(zip(members, planned.device_classes, strict=False))
         indices = planned.shard_indices or [get_shard_index(key, shard_count) for key in members]

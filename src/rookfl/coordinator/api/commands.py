@@ -17,6 +17,7 @@ from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.dependencies import prepare_job_write
 from rookfl.coordinator.api.idempotency import Command, identify_command, is_command_stored
+from rookfl.coordinator.api.model_age import read_model_age
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.flags import (
@@ -77,6 +78,10 @@ _MAX_TOTAL_RECORD_SIZE = 3 * 2**20
 _RESERVED_RECORD_SIZE = 8 * 1024
 _IDEMPOTENCY_KEY_COUNT = 8
 _MAX_ATTEMPT_COUNT = 10
+
+
+class _OutdatedParentError(Exception):
+    """A version was published while a rollback was being stored."""
 
 
 class JobCommands:
@@ -260,6 +265,13 @@ class JobCommands:
 
     async def roll_back(self, job_id: str, key: str, version: int) -> None:
         """Publish the model of `version` as the next version, and abandon the active round."""
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            # The next attempt starts just after a publication, so it has a whole round's time.
+            with contextlib.suppress(_OutdatedParentError):
+                return await self._publish_rollback(job_id, key, version)
+        raise UnavailableError(f"job {job_id!r} published a version during each rollback attempt")
+
+    async def _publish_rollback(self, job_id: str, key: str, version: int) -> None:
         job, command = await self._view.read_job(job_id), identify_command(key, "rollback", version)
         if await self.is_applied(job, command):
             return
@@ -270,6 +282,7 @@ class JobCommands:
         if not job.retained.has_model(version):
             raise RefusalError(ErrorCode.NOT_FOUND, f"the model of version {version} is pruned")
         model = await self._replicator.read_blob(job.create_blob_id(version, restored.model_digest))
+        model_age = await read_model_age(self._replicator, job, restored)
         salt, parent = job.salt, (await self._view.get_job(job_id)).latest
         blob_id = job.create_blob_id(parent.version, parent.manifest_digest)
         manifest = decode_manifest(await self._replicator.read_blob(blob_id))
@@ -280,14 +293,17 @@ class JobCommands:
         state = b""
         if (digest := parent.privacy_digest) and not job.is_privacy_state_erased:
             state = await self._replicator.read_blob(job.create_blob_id(parent.version, digest))
+        arguments = parent, manifest, job.config, version, model
         publication = await asyncio.to_thread(
-            derive_rollback, parent, manifest, job.config, version, model, privacy_state=state
+            derive_rollback, *arguments, privacy_state=state, model_age=model_age
         )
 
         def change(job: Job) -> Job:
             _refuse_stopped_job(job)
-            if (job.salt, job.latest) != (salt, parent):
-                raise UnavailableError(f"version {job.latest.version} was published meanwhile")
+            if job.salt != salt:
+                raise UnavailableError(f"job {job_id!r} was replaced meanwhile")
+            if job.latest != parent:
+                raise _OutdatedParentError
             reason = f"an operator rolled back to version {version}"
             job = self.abandon_active_round(job, reason)
             record = transitions.set_publication_time(

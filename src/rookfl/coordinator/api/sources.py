@@ -4,9 +4,9 @@ import asyncio
 
 from msgspec import structs
 
-from rookfl.coordinator.releases.restoration import read_blob_unless_lost
+from rookfl.coordinator.api.model_age import read_model_age
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.core.aggregation.outliers import get_early_age, restore_model_age
+from rookfl.core.aggregation.outliers import EARLY_STEP_COUNT
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.migrations import have_equal_settings
@@ -50,27 +50,8 @@ async def load_source_model(
     except InvalidModelError as error:
         raise RefusalError(ErrorCode.INVALID_CONFIG, f"source: {error}") from error
     config = structs.replace(config, source=_add_provenance(source, job, record))
-    return config, model, get_metadata(content), await _read_early_age(replicator, job, record)
-
-
-async def _read_early_age(
-    replicator: BlobReplicator, job: Job, record: VersionRecord
-) -> int | None:
-    """If the manifest is archived or lost, count the steps in the version records."""
-    if record.version >= job.first_manifest_version:
-        blob_id = job.create_blob_id(record.version, record.manifest_digest)
-        if content := await read_blob_unless_lost(replicator, blob_id):
-            return get_early_age(await asyncio.to_thread(decode_manifest, content))
-    blob_id = job.create_blob_id(job.latest.version, job.latest.manifest_digest)
-    if not (content := await read_blob_unless_lost(replicator, blob_id)):
-        return None
-    latest = await asyncio.to_thread(decode_manifest, content)
-    step_counts, step_count = dict[str, int](), -1
-    for item in await replicator.versions.read_all_versions(job, 0, record.version + 1):
-        # A rollback repeats an earlier model.
-        step_count = step_counts.setdefault(item.model_digest, step_count + 1)
-    age = restore_model_age(job.config, latest, step_count)
-    return get_early_age(structs.replace(latest, model_age=age, rollback_version=step_count))
+    age = await read_model_age(replicator, job, record)
+    return config, model, get_metadata(content), age if age and age < EARLY_STEP_COUNT else None
 
 
 def _check_privacy(config: JobConfig, source: SourceConfig, job: Job) -> None:

@@ -43,8 +43,8 @@ from rookfl.core.records.outliers import (
 )
 from rookfl.core.records.rounds import Round
 from rookfl.core.records.secure import UNDECODABLE_SUM_REASON
-from rookfl.core.tensor_roles import ROLE_SETTINGS
-from rookfl.tensors import FloatVector, Tensors, compute_digest, get_schema
+from rookfl.core.tensor_roles import ROLE_SETTINGS, decode_model, select_tensors
+from rookfl.tensors import FloatVector, Tensors, compute_digest, decode_tensors, get_schema
 
 # With fewer devices, quartiles do not tell an outlier from an honest minority.
 _MIN_INVITED_COUNT = 20
@@ -53,7 +53,7 @@ _MIN_NOISE_DENSITY = 0.65
 _MIN_DENSITY_MARGIN = 0.15
 _DENSITY_SPREAD_FACTOR = 1.5
 # A model that started near zero can equal an honest delta only while it is the sum of few steps.
-_EARLY_STEP_COUNT = 16
+EARLY_STEP_COUNT = 16
 # With fewer updates that differ from such a model, those that equal it count as honest.
 _MIN_DELTA_FRACTION = 0.1
 # Of the rejections. A change of the model also affects the app versions that set the limits.
@@ -206,7 +206,7 @@ def choose_relaxation(config: JobConfig, latest: Manifest, previous: Round | Non
 def get_early_age(manifest: Manifest) -> int | None:
     """Return the model's age if an honest delta can still equal the model."""
     age = _get_model_age(manifest)
-    return age if age and age < _EARLY_STEP_COUNT else None
+    return age if age and age < EARLY_STEP_COUNT else None
 
 
 def advance_model_age(
@@ -221,19 +221,29 @@ def advance_model_age(
     if before is None or after is None:
         return 1
     step_norm = kernels.compute_norm(kernels.wrap_vector(after.values - before.values))
-    return 1 if before.norm <= _EARLY_STEP_COUNT * step_norm else None
+    return 1 if before.norm <= EARLY_STEP_COUNT * step_norm else None
 
 
 def restore_model_age(
-    config: JobConfig, parent: Manifest, restored_version: int
+    config: JobConfig, parent: Manifest, model_age: int | UnsetType | None
 ) -> int | UnsetType | None:
-    """Return `Manifest.model_age` for a rollback. No model is older than its version."""
+    """Return `Manifest.model_age` for a rollback: `model_age` if it is set, or the parent's."""
     if not config.rules.tracks_model_age:
         return UNSET
-    if parent.model_age is None:
-        return None
-    # The version 0 of a job with a `source` can have taken steps in that job.
-    return max(restored_version, int(bool(config.source and parent.model_age)))
+    return _get_model_age(parent) if model_age is UNSET else model_age
+
+
+def is_start_near_zero(
+    config: JobConfig, initial_model: bytes, model: bytes, step_count: int
+) -> bool:
+    """Apply the test of `advance_model_age` to the mean of the steps between the two models."""
+    (before, roles), after = decode_model(config, initial_model), decode_tensors(model)
+    names = select_tensors(roles, "trained")
+    norm = math.hypot(*(np.linalg.norm(before[name].astype(np.float64)) for name in names))
+    distance = math.hypot(
+        *(np.linalg.norm(after[name].astype(np.float64) - before[name]) for name in names)
+    )
+    return norm * step_count <= EARLY_STEP_COUNT * distance
 
 
 def _is_new_build(limits: OutlierLimits | None, counts: Collection[OutlierCount]) -> bool:

@@ -135,7 +135,7 @@ def create_initial_version(
 ) -> Publication:
     """Every version of the job keeps `metadata`. Raises `InvalidModelError`.
 
-    `model_age` is from `get_early_age` of the job's `source`.
+    `model_age` is that of the job's `source`, if it is below `EARLY_STEP_COUNT`.
     """
     control_variates.check_tensor_names(model)
     check_roles(config, model, metadata or {})
@@ -338,10 +338,12 @@ def derive_rollback(
     is_lost: bool = False,
     privacy_state: bytes = b"",
     learning_state: LearningState | None = None,
+    model_age: int | UnsetType | None = UNSET,
 ) -> Publication:
     """Repeat an earlier version's model. The optimizer and an adaptive clip norm start afresh.
 
     The spent privacy budget stays spent. `privacy_state` is the blob of `parent.privacy_digest`.
+    `model_age` is that of `restored_version`, and is needed unless `parent` has the same model.
     """
     model_digest = compute_digest(restored_model)
     account, blobs = parent.privacy, {model_digest: restored_model}
@@ -364,7 +366,7 @@ def derive_rollback(
         plan=None,
         learning_state=learning_state or state,
         optimizer_step_count=0,
-        model_age=restore_model_age(config, parent_manifest, restored_version),
+        model_age=restore_model_age(config, parent_manifest, model_age),
         starts_untrained=advance_untrained_start(config, parent_manifest, restored_model, {}),
         rollback_version=restored_version,
         is_lost=is_lost,
