@@ -106,6 +106,24 @@ async def test_gate_refuses_while_untargeted_devices_sleep_through_a_restart(clu
     await rounds
 
 
+async def test_gate_refuses_after_all_aggregators_were_killed_at_once(cluster, create_job):
+    entry = await create_job(2, 2, {"b": [0]}, min_metric_group_size=2)
+    await entry.operator.pause_job(entry.job_id)
+    for name in cluster.aggregator_names:
+        await asyncio.to_thread(cluster.stop_node, name, signal.SIGKILL)
+    await asyncio.to_thread(cluster.start)
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": 2})
+
+    rounds = asyncio.gather(*(device.client.run_round(score_model) for device in entry.devices))
+    with pytest.raises(RefusalError, match=r"gate_failed.* has restarted or failed"):
+        await entry.operator.release_version(entry.job_id, 0, gate=Gate())
+    await rounds
+    gate = Gate(min_locale_share=1)
+    await entry.operator.release_version(entry.job_id, 0, gate=gate, evaluation_id=1)
+
+
 async def test_gate_knows_the_offline_devices_of_a_killed_aggregator(cluster, create_job):
     entry = await create_job(2, 2, {"b": [0]}, min_metric_group_size=2)
     await entry.operator.pause_job(entry.job_id)

@@ -1,9 +1,10 @@
-"""Open bugs in a gate's comparison of its cohort with the census, on the virtual clock."""
+"""A gate's comparison of its cohort with the census, on the virtual clock."""
 
 import asyncio
 
 import pytest
 
+from rookfl.aggregator.checkin import census
 from rookfl.core.config import TargetingConfig
 from rookfl.core.quality.gate import list_missing_groups
 from rookfl.core.records.releases import Gate
@@ -13,41 +14,107 @@ from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, OTHER_ID
 from tests.state_machine.test_evaluation_restarts import (
     add_devices,
     create_paused_entry,
+    restart_aggregators,
     run_evaluation,
     run_scoring_fleet,
 )
-from tests.state_machine.test_round_survival import restart_hosts
 
-CENSUS_LOSS_MARK = mark_known_bug("census-loses-offline-devices")
+SPANISH_FAILURE, UNKNOWN_FAILURE = "locale=es has 50.0% of the fleet", "has restarted or failed"
+SHORT_EPOCH_SECONDS = 180
+
+
+async def check_in_spanish_devices(host):
+    request = CheckIn("es", can_evaluate=True)
+    for index in range(20):
+        await host.service.check_ins.check_in(ENTRY_ID, f"es/{index}", request)
+
+
+async def get_gate_failures(fleet):
+    add_devices(fleet, 20, "en")
+    return "; ".join(list_missing_groups(Gate(), await run_evaluation(fleet)))
 
 
 @pytest.mark.parametrize(
-    ("crash_count", "delay_seconds"),
-    [
-        pytest.param(1, 1, id="one_after_replication"),
-        pytest.param(1, 0, id="one_before_replication", marks=CENSUS_LOSS_MARK),
-        pytest.param(3, 1, id="all_at_once", marks=CENSUS_LOSS_MARK),
-    ],
+    ("crash_count", "expected"),
+    [(1, SPANISH_FAILURE), (2, SPANISH_FAILURE), (3, UNKNOWN_FAILURE)],
 )
-def test_gate_counts_offline_devices_after_aggregators_crash(crash_count, delay_seconds):
+def test_gate_counts_offline_devices_after_aggregators_crash(crash_count, expected):
     async def check_fleet(fleet):
         await create_paused_entry(fleet, check_in_period_seconds=10)
         hosts = fleet.environment.get_hosts("aggregator")
-        # A simulated aggregator does not start its replicator.
-        replicators = [asyncio.create_task(host.service.census_replicator.run()) for host in hosts]
-        for index in range(20):
-            request = CheckIn("es", can_evaluate=True)
-            await hosts[0].service.check_ins.check_in(ENTRY_ID, f"es/{index}", request)
-        await asyncio.sleep(delay_seconds)
-        for task in replicators[:crash_count]:
-            task.cancel()
-        await asyncio.gather(
-            *(restart_hosts(fleet.environment, [host]) for host in hosts[:crash_count])
-        )
-        add_devices(fleet, 20, "en")
-        failures = list_missing_groups(Gate(), await run_evaluation(fleet))
-        with expect_bug():
-            assert failures
+        await check_in_spanish_devices(hosts[0])
+        # A reply waits for only one copy.
+        await asyncio.sleep(crash_count - 1)
+        for host in hosts[:crash_count]:
+            host.process.kill()
+        await restart_aggregators(fleet, crash_count)
+        assert expected in await get_gate_failures(fleet)
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("is_new_job", [False, True])
+def test_lost_census_affects_neither_a_new_job_nor_a_later_epoch(is_new_job, monkeypatch):
+    monkeypatch.setattr(census, "MIN_EPOCH_SECONDS", SHORT_EPOCH_SECONDS)
+
+    async def check_fleet(fleet):
+        if not is_new_job:
+            await create_paused_entry(fleet, check_in_period_seconds=10)
+        for host in fleet.environment.get_hosts("aggregator"):
+            host.process.kill()
+        await restart_aggregators(fleet)
+        if is_new_job:
+            await create_paused_entry(fleet, check_in_period_seconds=10)
+        else:
+            await asyncio.sleep(SHORT_EPOCH_SECONDS)
+        await restart_aggregators(fleet)
+        assert await get_gate_failures(fleet) == ""
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("fault", ["crash", "restart", "restart_after_partition"])
+def test_gate_knows_of_check_ins_at_an_aggregator_that_reaches_no_other(fault):
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        host, *others = fleet.environment.get_hosts("aggregator")
+        fleet.environment.blocked_links |= {(host.name, other.name) for other in others}
+        await check_in_spanish_devices(host)
+        fleet.environment.blocked_links.clear()
+        expected = UNKNOWN_FAILURE
+        if fault == "restart_after_partition":
+            await asyncio.sleep(2 * host.view.timeout_seconds)
+            expected = SPANISH_FAILURE
+        host.process.kill()
+        await restart_aggregators(fleet, int(fault != "crash"))
+        assert expected in await get_gate_failures(fleet)
+
+    run_scoring_fleet(check_fleet)
+
+
+def test_unresponsive_aggregator_does_not_delay_the_copies_of_another():
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        host, paused, other = fleet.environment.get_hosts("aggregator")
+        paused.process.pause()
+        for count in range(1, 4):
+            await host.service.check_ins.check_in(ENTRY_ID, str(count), CheckIn())
+            await asyncio.sleep(0.4)
+            assert len(other.service.check_ins.report_census_ranks(ENTRY_ID)) == count
+
+    run_scoring_fleet(check_fleet)
+
+
+def test_copy_counts_for_an_epoch_after_a_repeated_check_in(monkeypatch):
+    monkeypatch.setattr(census, "MIN_EPOCH_SECONDS", SHORT_EPOCH_SECONDS)
+
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        for epoch_count in (0.8, 0.6):
+            await check_in_spanish_devices(fleet.environment.get_hosts("aggregator")[0])
+            await asyncio.sleep(epoch_count * SHORT_EPOCH_SECONDS)
+        await restart_aggregators(fleet)
+        assert SPANISH_FAILURE in await get_gate_failures(fleet)
 
     run_scoring_fleet(check_fleet)
 

@@ -26,7 +26,17 @@ from tests.state_machine.test_selection_timeout import WAITING_CONFIG, start_dev
 
 
 def run_scoring_fleet(check_fleet):
-    run_scenario(lambda environment: check_fleet(ScoringFleet(environment, random.Random(0))), 3000)
+    async def check_cluster(environment):
+        for host in environment.get_hosts("aggregator"):
+            start_replicator(host)
+        await check_fleet(ScoringFleet(environment, random.Random(0)))
+
+    run_scenario(check_cluster, 3000)
+
+
+def start_replicator(host):
+    """A simulated aggregator does not start it."""
+    host.process.spawn(host.service.census_replicator.run())
 
 
 def add_devices(fleet, count, locale):
@@ -39,8 +49,10 @@ async def create_paused_entry(fleet, **settings):
     await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
 
 
-async def restart_aggregators(fleet):
-    await restart_hosts(fleet.environment, fleet.environment.get_hosts("aggregator"))
+async def restart_aggregators(fleet, count=None):
+    for host in fleet.environment.get_hosts("aggregator")[:count]:
+        await restart_hosts(fleet.environment, [host])
+        start_replicator(host)
 
 
 async def run_evaluation(fleet, number=1):
@@ -88,7 +100,8 @@ def test_gate_refuses_until_the_untargeted_devices_of_a_lost_census_have_returne
             task.cancel()
         await asyncio.sleep(reply.retry.max_seconds)
         add_devices(fleet, 20, "en")
-        assert list_missing_groups(Gate(), await run_evaluation(fleet, 2)) == []
+        failure, *_ = list_missing_groups(Gate(), await run_evaluation(fleet, 2))
+        assert failure.startswith("omitted=not_targeted has 9")
 
     run_scoring_fleet(check_fleet)
 

@@ -8,6 +8,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.aggregator.checkin.census import MIN_EPOCH_SECONDS, FleetCensus
+from rookfl.aggregator.checkin.census_backlog import CensusBacklog
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.quality.census import (
@@ -35,11 +36,11 @@ JOB = SimpleNamespace(
 
 def create_census(get_time=lambda: 0):
     view = SimpleNamespace(
-        events=SimpleNamespace(job_listeners=[]),
+        events=SimpleNamespace(job_listeners=[], listeners=[]),
         snapshot=SimpleNamespace(jobs={JOB.job_id: JOB}),
         clock=SimpleNamespace(get_time=get_time),
     )
-    return FleetCensus(view, SimpleNamespace(get_job_key=lambda job: b"key"))
+    return FleetCensus(view, SimpleNamespace(get_job_key=lambda job: b"key"), CensusBacklog(view))
 
 
 def test_device_counts_once_however_often_and_wherever_it_checks_in():

@@ -90,4 +90,5 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
             await is_terminated.wait()
             await aggregator.shards.hand_over_shards()
+            await aggregator.census_replicator.flush_rows()
             raise asyncio.CancelledError

@@ -20,6 +20,7 @@ from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.handler import UpdateService
 from rookfl.auth.key_rings import KeyRing
+from rookfl.core.quality.census import CensusReport
 from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -55,7 +56,9 @@ class Aggregator:
         self.counters = RequestCounters(view)
         self._arrivals = ArrivalLog(view)
         self.check_ins = CheckInService(view, caches, self.models, self._arrivals)
-        self.census_replicator = CensusReplicator(view, transport, self.check_ins.census)
+        self.census_replicator = CensusReplicator(
+            view, transport, self.check_ins.census, self.check_ins.census_backlog
+        )
         self.multi_job = MultiJobService(view, caches, self.check_ins)
         self.updates = UpdateService(
             view, caches, self.shards, buffers, self._arrivals, key_holders
@@ -99,7 +102,9 @@ class Aggregator:
                 await self.census_replicator.receive_rows(request)
                 return b""
             case peers.GetCensus():
-                return msgspec.msgpack.encode(await self.check_ins.report_census(request.job_id))
+                devices = await self.check_ins.report_census(request.job_id)
+                is_complete = self.check_ins.census.is_complete(request.job_id)
+                return msgspec.msgpack.encode(CensusReport(devices, is_complete))
             case peers.GetCensusRanks():
                 return msgspec.msgpack.encode(self.check_ins.report_census_ranks(request.job_id))
             case peers.TakeSlots():

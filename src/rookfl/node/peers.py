@@ -174,7 +174,7 @@ class GetAbsences(Struct, frozen=True, tag=True):
 
 
 class GetCensus(Struct, frozen=True, tag=True):
-    """To an aggregator of format 5. The reply has each `SampledDevice` of the job, by rank."""
+    """To an aggregator of format 5. The reply is the job's `CensusReport`."""
 
     job_id: str
 
@@ -183,6 +183,8 @@ class PutCensus(Struct, frozen=True, tag=True):
     """Between aggregators of format 5. `content` is a list of `CensusRow`."""
 
     content: bytes
+    # The sender's `FleetCensus.completion_times`, once the receiver has all of its rows.
+    completion_times: dict[str, float] | None = None
 
 
 class GetCensusRanks(Struct, frozen=True, tag=True):

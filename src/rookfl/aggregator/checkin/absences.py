@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from rookfl.aggregator.checkin.census_backlog import CensusBacklog
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import ReturnTimes
 from rookfl.core.rounds.routed_evaluations import (
@@ -25,8 +26,9 @@ _EXPIRY_SECONDS = 10.0
 
 
 class AbsenceTracker:
-    def __init__(self, view: ClusterView) -> None:
+    def __init__(self, view: ClusterView, backlog: CensusBacklog) -> None:
         self._view = view
+        self._backlog = backlog
         # The jobs that one check-in has named.
         self._job_groups: set[frozenset[str]] = set()
         # By job ID, on the cluster clock: when the last device that it sent away returns, and the
@@ -41,6 +43,7 @@ class AbsenceTracker:
         # By job ID: the fields of `ReturnTimes` with these names.
         self._omitted_times: dict[str, float] = {}
         self._uncounted_times: dict[str, float] = {}
+        self._lost_times: dict[str, float] = {}
         view.events.job_listeners.append(self._update_job)
         view.events.listeners.append(self._update_heartbeat)
 
@@ -79,14 +82,22 @@ class AbsenceTracker:
 
     def _update_heartbeat(self, snapshot: Snapshot) -> None:
         """Devices sleep through a restart, so each process continues the times of the last one."""
-        omitted, uncounted = self._omitted_times, self._uncounted_times
-        columns = self._retargeted_times, self._continued_times, omitted, uncounted
+        columns = (
+            self._retargeted_times,
+            self._continued_times,
+            self._omitted_times,
+            self._uncounted_times,
+            self._backlog.get_expiry_times(),
+            self._lost_times,
+        )
         heartbeat = snapshot.heartbeats.get(self._view.node.name)
         if heartbeat and heartbeat.instance != self._view.node.instance:
             self._assume_longest_delays(snapshot.jobs.values(), heartbeat.cluster_time)
             for job_id, row in heartbeat.return_times.items():
                 _extend_time(self._return_times, job_id, row.omitted)
-                for times, time in zip(columns, row._replace(uncounted=row.omitted), strict=True):
+                lost_time = max(row.lost, row.unreplicated)
+                inherited = row._replace(uncounted=row.omitted, unreplicated=0.0, lost=lost_time)
+                for times, time in zip(columns, inherited, strict=True):
                     _extend_time(times, job_id, time)
         expired_time = max(0.0, self._view.clock.get_time() - _EXPIRY_SECONDS)
         for times in columns:

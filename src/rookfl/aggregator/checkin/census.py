@@ -1,23 +1,30 @@
 """A uniform sample of the distinct devices that have recently checked in at each job."""
 
 import heapq
-from collections.abc import Iterable, Iterator
+import math
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.checkin.census_backlog import CensusBacklog
 from rookfl.aggregator.checkin.routing import matches_check_in
 from rookfl.core.devices.selection import hash_device
+from rookfl.core.formats import get_format_rules
 from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
 from rookfl.protocol.device import CheckIn
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
 # A device counts for one to two epochs. This exceeds the delay of one that no job can use.
 MIN_EPOCH_SECONDS = 1200.0
+# A device's first check-in of each such interval is replicated. Every epoch consists of whole
+# intervals, so the copy expires when one of the device's last check-in would.
+_REFRESH_SECONDS = 60.0
 _RANK_SIZE = 6
 _MIN_TARGETED_COUNT = CENSUS_SAMPLE_SIZE // 4
 _REQUEST_DECODER = msgspec.msgpack.Decoder(CheckIn)
@@ -70,16 +77,22 @@ class _Epoch:
 
 
 class FleetCensus:
-    def __init__(self, view: ClusterView, caches: JobCaches) -> None:
+    def __init__(self, view: ClusterView, caches: JobCaches, backlog: CensusBacklog) -> None:
         self._view = view
         self._caches = caches
+        self._backlog = backlog
         # By job ID: the previous epoch, if any, and the current one.
         self._epochs: dict[str, list[_Epoch]] = {}
         # By job ID and rank: the entries that the other aggregators lack.
         self._changes: dict[tuple[str, int], CensusRow] = {}
+        # By job ID: when the last entries expire that this process may lack.
+        self.completion_times: dict[str, float] = {}
+        self._is_replicated = False
         view.events.job_listeners.append(self._discard_deleted_job)
+        view.events.listeners.append(self._mark_incomplete_jobs)
 
-    def record_check_in(self, job_id: str, entry_id: str, device_id: str, request: CheckIn) -> None:
+    def record_check_in(self, job_id: str, entry_id: str, device_id: str, request: CheckIn) -> bool:
+        """Return whether the check-in adds a device to the epoch, or changes its groups."""
         if job := self._view.snapshot.jobs.get(job_id):
             now = self._view.clock.get_time()
             # A routed device has the same rank in both of its jobs.
@@ -87,12 +100,27 @@ class FleetCensus:
             digest = hash_device(key, b"census", 0, device_id)
             epoch, rank = self._rotate_epochs(job, now)[-1], int.from_bytes(digest[:_RANK_SIZE])
             if not epoch.is_sampled(rank):
-                return
+                return False
             entry = CensusEntry(now, entry_id, device_id, msgspec.msgpack.encode(request))
             previous, jobs = epoch.entries.get(rank), self._view.snapshot.jobs.values()
             epoch.add_entry(rank, entry)
-            if previous is None or not _has_same_groups(previous.request, request, jobs):
+            is_new = previous is None or not _has_same_groups(previous.request, request, jobs)
+            if is_new or (previous and previous.checked_in_at < _get_interval_start(now)):
                 self._changes[job_id, rank] = CensusRow(job_id, job.generation, rank, entry)
+                self._backlog.record_change(job_id, now + epoch.end_time - epoch.start_time)
+            return is_new
+        return False
+
+    def is_complete(self, job_id: str) -> bool:
+        return self._view.clock.get_time() >= self.completion_times.get(job_id, 0.0)
+
+    def merge_completion_times(self, times: Mapping[str, float]) -> None:
+        """Call after merging all rows of the aggregator whose `completion_times` are `times`."""
+        self.completion_times = {
+            job_id: min(time, times[job_id])
+            for job_id, time in self.completion_times.items()
+            if job_id in times
+        }
 
     def take_changes(self) -> list[CensusRow]:
         changes, self._changes = self._changes, {}
@@ -147,19 +175,43 @@ class FleetCensus:
     def _rotate_epochs(self, job: Job, now: float) -> list[_Epoch]:
         epochs = self._epochs.get(job.job_id, [])
         if not epochs or now >= epochs[-1].end_time:
-            routed_jobs = list_routed_jobs(self._view.snapshot.jobs.values(), job.job_id)
-            seconds = max(MIN_EPOCH_SECONDS, get_return_seconds(job, routed_jobs))
+            seconds = _compute_epoch_seconds(job, self._view.snapshot.jobs.values())
             previous = [epoch for epoch in epochs[-1:] if now < epoch.end_time + seconds]
-            start_time = previous[0].end_time if previous else now
+            start_time = previous[0].end_time if previous else _get_interval_start(now)
             epochs = self._epochs[job.job_id] = [
                 *previous,
                 _Epoch(start_time, start_time + seconds),
             ]
         return epochs
 
+    def _mark_incomplete_jobs(self, snapshot: Snapshot) -> None:
+        """This process lacks the check-ins from before its first snapshot of format 5."""
+        was_replicated = self._is_replicated
+        rules = get_format_rules(snapshot.format_version)
+        self._is_replicated = rules.reports_absences or not snapshot.heartbeats
+        if was_replicated or not self._is_replicated:
+            return
+        targeted_jobs = [job for job in snapshot.jobs.values() if job.targeting]
+        had_aggregator = any(node.role == "aggregator" for node in snapshot.nodes.values())
+        self.completion_times = {
+            job_id: self._view.clock.get_time() + _compute_epoch_seconds(job, targeted_jobs)
+            for job_id, job in snapshot.jobs.items()
+            if had_aggregator or job.last_used_round_id
+        }
+
     def _discard_deleted_job(self, job_id: str, before: Job | None, job: Job | None) -> None:
         if job is None or (before and before.salt != job.salt):
             self._epochs.pop(job_id, None)
+            self.completion_times.pop(job_id, None)
+
+
+def _compute_epoch_seconds(job: Job, jobs: Iterable[Job]) -> float:
+    seconds = max(MIN_EPOCH_SECONDS, get_return_seconds(job, list_routed_jobs(jobs, job.job_id)))
+    return _REFRESH_SECONDS * math.ceil(seconds / _REFRESH_SECONDS)
+
+
+def _get_interval_start(time: float) -> float:
+    return time - time % _REFRESH_SECONDS
 
 
 def _has_same_groups(first: CheckIn, second: CheckIn, jobs: Iterable[Job]) -> bool:

@@ -7,6 +7,7 @@ from msgspec import structs
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.absences import AbsenceTracker, has_conditions
 from rookfl.aggregator.checkin.census import FleetCensus
+from rookfl.aggregator.checkin.census_backlog import CensusBacklog
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import MaskingSupport
@@ -55,12 +56,13 @@ class CheckInService:
     ) -> None:
         self._router = JobRouter()
         view.events.job_listeners.append(self._router.update_routes)
-        self.absences = AbsenceTracker(view)
+        self.census_backlog = CensusBacklog(view)
+        self.absences = AbsenceTracker(view, self.census_backlog)
         self.pacer = CheckInPacer(view, self.absences)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.masking_support = MaskingSupport(view, caches)
-        self.census = FleetCensus(view, caches)
+        self.census = FleetCensus(view, caches, self.census_backlog)
         self._view = view
         self._caches = caches
         self._models = models
@@ -79,7 +81,7 @@ class CheckInService:
             return await self.wait_for_reply(target)
 
     async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
-        self.census.record_check_in(entry_id, entry_id, device_id, request)
+        await self._record_check_in(entry_id, entry_id, device_id, request)
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
@@ -87,7 +89,7 @@ class CheckInService:
         if routed and await self.masking_support.is_outdated(routed, request):
             return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
         if routed:
-            self.census.record_check_in(job_id, entry_id, device_id, request)
+            await self._record_check_in(job_id, entry_id, device_id, request)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -96,6 +98,13 @@ class CheckInService:
             if route:
                 return Target(entry_id, entry_id, device_id, request, route)
         return Target(entry_id, job_id, device_id, routed_request)
+
+    async def _record_check_in(
+        self, job_id: str, entry_id: str, device_id: str, request: CheckIn
+    ) -> None:
+        """A device that has got a reply must count for a gate, also if this process crashes."""
+        if self.census.record_check_in(job_id, entry_id, device_id, request):
+            await self.census_backlog.wait_for_confirmation(job_id)
 
     def report_census_ranks(self, job_id: str) -> list[float]:
         return self.census.list_scaled_ranks(self._view.snapshot.get_job(job_id))

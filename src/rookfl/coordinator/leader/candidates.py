@@ -8,7 +8,7 @@ import msgspec
 
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.formats import get_format_rules
-from rookfl.core.quality.census import SampledDevice, merge_samples
+from rookfl.core.quality.census import CensusReport, SampledDevice, merge_samples
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
@@ -28,7 +28,7 @@ from rookfl.storage.state.view import ClusterView
 # In multiples of node_timeout_seconds.
 _CALL_TIMEOUT_FACTOR = 0.5
 _CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate | str])
-_CENSUS_DECODER = msgspec.msgpack.Decoder(dict[int, SampledDevice])
+_CENSUS_DECODER = msgspec.msgpack.Decoder(CensusReport)
 
 
 async def call_aggregators(
@@ -119,17 +119,22 @@ class CandidateCollector:
         return jobs, max(times, default=0.0)
 
     async def gather_census(self) -> list[SampledDevice] | None:
-        """Return a uniform sample of the job's devices, or None if it would lack sleeping ones.
+        """Return a uniform sample of the job's devices, or None if it may lack absent ones.
 
         Every aggregator must have format 5.
         """
         replies = await call_aggregators(self._view, self._transport, peers.GetCensus(self._job_id))
+        reports = {instance: _CENSUS_DECODER.decode(reply) for instance, reply in replies.items()}
+        if not any(report.is_complete for report in reports.values()):
+            return None
         for heartbeat in self._view.snapshot.heartbeats.values():
             stored = heartbeat.get_return_times(self._job_id)
-            time = stored.uncounted if heartbeat.instance in replies else stored.omitted
-            if self._view.clock.get_time() < time:
+            times = [stored.uncounted, stored.lost]
+            if heartbeat.instance not in replies:
+                times += [stored.omitted, stored.unreplicated]
+            if self._view.clock.get_time() < max(times):
                 return None
-        return merge_samples(map(_CENSUS_DECODER.decode, replies.values()))
+        return merge_samples(report.devices for report in reports.values())
 
     async def find_evaluator_shortage(
         self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int, is_shared: bool

@@ -30,6 +30,13 @@ class SampledDevice(Struct, frozen=True, array_like=True):
     omission_cause: str | None = None
 
 
+class CensusReport(Struct, frozen=True):
+    # By rank.
+    devices: dict[int, SampledDevice]
+    # False if the aggregator lacks recent check-ins from before its start.
+    is_complete: bool
+
+
 def merge_samples(samples: Iterable[Mapping[int, SampledDevice]]) -> list[SampledDevice]:
     """Each aggregator has its lowest ranks, so the lowest ranks of all are a uniform sample."""
     items = (item for sample in samples for item in sample.items())

@@ -117,11 +117,14 @@ def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
     """Describe the large groups of the fleet that have too few invitations for a test."""
     if not (evaluation.underrepresented_groups and evaluation.metrics):
         return []
+    if gate.min_locale_share == 1:
+        # The cohort is a part of the fleet, so no missing group can have that share.
+        return []
     if any(group.name == UNCOUNTED_GROUP for group in evaluation.underrepresented_groups):
         return [
-            "the share of untargeted and secure devices is unknown, because an aggregator that "
-            "sent them away has restarted or failed; repeat the evaluation once they have "
-            "returned, within 20 minutes or two check-in periods of the secure job"
+            "the share of offline, untargeted and secure devices is unknown, because each "
+            "aggregator that counted them has restarted or failed; repeat the evaluation 20 "
+            "minutes after that, or after two check-in periods if that is longer"
         ]
     invited_count = next(iter(evaluation.metrics.values())).counts[ALL_DEVICES].invited_count
     min_size = max(1, _compute_min_size(gate.min_locale_share, invited_count))

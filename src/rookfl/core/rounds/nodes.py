@@ -48,6 +48,10 @@ class ReturnTimes(NamedTuple):
     omitted: float = 0.0
     # Those of them that an earlier process sent away. The census lacks them until they return.
     uncounted: float = 0.0
+    # The expiry of the census entries that no other aggregator has.
+    unreplicated: float = 0.0
+    # The same for the entries of an earlier process.
+    lost: float = 0.0
 
 
 class Heartbeat(Struct, frozen=True):
