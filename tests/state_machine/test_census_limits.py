@@ -9,7 +9,6 @@ from rookfl.core.config import TargetingConfig
 from rookfl.core.quality.gate import list_missing_groups
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.device import CheckIn
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, OTHER_ID
 from tests.state_machine.test_evaluation_restarts import (
     add_devices,
@@ -119,9 +118,7 @@ def test_copy_counts_for_an_epoch_after_a_repeated_check_in(monkeypatch):
     run_scoring_fleet(check_fleet)
 
 
-@pytest.mark.parametrize(
-    "arm_end", [100, pytest.param(2, marks=mark_known_bug("gate-refuses-undersampled-entry-job"))]
-)
+@pytest.mark.parametrize("arm_end", [100, 2])
 def test_gate_finds_no_missing_group_with_a_random_route_of_another_experiment(arm_end):
     async def check_fleet(fleet):
         for job_id, cohort_size, targeting in [
@@ -134,8 +131,6 @@ def test_gate_finds_no_missing_group_with_a_random_route_of_another_experiment(a
             await fleet.commands.set_state(job_id, f"pause-{job_id}", "paused")
         add_devices(fleet, 800, "en")
         await asyncio.sleep(3)
-        failures = list_missing_groups(Gate(), await run_evaluation(fleet))
-        with expect_bug():
-            assert failures == []
+        assert list_missing_groups(Gate(), await run_evaluation(fleet)) == []
 
     run_scoring_fleet(check_fleet)

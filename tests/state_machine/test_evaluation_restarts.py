@@ -55,12 +55,12 @@ async def restart_aggregators(fleet, count=None):
         start_replicator(host)
 
 
-async def run_evaluation(fleet, number=1):
+async def run_evaluation(fleet, number=1, expected_state="completed"):
     await fleet.start_evaluation(ENTRY_ID, str(number))
     view = fleet.environment.get_hosts("coordinator")[0].view
     await wait_until(lambda: not view.snapshot.jobs[ENTRY_ID].pending_evaluations)
     evaluation = await read_evaluation(view.store, await view.read_job(ENTRY_ID), number)
-    assert evaluation.state == "completed"
+    assert evaluation.state == expected_state
     return evaluation
 
 
@@ -139,6 +139,19 @@ def test_evaluation_waits_for_the_devices_of_an_ended_route_after_a_restart(rest
         evaluation = await run_evaluation(fleet)
         # The standard deviation is 1.7.
         assert len(fleet.assigned_ids[evaluation.round_id]["es"]) == pytest.approx(13.3, abs=5.2)
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize(("period_seconds", "state"), [(70, "completed"), (1000, "failed")])
+def test_evaluation_waits_for_a_sleeping_quorum_or_names_its_return(period_seconds, state):
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=period_seconds, quorum=18)
+        add_devices(fleet, 20, "en")
+        await asyncio.sleep(5)
+        await fleet.commands.update_config(ENTRY_ID, "update", {"check_in_period_seconds": 1})
+        evaluation = await run_evaluation(fleet, expected_state=state)
+        assert state == "completed" or "the last returns in" in evaluation.failure_reason
 
     run_scoring_fleet(check_fleet)
 

@@ -102,3 +102,9 @@ def test_older_app_without_a_metric_and_a_few_invalid_values_pass(upgraded_count
     devices = create_devices(200) + create_devices(30, losses=(math.nan, math.nan))
     devices += create_devices(50, "sw", "1", None) + create_devices(upgraded_count, "sw")
     assert get_failures(compare_models(devices)) == ""
+
+
+@pytest.mark.parametrize("old_count", [0, 7, 10, 50])
+def test_older_apps_do_not_exempt_a_group_that_is_large_without_them(old_count):
+    devices = create_devices(200) + create_devices(9, "sw", losses=(5.0, 2.0))
+    assert get_failures(compare_models(devices + create_devices(old_count, "sw", "1", None)))

@@ -9,10 +9,10 @@ from rookfl.core.rounds.routed_evaluations import (
     Absences,
     estimate_work_end,
     get_return_seconds,
+    has_conditions,
     has_finished_slots,
     list_sharing_jobs,
 )
-from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -174,12 +174,6 @@ class AbsenceTracker:
             if other.active_round:
                 end_time = other.active_round.deadline + CANDIDATE_HOLD_SECONDS
                 _extend_time(self._takeover_times, job.job_id, end_time)
-
-
-def has_conditions(job: Job) -> bool:
-    """Return whether the job's devices may differ from its entry job's. An arm is random."""
-    targeting = job.targeting or TargetingConfig()
-    return targeting != TargetingConfig(targeting.entry_job, targeting.experiment, targeting.arm)
 
 
 def _extend_time(times: dict[str, float], job_id: str, time: float) -> None:

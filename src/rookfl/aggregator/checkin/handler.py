@@ -5,7 +5,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from rookfl.aggregator.caches import JobCaches
-from rookfl.aggregator.checkin.absences import AbsenceTracker, has_conditions
+from rookfl.aggregator.checkin.absences import AbsenceTracker
 from rookfl.aggregator.checkin.census import FleetCensus
 from rookfl.aggregator.checkin.census_backlog import CensusBacklog
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
@@ -25,6 +25,7 @@ from rookfl.core.devices.slots import Slots
 from rookfl.core.quality import census
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.routed_evaluations import has_conditions
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.device import (
     MASKED_ENCODING,

@@ -62,6 +62,8 @@ class CandidateCollector:
         self._transport = transport
         self._job_id = job_id
         self._had_candidates = False
+        # The latest `continued_return_time` that the last `gather_absences` found.
+        self._continued_time = 0.0
 
     def expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
         if job.selecting_round is None or self._view.clock.get_time() < job.earliest_selection_time:
@@ -105,17 +107,20 @@ class CandidateCollector:
         named_ids = {job_id for report in reports for job_id in report.job_ids}
         jobs = list_sharing_jobs(snapshot.jobs, job, named_ids)
         times = [report.retargeted_return_time for report in reports]
+        continued_times = [report.continued_return_time for report in reports]
         started_at = job.selecting_round.phase_started_at if job.selecting_round else 0.0
         for heartbeat in snapshot.heartbeats.values():
             stored = heartbeat.get_return_times(job.job_id)
-            times += [stored.retargeted, stored.continued if jobs else 0.0]
+            times.append(stored.retargeted)
+            continued_times.append(stored.continued)
             time = stored.uncounted if heartbeat.instance in snapshot.live_nodes else stored.omitted
             # Only a gate needs these devices, so a later time does not fail the evaluation.
             if time <= started_at + MAX_RETURN_SECONDS:
                 times.append(time)
+        self._continued_time = max(continued_times, default=0.0)
         if jobs:
             # Without other jobs all devices sleep alike, so those that have returned are a sample.
-            times += [report.continued_return_time for report in reports]
+            times.append(self._continued_time)
         return jobs, max(times, default=0.0)
 
     async def gather_census(self) -> list[SampledDevice] | None:
@@ -150,7 +155,16 @@ class CandidateCollector:
         if evaluator_count and (is_shared or not job.is_running):
             # The waiting devices train no other job.
             seconds = config.selection_timeout_seconds + get_return_seconds(job, routed_jobs)
-            return format_candidate_shortage(config, evaluator_count), seconds
+            reason = format_candidate_shortage(config, evaluator_count)
+            sleep_seconds = self._continued_time - self._view.clock.get_time()
+            if sleep_seconds > MAX_RETURN_SECONDS:
+                reason += (
+                    "; others were sent away before a change of the job, and the last returns in "
+                    f"{sleep_seconds:.0f} s, so start it again then"
+                )
+            elif sleep_seconds > 0:
+                return None
+            return reason, seconds
         if not job.is_running:
             return None
         count = len(await self.gather_candidates(snapshot, selecting.round_id, False))

@@ -21,7 +21,12 @@ from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.quorum_timer import QuorumTimer
-from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS, are_devices_pending
+from rookfl.core.rounds.routed_evaluations import (
+    MAX_RETURN_SECONDS,
+    are_devices_pending,
+    has_conditions,
+    list_routed_jobs,
+)
 from rookfl.core.rounds.secure_rounds import choose_invited_count
 from rookfl.core.rounds.shortage_timer import ShortageTimer
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
@@ -152,7 +157,12 @@ class CohortSelector:
         sample = await self._collector.gather_census()
         groups = [FleetGroup(UNCOUNTED_GROUP, 1.0, 0)]
         if sample is not None:
-            groups = list_underrepresented_groups(job.config, job.job_id, members, sample)
+            arm_ids = {
+                routed.job_id
+                for routed in list_routed_jobs(snapshot.jobs.values(), job.job_id)
+                if not (has_conditions(routed) or routed.is_secure)
+            }
+            groups = list_underrepresented_groups(job.config, job.job_id, members, sample, arm_ids)
         return structs.replace(cohort, underrepresented_groups=encode_fleet_groups(groups))
 
     async def _is_sample_complete(

@@ -4,7 +4,7 @@ The sample does not depend on slots, routing or the selection, so it shows what 
 """
 
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -13,7 +13,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.quality.groups import create_columns
 from rookfl.core.records.evaluation import POOLED_STRATUM
-from rookfl.core.records.quality import OMITTED_DIMENSION, FleetGroup, format_group
+from rookfl.core.records.quality import JOB_DIMENSION, OMITTED_DIMENSION, FleetGroup, format_group
 
 # The standard error of a 5% share is then 0.7 percentage points.
 CENSUS_SAMPLE_SIZE = 1024
@@ -45,9 +45,16 @@ def merge_samples(samples: Iterable[Mapping[int, SampledDevice]]) -> list[Sample
 
 
 def list_underrepresented_groups(
-    config: JobConfig, job_id: str, members: Sequence[Candidate], sample: Sequence[SampledDevice]
+    config: JobConfig,
+    job_id: str,
+    members: Sequence[Candidate],
+    sample: Sequence[SampledDevice],
+    arm_job_ids: Collection[str] = (),
 ) -> list[FleetGroup]:
-    """Return the groups whose share of `members` is furthest below their share of `sample`."""
+    """Return the groups whose share of `members` is furthest below their share of `sample`.
+
+    The routed jobs `arm_job_ids` take random devices of `job_id`, and form one group with it.
+    """
     groups = []
     if causes := [device.omission_cause for device in sample if device.omission_cause]:
         name = format_group(OMITTED_DIMENSION, ",".join(sorted(set(causes))))
@@ -55,8 +62,10 @@ def list_underrepresented_groups(
     invited_columns = create_columns(config, job_id, members)
     profiles = [device.profile for device in sample]
     for dimension, column in create_columns(config, job_id, profiles).items() if sample else ():
-        invited_counts = Counter(invited_columns[dimension])
-        for value, count in sorted(Counter(column).items()):
+        invited_counts, fleet_counts = Counter(invited_columns[dimension]), Counter(column)
+        for counts in (invited_counts, fleet_counts) if dimension == JOB_DIMENSION else ():
+            counts[job_id] += sum(counts.pop(arm_job_id, 0) for arm_job_id in arm_job_ids)
+        for value, count in sorted(fleet_counts.items()):
             if invited_counts[value] * len(sample) < count * len(members):
                 # The name of a small group could identify a device.
                 is_listed = count >= config.min_metric_group_size

@@ -178,10 +178,14 @@ def _check_coverage(
     for name, counts in scores.counts.items():
         report_count = counts.scored_count + counts.candidate_failure_count + counts.invalid_count
         valid_count = counts.scored_count - counts.baseline_failure_count
-        # An older app may lack the metric. `list_score_shortages` then requires another one.
-        lacks_metric = report_count < min(config.min_metric_group_size, counts.absent_count)
-        if counts.invited_count < min_size or lacks_metric:
+        if counts.invited_count < min_size:
             continue
+        if counts.absent_count and report_count < config.min_metric_group_size:
+            # An older app may lack the metric. `list_score_shortages` then requires another one.
+            # The devices that have it still need a test if they alone are a large group.
+            metric_share = report_count / (report_count + counts.absent_count)
+            if metric_share * counts.invited_count < max(1, min_size):
+                continue
         scope = "" if name == ALL_DEVICES else f" with {name}"
         tested_signs = {test.sign for test in scores.hidden_groups.get(name, ())}
         if counts.invalid_count > _MAX_INVALID_SHARE * report_count:

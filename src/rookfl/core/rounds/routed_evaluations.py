@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.settings.targeting import TargetingConfig
 
 # Without slots, an idle job's retry window ends after at most this many selection windows more.
 MAX_IDLE_WINDOW_COUNT = 10
@@ -42,6 +43,12 @@ def list_routed_jobs(jobs: Iterable[Job], entry_job_id: str) -> list[Job]:
         for job in jobs
         if job.targeting and job.targeting.entry_job == entry_job_id and job.has_rounds
     ]
+
+
+def has_conditions(job: Job) -> bool:
+    """Return whether the job's devices may differ from its entry job's. An arm is random."""
+    targeting = job.targeting or TargetingConfig()
+    return targeting != TargetingConfig(targeting.entry_job, targeting.experiment, targeting.arm)
 
 
 def list_sharing_jobs(jobs: Mapping[str, Job], job: Job, named_ids: Iterable[str]) -> list[Job]:
