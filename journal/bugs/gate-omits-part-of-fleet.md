@@ -18,6 +18,6 @@ It read a secure routed job's model, whose loss then blocked the entry job. A vi
 Cost: a gate that passed in 0.5.0 now refuses while 5% of the fleet cannot be invited, also if a secure job has only a random arm. Each check-in computes one more hash,
 and an aggregator holds up to 2,048 check-ins per job.
 
-Limits: a device that only reads releases is never in the sample. A [simultaneous restart](census-loses-offline-devices.md) of all aggregators empties it.
+Limits: a device that only reads releases is never in the sample. A [simultaneous restart](census-loses-offline-devices.md) of all aggregators empties it, and gates then refuse for an epoch.
 
 Tests: `tests/integration/test_gate_census.py` and `tests/unit/test_census.py`.

@@ -13,10 +13,9 @@ A selection waits up to 150 s for the devices that the census has lost. If they 
 Independent testers (models) then passed a gate without half of the fleet, which was offline, after a rolling restart and after one aggregator's crash.
 Each aggregator now sends its new census entries to the others four times a second, and all entries to a new process. No entry is written to a disk.
 
-**Cost.** Each other aggregator gets a sampled device's check-in once per 20 minutes. After an aggregator restarts or fails, gates can refuse for up to 19 minutes if a steered job excludes over about 1,200 devices per aggregator, or for up to two periods of a secure routed job.
+**Cost.** Each other aggregator gets a sampled device's check-in [once per minute](census-copies-are-outdated.md) at most. After an aggregator restarts or fails, gates can refuse for up to 19 minutes if a steered job excludes over about 1,200 devices per aggregator, or for up to two periods of a secure routed job.
 A heartbeat lists up to 32 jobs, and one bound for all others.
 
-**Limits.** The times of a removed aggregator, and of one that ran 0.5.0, are unknown. If all aggregators stop at once, the census [lacks offline devices](census-loses-offline-devices.md) until they check in again.
-So does it lack a device whose first check-in came just before its aggregator's crash.
+**Limits.** The times of a removed aggregator, and of one that ran 0.5.0, are unknown. If all aggregators stop at once, gates [refuse for an epoch](census-loses-offline-devices.md).
 
 **Tests.** `tests/state_machine/test_evaluation_restarts.py` and `tests/integration/test_gate_census.py`.
