@@ -223,6 +223,20 @@ def test_shift_between_the_locales_of_an_isolated_group_is_no_regression(night_s
     assert find_regression(rounds, metric=metric) is None
 
 
+@pytest.mark.parametrize("locale", ["ta-in", "te-in"])
+@pytest.mark.parametrize(("min_size", "other_size"), [(0, 1), (1, 0)])
+def test_shift_between_locales_with_one_short_hash_is_no_regression(locale, min_size, other_size):
+    """The CRCs of bg and te-in have the same low 12 bits."""
+
+    def create_round(bulgarian_count, indian_count):
+        reports = [("bg", 0.1)] * bulgarian_count + [(locale, 0.7)] * indian_count
+        reports += [("de", 0.7), ("fr", 0.7)] * other_size
+        return [("en", 0.4, 1, "2.0")] * 200 + [(*report, 1, "1.0") for report in reports]
+
+    rounds = [create_round(9, min_size)] * 6 + [create_round(min_size, 9)] * 8
+    assert find_regression(rounds) is None
+
+
 @pytest.mark.parametrize("attribute_count", [1, 3])
 def test_harm_to_a_spread_value_is_found_among_many_values(attribute_count):
     config = JobConfig(stratum_attributes=("a", "b", "c")[-attribute_count:])

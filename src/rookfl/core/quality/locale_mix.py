@@ -18,6 +18,9 @@ LOCALE_COUNTS_KEY = "/locales"
 # A mix has 16 bits per locale: a hash of its name, and its weight relative to the largest.
 _HASH_RADIX, _MAX_SHARE = 4096, 15
 _MAX_MIX_LOCALE_COUNT = 24
+# It starts with 16 more bits of the hash of its largest locales, where a collision moves the mean.
+_LONG_HASH_COUNT = 4
+_LONG_HASH_RADIX = _HASH_RADIX << 16
 _MAX_SHARE_LOCALE_COUNT = 48
 # Each factor of a weight is an integer of at least this size, which bounds its rounding error.
 _MIN_FACTOR = 1024
@@ -31,8 +34,10 @@ def encode_mix(cells: Cells) -> bytes:
     parts = _hash_cells(cells).items()
     weights = Counter({key: sum(bucket.weight for bucket in part) for key, part in parts})
     largest = weights.most_common(_MAX_MIX_LOCALE_COUNT)
-    words = [
-        locale_hash + _HASH_RADIX * math.ceil(_MAX_SHARE * weight / largest[0][1])
+    words = [locale_hash // _HASH_RADIX for locale_hash, _ in largest[:_LONG_HASH_COUNT]]
+    words += [0] * (_LONG_HASH_COUNT - len(words))
+    words += [
+        locale_hash % _HASH_RADIX + _HASH_RADIX * math.ceil(_MAX_SHARE * weight / largest[0][1])
         for locale_hash, weight in largest
     ]
     return np.array(words, "<u2").tobytes()
@@ -43,11 +48,19 @@ def standardize_buckets(cells: Cells, mix: bytes) -> tuple[list[MetricSum], int]
     parts = _hash_cells(cells)
     unit_weight = _MIN_FACTOR * sum(item.weight for part in parts.values() for item in part)
     buckets, absent_weight = [], 0
-    for word in np.frombuffer(mix, "<u2").tolist():
+    words = np.frombuffer(mix, "<u2").tolist()
+    hashes = defaultdict[int, list[int]](list)
+    for long_hash in parts:
+        hashes[long_hash % _HASH_RADIX].append(long_hash)
+    for index, word in enumerate(words[_LONG_HASH_COUNT:]):
         share, locale_hash = divmod(word, _HASH_RADIX)
+        if index < _LONG_HASH_COUNT:
+            part = parts.pop(locale_hash + _HASH_RADIX * words[index], [])
+        else:
+            part = [item for long_hash in hashes[locale_hash] for item in parts[long_hash]]
         weight = share * unit_weight
-        if locale_weight := sum(item.weight for item in parts[locale_hash]):
-            buckets += [scale_weights(item, weight // locale_weight) for item in parts[locale_hash]]
+        if locale_weight := sum(item.weight for item in part):
+            buckets += [scale_weights(item, weight // locale_weight) for item in part]
         else:
             absent_weight += weight
     return buckets, absent_weight
@@ -84,5 +97,5 @@ def advance_locale_shares(
 def _hash_cells(cells: Cells) -> defaultdict[int, list[MetricSum]]:
     parts = defaultdict[int, list[MetricSum]](list)
     for name, histogram in cells.items():
-        parts[zlib.crc32(name.encode()) % _HASH_RADIX] += histogram.values()
+        parts[zlib.crc32(name.encode()) % _LONG_HASH_RADIX] += histogram.values()
     return parts
