@@ -88,9 +88,11 @@ async def test_gate_refuses_while_untargeted_devices_sleep_through_a_restart(clu
     url = f"{cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
     body = json.encode(CheckIn(app_version="2"))
     async with asyncio.timeout(120):
-        for index in itertools.count():
-            token = Device(entry, str(index)).token
-            response = await send_request(entry.transport, "POST", url, token, body=body)
+        for start in itertools.count(step=32):
+            tokens = [Device(entry, str(index)).token for index in range(start, start + 32)]
+            *_, response = await asyncio.gather(
+                *(send_request(entry.transport, "POST", url, token, body=body) for token in tokens)
+            )
             if response.json["retry"]["max_seconds"] > 3 * MAX_RETURN_SECONDS:
                 break
     name = next(name for name in cluster.node_names if cluster.get_role(name) == "aggregator")
