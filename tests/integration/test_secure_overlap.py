@@ -119,12 +119,12 @@ async def test_second_job_with_the_same_tensors_cannot_isolate_a_device(cluster,
     assert "differs from an earlier one" in await run_job(**arguments[change])
 
 
-async def retrain_after_rollback(job, clip_norm, norm_growth):
+async def retrain_after_rollback(job, clip_norm, norm_growth, max_norm=4):
     """Return the abandon reason of a normalized round that repeats the list of version 2.
 
-    The first device's norm is 0.5. The others are 2 to 4, times `norm_growth` from version 2 on.
+    One norm is 0.5. The others are 2 to `max_norm`, times `norm_growth` from version 2 on.
     """
-    generator = np.random.default_rng([clip_norm, norm_growth])
+    generator = np.random.default_rng([clip_norm, norm_growth, max_norm])
     settings = {"adaptive_clipping": True, "clip_norm": float(clip_norm)}
     config = create_secure_config(DEVICE_COUNT, DEVICE_COUNT, **settings)
     await job.create(config, encode_tensors({"w": generator.random(SIZE, np.float32)}))
@@ -132,7 +132,7 @@ async def retrain_after_rollback(job, clip_norm, norm_growth):
     directions /= np.linalg.norm(directions, axis=1, keepdims=True)
 
     async def report_deltas(factor):
-        norms = np.append(0.5, factor * np.linspace(2, 4, DEVICE_COUNT - 1))
+        norms = np.append(0.5, factor * np.linspace(2, max_norm, DEVICE_COUNT - 1))
         await job.open_round()
         await job.report_updates(*(({"w": row}, 8) for row in directions * norms[:, None]))
         return (await job.wait_for_round_end())[1].abandon_reason or ""
@@ -141,7 +141,14 @@ async def retrain_after_rollback(job, clip_norm, norm_growth):
     assert not await report_deltas(norm_growth)
     assert not (await job.operator.get_manifest(job.job_id, 2)).plan.is_normalized
     await job.operator.roll_back_job(job.job_id, 1)
-    return await report_deltas(norm_growth)
+    if reason := await report_deltas(norm_growth):
+        # The retry has the earlier clip norm, so its sum differs in no device.
+        assert not await report_deltas(norm_growth)
+        first, second = [await job.operator.get_manifest(job.job_id, v) for v in (2, 4)]
+        assert (second.plan.clip_norm, second.plan.is_normalized) == (first.plan.clip_norm, False)
+        first, second = [(await job.wait_for_values(version))["w"] for version in (2, 4)]
+        assert second == pytest.approx(first, abs=1e-5)
+    return reason
 
 
 async def test_fleet_of_one_quorum_continues_after_a_rollback(cluster, transport):
@@ -155,8 +162,29 @@ async def test_normalized_round_cannot_isolate_the_unclipped_device(cluster, tra
     assert "differs from an earlier one" in reason
 
 
-@mark_known_bug("risen-norms-isolate-unclipped-device")
 async def test_normalized_round_cannot_isolate_a_device_after_norms_rose(cluster, transport):
     reason = await retrain_after_rollback(Job(cluster, transport), clip_norm=100, norm_growth=2)
-    with expect_bug():
-        assert "differs from an earlier one" in reason
+    assert "differs from an earlier one" in reason
+
+
+async def test_normalized_round_cannot_isolate_the_device_with_another_norm(cluster, transport):
+    job = Job(cluster, transport)
+    reason = await retrain_after_rollback(job, clip_norm=100, norm_growth=1, max_norm=2)
+    assert "differs from an earlier one" in reason
+
+
+@pytest.mark.parametrize(("clip_norm", "is_refused"), [(1000, False), (2, True)])
+async def test_halves_of_a_list_need_its_clip_norm(cluster, transport, clip_norm, is_refused):
+    model = encode_tensors({"w": np.random.default_rng(clip_norm).random(SIZE, np.float32)})
+
+    async def run_job(example_counts, **settings):
+        job = Job(cluster, transport)
+        await job.create(create_secure_config(8, 8, max_version=1, **settings), model)
+        await job.open_round()
+        await job.report_updates(*(({"w": [-1] * SIZE}, count) for count in example_counts))
+        return (await job.wait_for_round_end())[1].abandon_reason or ""
+
+    assert not await run_job([8] * 8)
+    assert not await run_job([7] * 4 + [1] * 4, clip_norm=float(clip_norm))
+    reason = await run_job([1] * 4 + [7] * 4, clip_norm=float(clip_norm))
+    assert "its clip norm" in reason if is_refused else not reason

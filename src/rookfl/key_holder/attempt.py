@@ -154,7 +154,7 @@ class AttemptState:
 
     def _describe_list(self, checked: _CheckedList, tensor_digest: str) -> ComparedList:
         rule = decode_contribution_rule(self.descriptor.plan)
-        return ComparedList(checked.weights, rule, tensor_digest)
+        return ComparedList(checked.weights, rule, tensor_digest, self.descriptor.digest)
 
     def _add_report(self, encoded: bytes, envelope: bytes, device_id: str | None) -> _Registration:
         descriptor, private_key = self.descriptor, self._private_key

@@ -1,26 +1,59 @@
 """What, besides the model and a device's weight, determines that device's part of a sum."""
 
+import math
+from collections.abc import Collection, Mapping
+
 import msgspec
+import numpy as np
 from msgspec import Struct
 
-from rookfl.core.aggregation.clipping import MIN_WEIGHTS_NORM_RATIO
+from rookfl.core.masking.combinations import bound_spread_size
+from rookfl.core.masking.policy import EARLIER_CLIP_NORM_PREFIX
 from rookfl.core.secure.parameters import EncodingParameters
+from rookfl.core.secure.tail import NORM_BINS
 from rookfl.system.serialization.hashing import hash_parts
+from rookfl.tensors.control_variates import is_control
 
 
 class ContributionRule(Struct, frozen=True, array_like=True):
     # Of the plan's fields whose change can alter some updates and not others.
     digest: bytes = b""
     is_normalized: bool = False
-    # The clip norm is at least the third quartile of the previous round's norms.
-    covers_previous_norms: bool = False
+    has_exact_values: bool = False
+    # It is 0 unless the round clips whole updates.
+    clip_norm: float = 0.0
+    # Of the fields that determine a delta before it is clipped or normalized.
+    delta_digest: bytes = b""
 
-    def can_repeat_list(self, earlier: "ContributionRule") -> bool:
-        """Return whether two sums of one model and one list differ in no update, or in many."""
-        if self.is_normalized == earlier.is_normalized:
-            return self.digest == earlier.digest
-        # Normalization changes only the updates that the other round does not clip.
-        return (earlier if self.is_normalized else self).covers_previous_norms
+    def bound_difference_size(
+        self, earlier: "ContributionRule", norm_counts: Mapping[int, int], weights: Collection[int]
+    ) -> float:
+        """Return how many updates hide any one in the difference of two sums of one list.
+
+        `norm_counts` and `weights` are those of the earlier sum. Equal sums give infinity.
+        """
+        if (self.digest, self.is_normalized) == (earlier.digest, earlier.is_normalized):
+            return math.inf
+        is_measured = earlier.clip_norm and sum(norm_counts.values()) == len(weights)
+        # A zero delta is in neither sum.
+        counts = {index: count for index, count in norm_counts.items() if index and count}
+        if not (self.is_normalized and is_measured and counts):
+            return 0.0
+        bounds = [[NORM_BINS.get_lower_bound(index + i) for i in (0, 1)] for index in counts]
+        norms = np.repeat(bounds, list(counts.values()), axis=0)
+        # An update's part of the earlier sum is its part of this one, times such a ratio.
+        ratios = [np.minimum(norms, earlier.clip_norm)]
+        if self.has_exact_values:
+            # These are not normalized, so they differ only in the updates that were clipped.
+            ratios.append(ratios[0][:, ::-1] / norms[:, ::-1])
+        has_same_deltas = self.delta_digest == earlier.delta_digest
+        return min(bound_spread_size(item, weights, has_same_deltas) for item in ratios)
+
+    def format_retry_hint(self, earlier: "ContributionRule") -> str:
+        """Return the end of a refusal: the clip norm that would give the earlier sum, if any."""
+        if self.is_normalized and earlier.clip_norm and self.delta_digest == earlier.delta_digest:
+            return f" ({EARLIER_CLIP_NORM_PREFIX}{earlier.clip_norm!r})"
+        return ""
 
 
 def decode_contribution_rule(plan: str) -> ContributionRule:
@@ -30,7 +63,7 @@ def decode_contribution_rule(plan: str) -> ContributionRule:
     except msgspec.DecodeError:
         # Masking does not depend on the plan, which may be any text.
         return ContributionRule(hash_parts("plan", plan))
-    fields = (
+    digest = _hash_fields(
         parameters.training,
         parameters.tensor_scales,
         parameters.frozen_tensors,
@@ -40,9 +73,16 @@ def decode_contribution_rule(plan: str) -> ContributionRule:
         parameters.exact or None,
         parameters.max_summed_norm or None,
     )
-    limits = parameters.outlier_rule.limits if parameters.outlier_rule else None
+    # The scale of the controls follows the clip norm.
+    scales = {name: x for name, x in parameters.tensor_scales.items() if not is_control(name)}
     return ContributionRule(
-        hash_parts("contribution", msgspec.json.encode(fields, order="deterministic").decode()),
+        digest,
         parameters.is_normalized,
-        bool(limits and limits.min_weights_norm <= MIN_WEIGHTS_NORM_RATIO * parameters.clip_norm),
+        bool(parameters.exact),
+        0.0 if parameters.is_normalized or parameters.is_private else parameters.clip_norm,
+        _hash_fields(parameters.training, scales, parameters.frozen_tensors),
     )
+
+
+def _hash_fields(*fields: object) -> bytes:
+    return hash_parts("contribution", msgspec.json.encode(fields, order="deterministic").decode())

@@ -28,6 +28,7 @@ _RETAINED_LIST_COUNT = 10_000
 # The search for a combination needs 8 bytes per list and distinct device.
 _COMBINED_LIST_COUNT = 8
 _DEVICE_TAG_SIZE = 4
+_INTEGER_MAP_DECODER = msgspec.msgpack.Decoder(dict[int, int])
 
 
 class ComparedList(NamedTuple):
@@ -36,6 +37,7 @@ class ComparedList(NamedTuple):
     rule: ContributionRule = ContributionRule()
     # `EndorseList.tensor_digest`
     tensor_digest: str = ""
+    descriptor_digest: bytes = b""
 
 
 class EndorsementCounts:
@@ -54,6 +56,13 @@ class EndorsementCounts:
             )
             database.execute(
                 "CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB, rule BLOB)"
+            )
+            columns = database.execute("SELECT name FROM pragma_table_info('lists')").fetchall()
+            if ("descriptor_digest",) not in columns:
+                database.execute("ALTER TABLE lists ADD COLUMN descriptor_digest BLOB")
+            database.execute(
+                "CREATE TABLE IF NOT EXISTS histograms "
+                "(descriptor_digest BLOB PRIMARY KEY, norm_counts BLOB)"
             )
             database.execute("CREATE INDEX IF NOT EXISTS lists_by_base ON lists (base_digest)")
             database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
@@ -100,7 +109,9 @@ class EndorsementCounts:
             for digest in _list_digests(attempt, compared):
                 tagged_weights = self._check_earlier_lists(database, digest, compared)
                 row = digest, *map(msgspec.msgpack.encode, (tagged_weights, compared.rule))
-                database.execute("INSERT INTO lists VALUES (?, ?, ?)", row)
+                database.execute(
+                    "INSERT INTO lists VALUES (?, ?, ?, ?)", (*row, compared.descriptor_digest)
+                )
             database.execute(
                 "DELETE FROM lists WHERE rowid <= last_insert_rowid() - ?", (_RETAINED_LIST_COUNT,)
             )
@@ -109,6 +120,16 @@ class EndorsementCounts:
             )
         return True
 
+    def store_norm_counts(self, descriptor_digest: bytes, norm_counts: Mapping[int, int]) -> None:
+        """The histogram may precede this holder's endorsement, if the other three were faster."""
+        with self._open_transaction() as database:
+            row = descriptor_digest, msgspec.msgpack.encode(norm_counts)
+            database.execute("INSERT OR IGNORE INTO histograms VALUES (?, ?)", row)
+            database.execute(
+                "DELETE FROM histograms WHERE rowid <= last_insert_rowid() - ?",
+                (_RETAINED_LIST_COUNT,),
+            )
+
     def _check_earlier_lists(
         self, database: sqlite3.Connection, digest: str, compared: ComparedList
     ) -> dict[int, int]:
@@ -116,19 +137,32 @@ class EndorsementCounts:
 
         A rollback or another job can have the same model, so only its digest selects the lists.
         """
-        query = "SELECT weights, rule FROM lists WHERE base_digest = ? ORDER BY rowid"
+        query = (
+            "SELECT weights, rule, norm_counts FROM lists LEFT JOIN histograms "
+            "USING (descriptor_digest) WHERE base_digest = ? ORDER BY lists.rowid"
+        )
         policy, weights = self._policy, _tag_devices(digest, compared.weights)
-        recent_lists: deque[dict[int, int]] = deque(maxlen=_COMBINED_LIST_COUNT)
-        for content, encoded_rule in database.execute(query, (digest,)):
-            earlier_weights = msgspec.msgpack.decode(content, type=dict[int, int])
-            violation = policy.find_overlap_violation(earlier_weights, weights)
-            earlier_rule = msgspec.msgpack.decode(encoded_rule, type=ContributionRule)
-            if not compared.rule.can_repeat_list(earlier_rule):
-                violation = violation or policy.find_clipping_violation(earlier_weights, weights)
-            if violation:
+        recent: deque[tuple[dict[int, int], bool]] = deque(maxlen=_COMBINED_LIST_COUNT)
+        for content, encoded_rule, encoded_counts in database.execute(query, (digest,)):
+            earlier_weights = _INTEGER_MAP_DECODER.decode(content)
+            if violation := policy.find_overlap_violation(earlier_weights, weights):
                 raise MaskingError(violation)
-            recent_lists.append(earlier_weights)
-        if violation := policy.find_combination_violation(recent_lists, weights):
+            rule = msgspec.msgpack.decode(encoded_rule, type=ContributionRule)
+            counts = _INTEGER_MAP_DECODER.decode(encoded_counts) if encoded_counts else {}
+            size = compared.rule.bound_difference_size(rule, counts, earlier_weights.values())
+            is_repeatable = policy.can_hide_update(size)
+            if not is_repeatable and (
+                violation := policy.find_clipping_violation(earlier_weights, weights)
+            ):
+                raise MaskingError(violation + compared.rule.format_retry_hint(rule))
+            recent.append((earlier_weights, is_repeatable))
+        recent_lists = [item for item, _ in recent]
+        violation = policy.find_combination_violation(recent_lists, weights)
+        repeatable_lists = [item for item, is_repeatable in recent if is_repeatable]
+        if not (violation or policy.find_residual_violation(repeatable_lists, weights)):
+            # A combination that cancels the weights would need a sum with another rule.
+            violation = policy.find_residual_violation(recent_lists, weights)
+        if violation:
             raise MaskingError(violation)
         return weights
 

@@ -58,6 +58,9 @@ class KeyHolder:
                 case messages.ReleaseSums():
                     sums = self._open_attempt(request.descriptor).release_sums(request.signatures)
                     return messages.ReleasedSums(sums.tail.ravel().data, sums.words.ravel().data)
+                case messages.StoreNormCounts():
+                    self._counts.store_norm_counts(request.descriptor_digest, request.norm_counts)
+                    return None
                 case messages.EraseAttempts():
                     self._erase_round(request.job_id, request.round_id)
                     return None

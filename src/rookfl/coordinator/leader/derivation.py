@@ -236,6 +236,8 @@ class VersionDeriver:
             summary_task.cancel()
             inputs_task.cancel()
         timer.end_step("summary")
+        if isinstance(summary, Unmasking) and not (inputs.plan.is_normalized or job.is_private):
+            self._unmasker.send_norm_counts(summary, accumulator.total)
         input_digests = [job.latest.manifest_digest, *(str(head.digest) for head in heads)]
         derive = partial(
             derive_version,

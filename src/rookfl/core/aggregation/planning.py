@@ -106,6 +106,9 @@ def derive_plan(
     # The scale is a power of two with clip_norm * unit_scale < 2**fixed_point_bits.
     unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
     rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
+    if rule and retry_norm:
+        # The clip norm comes from an earlier round on this model, and replaces normalization.
+        rule = structs.replace(rule, is_normalized=False)
     strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
     plan = RoundPlan(
         clip_norm,

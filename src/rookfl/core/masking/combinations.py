@@ -1,7 +1,8 @@
 """Searches the linear combinations of one model's sums for one that has too few devices."""
 
+import itertools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 _MIN_RESIDUAL = 1e-9
 _CANDIDATE_COUNT = 8
 _ITERATION_COUNT = 4
+_MULTIPLE_INTERVAL_COUNT = 128
 # A heavy device has a large share of a single sum too. A combination may raise it by this factor.
 _MAX_SHARE_GROWTH = 2.0
 
@@ -46,10 +48,35 @@ def find_excessive_share(weight_lists: Sequence[Mapping[int, int]], max_share: f
     return float(leverages[(earlier_leverages <= limits) & (leverages > limits)].max(initial=0))
 
 
-def compute_difference_size(first: Mapping[int, int], second: Mapping[int, int]) -> float:
-    """Return the squared weights that no multiple of `first` cancels, in devices of `second`."""
-    lists, basis = _orthonormalize_lists([first, second])
-    return len(second) * float((lists[1] * basis[1]).sum()) ** 2
+def compute_difference_size(
+    earlier_lists: Sequence[Mapping[int, int]], weights: Mapping[int, int]
+) -> float:
+    """Return the squared `weights` that no combination of `earlier_lists` cancels, in devices."""
+    lists, basis = _orthonormalize_lists([*earlier_lists, weights])
+    return len(weights) * float((lists[-1] * basis[-1]).sum()) ** 2
+
+
+def bound_spread_size(
+    ratios: NDArray[np.float64], weights: Collection[int], has_same_deltas: bool
+) -> float:
+    """Return a lower bound on the others' squared coefficients over that of any one device.
+
+    It holds for one sum minus any multiple of another, and for every assignment of `weights`. A row
+    of `ratios` has the bounds of a device's coefficient in the first sum over that in the second.
+    """
+    lower, upper = ratios.T
+    if (minimum := lower.min()) == (maximum := upper.max()):
+        return 0.0
+    squares = np.square(np.sort(np.fromiter(weights, float)) / max(weights))[: len(ratios) - 1]
+    # A multiple outside these intervals leaves the coefficients more even.
+    edges, sizes = np.linspace(minimum, maximum, _MULTIPLE_INTERVAL_COUNT + 1), []
+    for start, stop in itertools.pairwise(edges):
+        distances = np.maximum(0, np.maximum(lower - stop, start - upper))
+        # No multiple cancels a delta that has changed.
+        max_distance = max(stop - minimum, maximum - start) if has_same_deltas else maximum
+        # The exposed device has the largest distance, and the lightest ones have the next largest.
+        sizes.append(float((squares * np.square(np.sort(distances)[-2::-1] / max_distance)).sum()))
+    return min(sizes)
 
 
 def _orthonormalize_lists(

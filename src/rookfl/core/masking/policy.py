@@ -15,6 +15,8 @@ from rookfl.core.masking.endorsements import ListedUpdate
 
 # Starts every refusal that follows from an earlier list.
 OVERLAP_REASON = "the list differs from an earlier one of the same model"
+# Follows it, with the value, if a normalized round's list could repeat the earlier sum instead.
+EARLIER_CLIP_NORM_PREFIX = "the earlier clip norm was "
 
 # A device's largest share of a difference's squared weights, times `min_effective_size`.
 _MAX_SHARE_FACTOR = 4
@@ -111,16 +113,25 @@ class HolderPolicy(Struct, frozen=True, forbid_unknown_fields=True):
         self, earlier_weights: Mapping[int, int], weights: Mapping[int, int]
     ) -> str | None:
         """Check two sums whose clipping or training differs, which may change a single update."""
+        return self.find_residual_violation([earlier_weights], weights)
+
+    def find_residual_violation(
+        self, earlier_lists: Sequence[Mapping[int, int]], weights: Mapping[int, int]
+    ) -> str | None:
+        """Check that no combination of `earlier_lists` cancels nearly all of `weights`."""
         from rookfl.core.masking.combinations import compute_difference_size
 
-        if weights.keys().isdisjoint(earlier_weights):
+        if all(map(weights.keys().isdisjoint, earlier_lists)):
             return None
-        size = compute_difference_size(earlier_weights, weights)
-        if 1 + _MAX_SHARE_FACTOR * size >= self.min_effective_size:
+        size = compute_difference_size(earlier_lists, weights)
+        if self.can_hide_update(size):
             return None
         return self._format_overlap(
             f" in its clip norm or other settings, and in the weight of {size:.1f} devices"
         )
+
+    def can_hide_update(self, other_update_count: float) -> bool:
+        return 1 + _MAX_SHARE_FACTOR * other_update_count >= self.min_effective_size
 
     def _find_share_violation(self, weight_lists: Sequence[Mapping[int, int]]) -> str | None:
         """Many small weights raise an effective size, but they do not hide one large weight."""

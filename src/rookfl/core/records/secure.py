@@ -23,7 +23,7 @@ class SecurePlan(Struct, frozen=True):
     metric_factors: tuple[int, ...] | UnsetType = UNSET
     # The round may have `RoundPlan.exact`, although release 0.5.0 created the job.
     allows_exact: bool | UnsetType = UNSET
-    # The `BaseCounts.max_norm` from which the clip norm follows.
+    # The clip norm follows from it. It is `BaseCounts.max_norm`, or from `find_earlier_clip_norm`.
     retry_norm: float | UnsetType = UNSET
 
     @property

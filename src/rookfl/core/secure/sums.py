@@ -40,6 +40,11 @@ def remove_masks(
     np.subtract(bodies, mask_sums.words, out=bodies, dtype=np.int64)
     bodies &= 2 * half - 1
     bodies -= half
+    return bodies, unmask_tail(descriptor, total, mask_sums)
+
+
+def unmask_tail(descriptor: Descriptor, total: IntVector, mask_sums: MaskSums) -> IntVector:
+    body_count = descriptor.slice_count * descriptor.value_count
     low, high = total[body_count:].view(np.uint64).reshape(2, -1)
-    tail = low + (high << _HALF_BIT_COUNT) - mask_sums.tails.sum(axis=0, dtype=np.uint64)
-    return bodies, tail.view(np.int64)
+    tail: Words = low + (high << _HALF_BIT_COUNT) - mask_sums.tails.sum(axis=0, dtype=np.uint64)
+    return tail.view(np.int64)

@@ -7,7 +7,15 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable, Mapping
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Collection,
+    Iterable,
+    Mapping,
+    Sequence,
+)
 from typing import NamedTuple, TypeVar
 
 import aiohttp
@@ -66,7 +74,7 @@ _HEDGE_BYTES_PER_SECOND = 16 * 2**20
 _KEY_DECODER = Decoder(messages.CreatedKey)
 _ENDORSEMENT_DECODER: Decoder[bytes | list[int]] = Decoder(bytes | list[int])
 _SUMS_DECODER = Decoder(messages.ReleasedSums)
-_ERASURE_DECODER = Decoder(None)
+_NIL_DECODER = Decoder(None)
 _STATUS_DECODER = Decoder(messages.HolderStatus)
 
 
@@ -285,13 +293,19 @@ class KeyHolderClient:
 
     async def erase_attempts(self, job_id: str, round_id: int) -> None:
         """A holder that misses the request erases them after its `attempt_timeout_seconds`."""
+        await self._notify_holders(messages.EraseAttempts(job_id, round_id))
 
-        async def request_erasure(connection: HolderConnection) -> None:
+    async def store_norm_counts(self, descriptor: Descriptor, norm_counts: Sequence[int]) -> None:
+        """`norm_counts` is `TailTotals.norm_counts` of the attempt's sum."""
+        counts = {index: count for index, count in enumerate(norm_counts) if count}
+        await self._notify_holders(messages.StoreNormCounts(descriptor.digest, counts))
+
+    async def _notify_holders(self, request: messages.HolderRequest) -> None:
+        async def notify_holder(connection: HolderConnection) -> None:
             with contextlib.suppress(ProtocolError):
-                request = messages.EraseAttempts(job_id, round_id)
-                await connection.send_request(request, _ERASURE_DECODER)
+                await connection.send_request(request, _NIL_DECODER)
 
-        await asyncio.gather(*map(request_erasure, self.connections))
+        await asyncio.gather(*map(notify_holder, self.connections))
 
     async def fetch_status(self, holder_index: int) -> messages.HolderStatus:
         connection = self.connections[holder_index]

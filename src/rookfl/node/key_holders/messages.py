@@ -77,6 +77,17 @@ class ReleasedSums(Struct, frozen=True):
     words: memoryview
 
 
+class StoreNormCounts(Struct, frozen=True, tag=True):
+    """A released sum's histogram, without which no normalized round may repeat its list.
+
+    The reply is nil.
+    """
+
+    descriptor_digest: Annotated[bytes, Meta(max_length=32)]
+    # By index in `NORM_BINS`.
+    norm_counts: dict[Annotated[int, Meta(ge=0, lt=512)], Annotated[int, Meta(ge=1)]]
+
+
 class EraseAttempts(Struct, frozen=True, tag=True):
     """Erases the keys, seeds and sums of a round. The reply is nil."""
 
@@ -99,5 +110,11 @@ class HolderStatus(Struct, frozen=True):
 
 
 HolderRequest = (
-    CreateAttemptKey | RegisterReports | EndorseList | ReleaseSums | EraseAttempts | GetStatus
+    CreateAttemptKey
+    | RegisterReports
+    | EndorseList
+    | ReleaseSums
+    | StoreNormCounts
+    | EraseAttempts
+    | GetStatus
 )
