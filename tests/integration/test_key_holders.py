@@ -17,6 +17,7 @@ from rookfl.auth.enrollment import issue_enrolled_token
 from rookfl.auth.signing_keys import create_signing_key
 from rookfl.auth.tokens import issue_device_token
 from rookfl.core.masking.descriptor import Attempt
+from rookfl.node.key_holders import client as client_module
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.client import AttemptLostError, open_key_holder_client
 from rookfl.node.key_holders.monitor import KeyHolderMonitor
@@ -316,6 +317,24 @@ async def test_only_holder_with_every_earlier_list_is_not_outvoted(holders):
     descriptor = await holders.open_attempt(4, 3)
     with pytest.raises(AttemptLostError, match="in a combination"):
         await holders.endorse_list(descriptor, create_reports(descriptor, range(25)))
+
+
+async def test_refusal_after_the_dry_run_is_not_outvoted(holders, monkeypatch):
+    descriptor, other_job = await holders.open_attempt(), Harness(holders.cluster, holders.client)
+    other_job.base_digest = holders.base_digest
+    other, connection = await other_job.open_attempt(), holders.client.connections[3]
+    send_request = connection.send_request
+
+    async def send_after_other_list(request, *arguments):
+        if request.descriptor == descriptor and not request.is_dry_run:
+            await other_job.send_list(3, other, other_job.create_reports(other, 12))
+        return await send_request(request, *arguments)
+
+    monkeypatch.setattr(connection, "send_request", send_after_other_list)
+    # The result must not depend on the speed of the holder's disk.
+    monkeypatch.setattr(client_module, "_FOURTH_CHECK_SECONDS", WAIT_TIMEOUT_SECONDS)
+    with pytest.raises(AttemptLostError, match="key-holder-3: the list differs"):
+        await holders.endorse_list(descriptor, holders.create_reports(descriptor, 11))
 
 
 async def test_holder_that_is_restored_from_a_copy_states_no_earlier_count(holders, tmp_path):

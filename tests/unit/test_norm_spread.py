@@ -75,3 +75,8 @@ def test_holder_needs_the_histogram_of_that_sum_and_keeps_it_across_a_restart(tm
         counts.check_overlap(ATTEMPT, later)
     counts.store_norm_counts(b"earlier", histogram)
     EndorsementCounts(path, POLICY).check_overlap(ATTEMPT, later)
+
+
+@pytest.mark.parametrize(("scale", "is_equal"), [(100.0, True), (1e7, False)])
+def test_scale_that_can_shorten_an_update_counts_as_a_clip_norm(scale, is_equal):
+    assert (create_rule(scale=scale) == create_rule(scale=2 * scale)) == is_equal

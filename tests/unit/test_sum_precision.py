@@ -345,12 +345,31 @@ def test_retry_keeps_a_margin_above_widely_spread_norms(seed):
     assert find_retry_error(seed, 1.5) is None
 
 
-@mark_known_bug("spread-norms-fail-secure-retry")
 @pytest.mark.parametrize("seed", [6, 13])
 def test_retry_tolerates_a_norm_far_above_those_of_the_first_sum(seed):
-    error = find_retry_error(seed, 1.5)
-    with expect_bug():
-        assert error is None
+    assert find_retry_error(seed, 1.5) is None
+
+
+@pytest.mark.parametrize("example_count", [1, 5, 400, 10_000])
+@pytest.mark.parametrize("large_count", [1, 100])
+@pytest.mark.parametrize("factor", [20, 200, 1500, 50_000])
+def test_retry_publishes_the_exact_mean_or_measures_its_norms(example_count, large_count, factor):
+    settings = SECURE_AVERAGE | {"max_example_count": 10_000}
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 100, **settings)
+    norms = np.full(100, 0.001)
+    with pytest.raises(publication.InvalidRoundError, match="rounding error") as caught:
+        check_mean_step(job, norms, 5)
+    job.retry_norm = caught.value.max_norm
+    norms *= 3
+    norms[:large_count] = 0.001 * factor
+    # The scale fits a norm of 0.039 at 10,000 examples, and the clip norm is 1.25.
+    if factor <= {1: 200, 5: 200, 400: 200, 10_000: 20}[example_count]:
+        check_mean_step(job, norms, example_count)
+        return
+    with pytest.raises(publication.InvalidRoundError, match=f"^{large_count} updates") as caught:
+        check_mean_step(job, norms, example_count)
+    job.retry_norm = caught.value.max_norm
+    check_mean_step(job, norms, example_count)
 
 
 def test_device_with_constantly_large_norms_fails_no_round():

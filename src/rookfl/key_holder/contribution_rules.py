@@ -9,10 +9,14 @@ from msgspec import Struct
 
 from rookfl.core.masking.combinations import bound_spread_size
 from rookfl.core.masking.policy import EARLIER_CLIP_NORM_PREFIX
+from rookfl.core.secure.encoding import MAX_WORD_RMS
 from rookfl.core.secure.parameters import EncodingParameters
 from rookfl.core.secure.tail import NORM_BINS
 from rookfl.system.serialization.hashing import hash_parts
 from rookfl.tensors.control_variates import is_control
+
+# Covers the floating-point error of a scale that is planned for exactly `MAX_WORD_RMS`.
+_WORD_TOLERANCE = 1 + 2**-30
 
 
 class ContributionRule(Struct, frozen=True, array_like=True):
@@ -72,6 +76,7 @@ def decode_contribution_rule(plan: str) -> ContributionRule:
         None if parameters.is_normalized else parameters.clip_norm,
         parameters.exact or None,
         parameters.max_summed_norm or None,
+        parameters.scale if _can_shorten_words(parameters) else None,
     )
     # The scale of the controls follows the clip norm.
     scales = {name: x for name, x in parameters.tensor_scales.items() if not is_control(name)}
@@ -82,6 +87,12 @@ def decode_contribution_rule(plan: str) -> ContributionRule:
         0.0 if parameters.is_normalized or parameters.is_private else parameters.clip_norm,
         _hash_fields(parameters.training, scales, parameters.frozen_tensors),
     )
+
+
+def _can_shorten_words(parameters: EncodingParameters) -> bool:
+    """A device shortens an update whose words exceed `MAX_WORD_RMS`, which acts as a clip norm."""
+    max_norm = parameters.max_weight * parameters.scale * parameters.clip_norm
+    return max_norm > _WORD_TOLERANCE * MAX_WORD_RMS * math.sqrt(parameters.body_length)
 
 
 def _hash_fields(*fields: object) -> bytes:

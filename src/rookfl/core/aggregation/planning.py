@@ -24,6 +24,7 @@ from rookfl.core.aggregation.secure_scales import (
     limit_expected_norms,
     limit_fixed_clip_norm,
     plan_encoding,
+    raise_retry_clip_norm,
 )
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.aggregation.tensor_scales import compute_tensor_scales
@@ -144,7 +145,8 @@ def derive_plan(
             metric_factors=plan_metric_factors(config, state, plan),
             allows_exact=(is_upgraded and config.max_weight <= MAX_EXACT_WEIGHT) or UNSET,
         )
-    return structs.replace(plan, secure=secure)
+    plan = structs.replace(plan, secure=secure)
+    return structs.replace(plan, clip_norm=raise_retry_clip_norm(config, plan))
 
 
 def compute_weight(

@@ -12,7 +12,9 @@ from rookfl.core.aggregation.secure_scales import (
     MIN_SPAN,
     WORST_CASE_SPAN,
     can_limit_fixed_clip_norm,
+    compute_norm_headroom,
     compute_retry_clip_norm,
+    compute_scale_norm,
     estimate_rounding_error,
     is_clip_norm_typical,
 )
@@ -53,6 +55,8 @@ _NORM_TOLERANCE = 1.001
 _MIN_NORM_WORD = 8
 # A retry's cohort may lack the norms above this quantile.
 _TRIMMED_MEAN_QUANTILE = 0.95
+# This part of `compute_norm_headroom` is left for a retry's larger norms and weights.
+_RESERVED_HEADROOM = 4.0
 
 
 class ImpreciseSumError(MaskingError):
@@ -130,7 +134,8 @@ def decode_sum(
     tail, limbs = np.split(tail, [count_tail_words(len(config.metrics))])
     deviations = [_compute_deviation(body) for body in bodies]
     deviation, modulus = max(deviations), 1 << parameters.bit_count
-    if deviation * MIN_SPAN > modulus:
+    # With a raised clip norm, `_check_bounds` tells invalid values from an overflow.
+    if deviation * MIN_SPAN > modulus and compute_scale_norm(config, plan) == plan.clip_norm:
         raise MaskingError(
             f"{UNDECODABLE_SUM_REASON}: its RMS exceeds 1/{MIN_SPAN:g} of the modulus, so a "
             "device has sent invalid values, or the updates exceed a scale of format 4"
@@ -195,14 +200,21 @@ def _check_bounds(
     assert plan.secure
     count, errors = parameters.slice_count, []
     slices = sum_weights_by_slice((get_slice_index(e.pseudonym, count), e.weight) for e in entries)
+    max_weights = max(e.weight for e in entries), max(item.weight for item in slices.values())
+    headroom = compute_norm_headroom(config, plan, *max_weights)
+    norm_limit, clipped_count = min(plan.clip_norm, headroom * compute_scale_norm(config, plan)), 0
+    if can_limit_fixed_clip_norm(config) and norm_limit < config.clip_norm:
+        # One clipped update can hold most of the mean, so none is tolerated.
+        clipped_count = sum(totals.norm_counts[NORM_BINS.find_bin(norm_limit) :])
+    tolerance = _NORM_TOLERANCE * (plan.clip_norm / norm_limit if clipped_count else 1)
     for index, item in slices.items():
-        max_deviation = item.weight * plan.clip_norm * plan.secure.norm_scale
+        max_deviation = item.weight * norm_limit * plan.secure.norm_scale
         if max_deviation * WORST_CASE_SPAN > 1 << parameters.bit_count:
             raise MaskingError(
                 f"slice {index} has a weight of {item.weight:g}, with which its sum can overflow; "
                 "lower secure_aggregation.slice_count"
             )
-        if deviations[index] > _NORM_TOLERANCE * max_deviation + item.update_count:
+        if deviations[index] > tolerance * max_deviation + item.update_count:
             raise MaskingError(
                 f"{UNDECODABLE_SUM_REASON}: slice {index} exceeds the sum of its clipped updates, "
                 "so a device has sent invalid values"
@@ -213,13 +225,9 @@ def _check_bounds(
     if not is_clip_norm_typical(config, plan) and any(totals.norm_counts[1:]):
         weight_ratio = parameters.max_weight / sum(entry.weight for entry in entries)
         norm *= totals.clipped_norm_total / TAIL_UNIT * weight_ratio
-    clipped_count = 0
-    if can_limit_fixed_clip_norm(config) and plan.clip_norm < config.clip_norm:
-        # One clipped update can hold most of the mean, so none is tolerated.
-        clipped_count = sum(totals.norm_counts[NORM_BINS.find_bin(plan.clip_norm) :])
     if error <= _MAX_ERROR_FRACTION * norm and not clipped_count:
         return
-    max_norm = _find_resolving_norm(config, plan, totals, error) or 0.0
+    max_norm = _find_resolving_norm(config, plan, totals, error, headroom) or 0.0
     message = (
         f"the sum's rounding error of {error:.2g} exceeds {_MAX_ERROR_FRACTION:.0%} of the "
         f"updates' norm of {norm:.2g}; lower clip_norm ({config.clip_norm:g}) or "
@@ -227,7 +235,7 @@ def _check_bounds(
     )
     if clipped_count:
         message = (
-            f"{clipped_count} updates exceed the round's clip norm of {plan.clip_norm:.2g}, which "
+            f"{clipped_count} updates exceed the round's clip norm of {norm_limit:.2g}, which "
             f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates"
         )
         message += "" if max_norm else "; lower clip_norm or max_example_count"
@@ -235,7 +243,7 @@ def _check_bounds(
 
 
 def _find_resolving_norm(
-    config: JobConfig, plan: RoundPlan, totals: TailTotals, error: float
+    config: JobConfig, plan: RoundPlan, totals: TailTotals, error: float, headroom: float
 ) -> float | None:
     """Return `ImpreciseSumError.max_norm`, or None if no lower clip norm shrinks `error` enough."""
     if is_clip_norm_typical(config, plan):
@@ -246,12 +254,14 @@ def _find_resolving_norm(
     trimmed = indices[: max(1, int(_TRIMMED_MEAN_QUANTILE * len(indices)))]
     trimmed_mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, trimmed)) / len(trimmed)
     max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
+    scale_norm = compute_scale_norm(config, plan)
+    min_limit = min(max_norm, config.clip_norm) / max(1.0, headroom / _RESERVED_HEADROOM)
     # If possible, the retry also resolves a smaller cohort that lacks the few large updates.
     for expected_norm in (trimmed_mean_norm / 2, trimmed_mean_norm, mean_norm):
         norm = max_norm
         # The retry may lose its margin, but it would fail if it clipped one update.
-        while (limit := compute_retry_clip_norm(config, norm)) >= min(max_norm, config.clip_norm):
-            if error * limit / plan.clip_norm <= _MAX_ERROR_FRACTION * expected_norm:
+        while (limit := compute_retry_clip_norm(config, norm)) >= min_limit:
+            if error * limit / scale_norm <= _MAX_ERROR_FRACTION * expected_norm:
                 return norm
             norm /= 2
     return None

@@ -30,6 +30,8 @@ _MAX_UNCERTAIN_ERROR_FRACTION = _MAX_PREDICTED_ERROR_FRACTION / 16
 _MIN_CLIP_NORM_RATIO = 32.0
 # The same for its largest norm. A device with large updates would otherwise fail every round.
 _MIN_LARGEST_NORM_RATIO = 2.0
+# A retry's clip norm over the norm that its scale allows if all devices have the largest weight.
+_RETRY_CLIP_NORM_RATIO = 32.0
 
 # A span is the modulus over the RMS of a slice's sum. At this one, 0.3% of the words wrap around,
 # and add a tenth to the sum's square.
@@ -135,6 +137,43 @@ def compute_retry_clip_norm(config: JobConfig, max_norm: float) -> float:
     )
 
 
+def _get_retry_ratio(config: JobConfig) -> float:
+    # The histogram of norms omits the controls, so it would not bound their words.
+    can_raise = can_limit_fixed_clip_norm(config) and not config.control_variates
+    return _RETRY_CLIP_NORM_RATIO if can_raise else 1.0
+
+
+def raise_retry_clip_norm(config: JobConfig, plan: RoundPlan) -> float:
+    """Return the clip norm of `plan`, whose scale is final.
+
+    A retry must clip no update, and weights below the largest leave room for larger norms.
+    """
+    if not (plan.secure and plan.secure.retry_norm):
+        return plan.clip_norm
+    return min(config.clip_norm, _get_retry_ratio(config) * plan.clip_norm)
+
+
+def compute_scale_norm(config: JobConfig, plan: RoundPlan) -> float:
+    """Return the clip norm before `raise_retry_clip_norm`, from which the scale follows."""
+    if not (plan.secure and plan.secure.retry_norm) or _get_retry_ratio(config) == 1:
+        return plan.clip_norm
+    norm = compute_retry_clip_norm(config, plan.secure.retry_norm)
+    return min(plan.clip_norm, _round_up_to_bin_bound(norm))
+
+
+def compute_norm_headroom(
+    config: JobConfig, plan: RoundPlan, max_weight: int, max_slice_weight: float
+) -> float:
+    """Return the multiple of `compute_scale_norm` that a retry with these weights can encode.
+
+    A larger norm may be clipped, be shortened to `MAX_WORD_RMS`, or overflow the sum.
+    """
+    assert plan.secure
+    max_sum_rms = (1 << plan.secure.bit_count) / _PRIVATE_SPAN
+    limit = min(MAX_WORD_RMS / max_weight, max_sum_rms / max_slice_weight) / plan.secure.norm_scale
+    return min(_get_retry_ratio(config), max(1.0, limit / compute_scale_norm(config, plan)))
+
+
 def limit_expected_norms(config: JobConfig, state: LearningState, max_norm: float) -> LearningState:
     """Return `state` after an attempt whose clip norm did not fit norms of at most `max_norm`."""
     secure = state.secure
@@ -204,7 +243,7 @@ def advance_encoding(
     min_clip_norm: float | UnsetType = UNSET
     if norms and can_limit_fixed_clip_norm(config):
         # A clip norm above this round's might not resolve the same updates.
-        min_clip_norm = min(plan.clip_norm, _MIN_LARGEST_NORM_RATIO * max(norms))
+        min_clip_norm = min(compute_scale_norm(config, plan), _MIN_LARGEST_NORM_RATIO * max(norms))
     return SecureState(
         plan.secure.rotation_seed + 1, sum_norm, digest_training(config), min_clip_norm
     )

@@ -193,6 +193,7 @@ class KeyHolderClient:
         message = compute_endorsement_message(descriptor, updates, compute_header_digest(headers))
         signing_keys = {key.holder_index: key.signing_key for key in descriptor.attempt_keys}
         seconds = get_registration_timeout(descriptor, len(reports))
+        extra_seconds = dict.fromkeys(descriptor.holder_indices, _FOURTH_CHECK_SECONDS)
 
         async def send_list(index: int, is_dry_run: bool) -> bytes | list[int]:
             send_request = self.connections[index].send_request
@@ -214,21 +215,31 @@ class KeyHolderClient:
             verify_signature(signing_keys[index], signature, message, f"key holder {index}")
             return signature
 
-        violations: list[str] = []
+        async def call_holders(call: Callable[[int], Awaitable[T]]) -> dict[int, T]:
+            """Raise if even one holder refuses the list because of an earlier one."""
+            violations: list[str] = []
 
-        async def check_list(index: int) -> None:
-            try:
-                await send_list(index, is_dry_run=True)
-            except RefusalError as error:
-                if OVERLAP_REASON in error.message:
-                    violations.append(error.message)
-                raise
+            async def call_holder(index: int) -> T:
+                try:
+                    return await call(index)
+                except RefusalError as error:
+                    if OVERLAP_REASON in error.message:
+                        violations.append(error.message)
+                    raise
+                except asyncio.CancelledError:
+                    # A holder that hangs delays the round only once.
+                    extra_seconds[index] = 0.0
+                    raise
+
+            indices = descriptor.holder_indices
+            results = await _call_quorum(call_holder, indices, extra_seconds.__getitem__)
+            if violations:
+                raise AttemptLostError("; ".join(violations))
+            return results
 
         # Even one endorsement keeps the list's devices out of every retry on the same base.
-        await _call_quorum(check_list, descriptor.holder_indices, lambda _: _FOURTH_CHECK_SECONDS)
-        if violations:
-            raise AttemptLostError("; ".join(violations))
-        return await _call_quorum(request_signature, descriptor.holder_indices)
+        await call_holders(functools.partial(send_list, is_dry_run=True))
+        return await call_holders(request_signature)
 
     async def fetch_mask_sums(
         self, descriptor: Descriptor, signatures: Mapping[int, bytes]
