@@ -23,6 +23,18 @@ Two cases remain, both only for deltas of about the size of the rounding error:
 - Constant values that are scattered among such deltas, as under a pruning mask, keep the error, which the optimizer amplifies as in 0.5.0. This is the cost of the partial fix, with a few more passes over the sum.
 
 One sum cannot show whether a single value is 0 or below its error, so no threshold removes both cases. A test per tensor would erase the unused rows of such a tensor.
-A scale per trained tensor, applied before the rounding, has not been tried.
+
+Two more fixes were implemented, measured in process with 24 devices, and removed. The first gave each small trained tensor a factor in `tensor_scales`, which all three clients apply.
+The factor raised the previous round's RMS toward 1/64 of the largest tensor's. The second used 32 bits in every round.
+
+| Deltas of 1e-5 of the largest, 3 rounds | Unchanged | Factor up to 16 | Up to 1,024 | 32 bits |
+|---|---|---|---|---|
+| Frozen values of a vector | 99% | 20% | 0% | 80% |
+| Moved constants of a masked matrix | 100% | 100% | 100% | 100% |
+| The tensor's deltas then become ordinary on all devices | Full step | Every tensor gets a ninth of it | All updates are rejected | Full step |
+| The same on one device | Full step | That tensor gets a ninth of it | Its update is rejected | Full step |
+
+A factor counts in the norm, so it clips or rejects honest updates when a tensor starts to train, which is worse than this bug. Outside the norm, it would let the sum overflow.
+A first round has no factors at all. With 32 bits, the bound on the error of the devices' float32 rotation takes the place of the rounding error.
 
 Tests, in `tests/unit/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job`, and the expected failures of `test_small_deltas_are_distinguished_from_zeros`.

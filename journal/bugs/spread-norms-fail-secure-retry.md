@@ -1,14 +1,23 @@
-# Widely spread norms can cost a secure job of plain averaging two sums
+# Widely spread norms could cost a secure job of plain averaging two sums
 
-Status: open
+Status: fixed
 
-This is what remains of [a find](median-retry-blocks-new-job.md) of an independent tester (a model). With `max_example_count = 10000`, 5 examples per device and log-normal norms
-with a sigma of 1.5, the retry fails in 6 of 48 simulated jobs. A small fleet then [waits for a rollback](secure-job-needs-rollback.md). No wrong version is published.
+This remained of [a find](median-retry-blocks-new-job.md) of an independent tester (a model). With `max_example_count = 10000`, 5 examples per device and log-normal norms,
+the retry often clipped an update and failed. A small fleet then [waited for a rollback](secure-job-needs-rollback.md). No wrong version was published.
 
-The retry's clip norm must exceed every norm and still resolve their mean in 32 bits. Weights far below `max_example_count` narrow that range, and the first sum does not predict the next norms.
-Five rules for the clip norm were implemented and simulated. Each failed in at least 4 of the 48 jobs.
+The retry's clip norm also set its scale, so it had to exceed every norm and still resolve their mean in 32 bits. Five rules for that one value each failed in at least 4 of 48 jobs.
 
-The proposed fix is to scale the retry for the weights in the failed list, not for `max_example_count`, which would gain 11 bits here. It was not attempted: a heavier list could overflow,
-so it needs a new check before the endorsement. A lower `max_example_count` has the same effect.
+A retry's clip norm is now 32 times the norm that its scale allows at the largest weights. Lighter devices can use that range. The listed weights and the histogram of norms
+show afterwards whether an update can have been shortened or the sum can have overflowed, and such a round is abandoned like one that clipped. Key holders count such a scale as a clip norm.
 
-The test is `test_retry_tolerates_a_norm_far_above_those_of_the_first_sum`.
+These are the failures among 48 simulated jobs, with 100 devices and then 75:
+
+| Examples per device | Sigma | Before | After |
+|---|---|---|---|
+| 5 | 1, 1.5, 2, 3 | 0, 8, 15, 29 | 0, 0, 0, 4 |
+| 1 | 1, 1.5, 2, 3 | 15, 25, 36, 47 | 0, 0, 1, 17 |
+
+The range of 32 bits is still finite, as the sigma of 3 shows. A job with `control_variates` gains nothing, because the histogram omits the controls.
+Rounds other than retries are unchanged, so widely spread norms still cost single sums.
+
+The tests are `test_retry_tolerates_a_norm_far_above_those_of_the_first_sum` and `test_retry_publishes_the_exact_mean_or_measures_its_norms`.

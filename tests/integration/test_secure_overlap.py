@@ -188,3 +188,20 @@ async def test_halves_of_a_list_need_its_clip_norm(cluster, transport, clip_norm
     assert not await run_job([7] * 4 + [1] * 4, clip_norm=float(clip_norm))
     reason = await run_job([1] * 4 + [7] * 4, clip_norm=float(clip_norm))
     assert "its clip norm" in reason if is_refused else not reason
+
+
+@mark_known_bug("changed-data-isolates-device-in-equal-list")
+async def test_equal_list_cannot_isolate_the_device_whose_data_changed(cluster, transport):
+    job, values = Job(cluster, transport), np.random.default_rng(7).random(SIZE, np.float32)
+    await job.create(create_secure_config(6, 6), encode_tensors({"w": values}))
+
+    async def report_values(first_value):
+        await job.open_round()
+        await job.report_updates(*(({"w": [x] * SIZE}, 8) for x in [first_value] + [-1] * 5))
+        return (await job.wait_for_round_end())[1].abandon_reason or ""
+
+    assert not await report_values(-1)
+    await job.operator.roll_back_job(job.job_id, 0)
+    reason = await report_values(-2)
+    with expect_bug():
+        assert "differs from an earlier one" in reason

@@ -372,6 +372,16 @@ def test_retry_publishes_the_exact_mean_or_measures_its_norms(example_count, lar
     check_mean_step(job, norms, example_count)
 
 
+@pytest.mark.parametrize("zero_count", [60, 97])
+def test_retry_resolves_a_cohort_whose_median_norm_is_zero(zero_count):
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 100, **SECURE_AVERAGE)
+    norms = 0.001 * (np.arange(100) >= zero_count)
+    with pytest.raises(publication.InvalidRoundError, match="rounding error") as caught:
+        check_mean_step(job, norms, 5)
+    job.retry_norm = caught.value.max_norm
+    check_mean_step(job, norms, 5)
+
+
 def test_device_with_constantly_large_norms_fails_no_round():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 400, **SECURE_AVERAGE)
     job.retry_norm = 0.01
