@@ -20,18 +20,8 @@ Each of those ran for 7% to 14% of the time, and waited for a core for the rest.
 The one P11 at 809ada6 had this cause: phones that began in time sent their last byte 9 to 11 s later, after the deadline. Seed 7101 failed in the same way.
 The cohort's growth after such a round adds to the load. No server can count an update that was not sent.
 
-**A busy leader is deposed, and then each successor.** This part is the product's. A node runs one transaction at a time, so the leader's heartbeat waits for a commit.
-Transactions of half of `node_timeout_seconds` are enough. At 080c555, 8 of 14 terms began without a fault or handover of the leader.
-Two diagnostic runs of the seed on three cores gave each process of phones its own session:
-
-| Source | Versions | P13 and P18 violations | Attempts abandoned within the failure model | Terms |
-|---|---|---|---|---|
-| 809ada6, beside a test worker for half of the run | 50 | 14 | 0 | 40 |
-| With the attempt below | 38 | 13 | 0 | 26 |
-
-**Failed attempt.** The leader wrote a heartbeat beside its running transaction once the last one was a quarter of the timeout old. That passed the test below,
-but leaders were still deposed, seven still handed over as `flapping`, and no more versions appeared. It was undone. A longer wait before an election, after
-a deposed leader has returned, was not tried. It would also delay real failovers.
+**The leadership moves between busy coordinators.** This part is the product's. A busy leader [is no longer deposed](busy-leader-is-deposed.md), but no more versions appear.
+It still counts three late heartbeats as outages, and hands over as `flapping`, after a tenure that doubles each time. No fix was tried, because that rule also moves the leadership off a failing link.
 
 Two other seeds exceeded the limit of 35 s on shared cores, at the default duration. Their logs show a sum of waits, and no single stall:
 
@@ -54,4 +44,4 @@ At 6f90d41, `short.toml` failed its one run on three cores with a gap of 36.9 s 
 Two false reports of the checker were repaired. It drew updates of private jobs without the required `fine_tune` (C4).
 It also judged a refused download by the phone's latest offer, and not by the offer of that file, whose round had ended (P13).
 
-**Tests.** `test_leader_with_slow_commits_keeps_its_term`, and `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.
+**Tests.** `test_leader_with_slow_commits_is_not_flapping`, and `python -m tests.robustness --seed 9415 --duration 300` on three cores, which takes 7 minutes.

@@ -7,8 +7,9 @@ import pytest
 
 from rookfl.core.rounds.nodes import Node
 from rookfl.node.health.monitor import HealthMonitor
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.environment import ETCD, NODE_TIMEOUT_SECONDS
-from tests.state_machine.test_regressions import run_scenario
+from tests.state_machine.test_regressions import get_leader_host, run_scenario, run_slow_commits
 
 
 def start_monitor(host):
@@ -44,5 +45,19 @@ def test_shared_outages_do_not_count_while_a_coordinator_is_down(
         start_monitor(dead_host)
         await asyncio.sleep(4 * NODE_TIMEOUT_SECONDS)
         assert [host.name for host in hosts if host.view.status.health.impairment] == expected
+
+    run_scenario(check_cluster)
+
+
+@mark_known_bug("fault-test-stalls-on-busy-cores")
+def test_leader_with_slow_commits_is_not_flapping(monkeypatch):
+    monkeypatch.setattr(Node, "host", property(lambda node: node.name))
+
+    async def check_cluster(environment):
+        for host in environment.hosts.values():
+            start_monitor(host)
+        await run_slow_commits(environment)
+        with expect_bug():
+            assert not get_leader_host(environment).view.status.health.impairment
 
     run_scenario(check_cluster)

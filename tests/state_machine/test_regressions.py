@@ -16,7 +16,6 @@ from rookfl.node import peers
 from rookfl.node.peers import PutCheckpoint
 from rookfl.protocol.device import CheckIn, Pending
 from rookfl.protocol.errors import UnavailableError
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.devices import JOB_ID, PARAMETER_COUNT, Device, History
 from tests.state_machine.environment import (
     ETCD,
@@ -74,25 +73,62 @@ def test_leader_that_can_write_but_gets_no_reply_is_replaced():
     run_scenario(check_cluster)
 
 
-@mark_known_bug("fault-test-stalls-on-busy-cores")
-def test_leader_with_slow_commits_keeps_its_term(monkeypatch):
+def get_leader_host(environment):
+    return environment.hosts[get_node_name(decode_snapshot(environment.values).leader.instance)]
+
+
+async def run_slow_commits(environment):
     """The leader's own work delays its transactions, and would delay those of a successor."""
-    run_transaction = Connection.run_transaction
+    run_transaction, view = Connection.run_transaction, get_leader_host(environment).view
+    leader = decode_snapshot(environment.values).leader
 
-    async def check_cluster(environment):
-        leader = decode_snapshot(environment.values).leader
-        view = environment.hosts[get_node_name(leader.instance)].view
+    async def run_slow_transaction(connection, transaction):
+        reply = await run_transaction(connection, transaction)
+        await asyncio.sleep(0.6 * NODE_TIMEOUT_SECONDS if connection is view.store else 0)
+        return reply
 
-        async def run_slow_transaction(connection, transaction):
-            reply = await run_transaction(connection, transaction)
-            await asyncio.sleep(0.6 * NODE_TIMEOUT_SECONDS if connection is view.store else 0)
-            return reply
-
-        monkeypatch.setattr(Connection, "run_transaction", run_slow_transaction)
+    with mock.patch.object(Connection, "run_transaction", run_slow_transaction):
         for _ in range(10):
-            snapshot = await view.commit({}, {})
-            with expect_bug():
-                assert snapshot.leader == leader
+            assert (await view.commit({}, {})).leader == leader
+
+
+async def measure_failover_seconds(environment):
+    leader, started_at = get_leader_host(environment), asyncio.get_running_loop().time()
+    leader.process.pause()
+    while get_leader_host(environment) is leader:
+        await environment.get_hosts("aggregator")[0].view.events.changed.wait()
+    leader.process.resume()
+    return asyncio.get_running_loop().time() - started_at
+
+
+@pytest.mark.parametrize(("idle_seconds", "timeout_count"), [(0, 2), (35, 1)])
+def test_leader_with_slow_commits_keeps_its_term(idle_seconds, timeout_count):
+    async def check_cluster(environment):
+        await run_slow_commits(environment)
+        await asyncio.sleep(idle_seconds)
+        seconds = await measure_failover_seconds(environment)
+        assert seconds < timeout_count * NODE_TIMEOUT_SECONDS + 1
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("fault_seconds", [1.2, 3, 6])
+def test_pauses_and_partitions_do_not_delay_a_failover(fault_seconds):
+    async def check_cluster(environment):
+        for index in range(8):
+            leader = get_leader_host(environment)
+            followers = [h for h in environment.get_hosts("coordinator") if h is not leader]
+            for host in followers:
+                if index % 2:
+                    host.process.pause()
+                else:
+                    environment.blocked_links.add((host.name, ETCD))
+            await asyncio.sleep(fault_seconds)
+            environment.blocked_links.clear()
+            for host in followers:
+                host.process.resume()
+            await asyncio.sleep(NODE_TIMEOUT_SECONDS + 0.5)
+            assert await measure_failover_seconds(environment) < NODE_TIMEOUT_SECONDS + 1
 
     run_scenario(check_cluster)
 

@@ -9,6 +9,7 @@ from functools import partial
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.retention_commands import RetentionCommands
+from rookfl.coordinator.election_delay import ElectionDelay
 from rookfl.coordinator.evaluations.commands import EvaluationCommands
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.driver import JobDriver
@@ -107,7 +108,7 @@ class Coordinator:
 
     async def _run_elections(self) -> None:
         view, get_time = self.view, asyncio.get_running_loop().time
-        due_since = math.inf
+        due_since, delay = math.inf, ElectionDelay(view)
         while True:
             await view.events.changed.wait()
             with contextlib.suppress(UnavailableError):
@@ -122,6 +123,7 @@ class Coordinator:
                 if (
                     get_time() >= due_since + delay_factor * view.timeout_seconds
                     and leader_node != view.node
+                    and not delay.is_active()
                 ):
                     snapshot = await view.commit(
                         snapshot.get_expected(records.LEADER_KEY),
