@@ -96,7 +96,7 @@ async def test_list_with_one_clipped_update_is_not_unmasked_twice(cluster, trans
     assert np.subtract(values, base) == pytest.approx(8, rel=0.01)
 
 
-@pytest.mark.parametrize("change", ["controls", "metadata", "clip_norm", "training"])
+@pytest.mark.parametrize("change", ["controls", "metadata", "clip_norm", "training", "metrics"])
 async def test_second_job_with_the_same_tensors_cannot_isolate_a_device(cluster, transport, change):
     model = {"w": np.random.default_rng(list(change.encode())).random(SIZE, np.float32)}
 
@@ -115,6 +115,7 @@ async def test_second_job_with_the_same_tensors_cannot_isolate_a_device(cluster,
         "metadata": {"device_count": 5, "metadata": {"format": "pt"}},
         "clip_norm": {"device_count": 6, "clip_norm": 2.0},
         "training": {"device_count": 6, "training": {"learning_rate": 0.05}},
+        "metrics": {"device_count": 6, "metrics": {"loss": (0.0, 5.0)}},
     }
     assert "differs from an earlier one" in await run_job(**arguments[change])
 

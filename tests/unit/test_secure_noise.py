@@ -157,3 +157,32 @@ def test_shared_layer_stays_equal_and_its_clone_diverges(kind, slice_count):
     model = train_copies({"kind": kind}, slice_count)
     np.testing.assert_array_equal(model["a"], model["b"])
     assert (model["a"] != model["_clone"]).mean() > 0.9
+
+
+@pytest.mark.parametrize("ratio", [5e-6, 7e-6, 1e-5, 1.4e-5])
+def test_equal_tensors_with_small_deltas_are_merged_only_if_shared(ratio):
+    generator, zeros = np.random.default_rng(1), np.zeros((256, 256), np.float32)
+    model = dict.fromkeys(["a", "b", "clone", "large"], zeros)
+    job = InProcessJob(model, DEVICE_COUNT, **ADAM, **SECURE)
+    shared, clone, large = np.float32(generator.normal(0, 0.001, (3, *zeros.shape)))
+    delta = {"a": ratio * shared, "b": ratio * shared, "clone": ratio * clone, "large": large}
+    job.publish_round([delta] * DEVICE_COUNT, [4] * DEVICE_COUNT)
+    np.testing.assert_array_equal(job.model["a"], job.model["b"])
+    assert abs((np.sign(job.model["a"]) * np.sign(clone)).mean()) < 0.02
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_shared_layer_stays_equal_for_any_sparsity_and_word_size(seed):
+    generator = np.random.default_rng(seed)
+    table = create_table([(5,), (100, 7), (1500, 33)][seed % 3])
+    settings = {
+        "secure_aggregation": {"slice_count": int(generator.choice([1, 2, 4]))},
+        "adaptive_clipping": bool(generator.integers(2)),
+        "clip_norm": float(generator.choice([0.001, 1])),
+    }
+    job = InProcessJob(dict.fromkeys("ab", table), DEVICE_COUNT, **ADAM, **settings)
+    used_count = generator.choice([1, 3, 30, table.size])
+    is_used = generator.permutation(table.size).reshape(table.shape) < used_count
+    deltas = create_deltas(generator, is_used, generator.integers(2))
+    job.publish_round([dict.fromkeys("ab", item["w"]) for item in deltas], [4] * DEVICE_COUNT)
+    np.testing.assert_array_equal(job.model["a"], job.model["b"])

@@ -28,6 +28,8 @@ class ContributionRule(Struct, frozen=True, array_like=True):
     clip_norm: float = 0.0
     # Of the fields that determine a delta before it is clipped or normalized.
     delta_digest: bytes = b""
+    # Of the metrics' ranges. It is empty if devices randomize the weights of their metrics.
+    metric_digest: bytes = b""
 
     def bound_difference_size(
         self, earlier: "ContributionRule", norm_counts: Mapping[int, int], weights: Collection[int]
@@ -36,6 +38,8 @@ class ContributionRule(Struct, frozen=True, array_like=True):
 
         `norm_counts` and `weights` are those of the earlier sum. Equal sums give infinity.
         """
+        if self._can_isolate_metric(earlier):
+            return 0.0
         if (self.digest, self.is_normalized) == (earlier.digest, earlier.is_normalized):
             return math.inf
         is_measured = earlier.clip_norm and sum(norm_counts.values()) == len(weights)
@@ -55,9 +59,15 @@ class ContributionRule(Struct, frozen=True, array_like=True):
 
     def format_retry_hint(self, earlier: "ContributionRule") -> str:
         """Return the end of a refusal: the clip norm that would give the earlier sum, if any."""
+        if self._can_isolate_metric(earlier):
+            return ""
         if self.is_normalized and earlier.clip_norm and self.delta_digest == earlier.delta_digest:
             return f" ({EARLIER_CLIP_NORM_PREFIX}{earlier.clip_norm!r})"
         return ""
+
+    def _can_isolate_metric(self, earlier: "ContributionRule") -> bool:
+        """Another range may exclude the value of a single device."""
+        return len({self.metric_digest, earlier.metric_digest} - {b""}) > 1
 
 
 def decode_contribution_rule(plan: str) -> ContributionRule:
@@ -86,6 +96,7 @@ def decode_contribution_rule(plan: str) -> ContributionRule:
         bool(parameters.exact),
         0.0 if parameters.is_normalized or parameters.is_private else parameters.clip_norm,
         _hash_fields(parameters.training, scales, parameters.frozen_tensors),
+        b"" if parameters.has_metric_factors else _hash_fields(parameters.metric_ranges),
     )
 
 

@@ -31,6 +31,12 @@ _CONCENTRATED_ERROR_FRACTION = 2.0**-24
 # The squared norm of k errors with the variance proxy 1 exceeds k + 2 sqrt(k t) + 2 t with a
 # probability below exp(-t) (Hsu, Kakade and Zhang, 2012). This is t, for 2e-9.
 _ENERGY_TAIL_EXPONENT = 20.0
+# The norm of all concentrated errors in a difference of two tensors, over the bound of one value.
+_CONCENTRATED_NORM_RATIO = 8.0
+
+
+def _compute_energy_limit(count: int) -> float:
+    return count + 2 * math.sqrt(count * _ENERGY_TAIL_EXPONENT) + 2 * _ENERGY_TAIL_EXPONENT
 
 
 def _detect_small_deltas(
@@ -47,8 +53,7 @@ def _detect_small_deltas(
     has_delta = np.ones(values.shape, np.bool_)
     for axis, length in enumerate(values.shape):
         count, other_axes = values.size // length, tuple(i for i in range(values.ndim) if i != axis)
-        limit = count + 2 * math.sqrt(count * _ENERGY_TAIL_EXPONENT) + 2 * _ENERGY_TAIL_EXPONENT
-        has_delta &= energies.sum(other_axes, keepdims=True) > limit
+        has_delta &= energies.sum(other_axes, keepdims=True) > _compute_energy_limit(count)
     return has_delta
 
 
@@ -114,6 +119,10 @@ class NoiseFilter:
         tolerance = 2 * (error + self._concentrated_error) / self._word_unit
         for candidates in self._list_candidates(slice_sums):
             sums, pending = np.array([c.sums for c in candidates]), np.arange(len(candidates))
+            # Small deltas can differ within `tolerance` in each value, but not within `max_norm`.
+            max_norm = error / _ROUNDING_BOUND * math.sqrt(_compute_energy_limit(sums.shape[1]) / 2)
+            max_norm += _CONCENTRATED_NORM_RATIO * self._concentrated_error
+            max_norm /= self._word_unit
             while pending.size > 1:
                 first, tensor = sums[pending[0]], self._model[candidates[pending[0]].name]
                 # One value rules out most pairs, because thousands of tensors can start at 0.
@@ -122,6 +131,7 @@ class NoiseFilter:
                     index
                     for index in pending[np.abs(sums[pending, peak] - first[peak]) <= tolerance]
                     if np.abs(sums[index] - first).max() <= tolerance
+                    and math.sqrt(np.square(sums[index] - first).sum()) <= max_norm
                     and self._model[candidates[index].name].tobytes() == tensor.tobytes()
                 ]
                 copies = [total[candidates[index].span] for index in indices]
