@@ -281,7 +281,14 @@ async def select_evaluation_cohort(fleet):
 
 
 @pytest.mark.parametrize(
-    ("routed_arms", "omitted_share"), [([(20, 100)], 0.5), ([(20, 100), (0, 20)], 0)]
+    ("routed_arms", "omitted_share"),
+    [
+        ([(20, 100)], 0.5),
+        ([(20, 100), (0, 20)], 0),
+        ([(10, 100), (0, 10)], 0),
+        # The routed devices outside the entry job's arm. The standard deviation is 0.02.
+        ([(11, 100), (0, 10)], pytest.approx(0.4, abs=0.09)),
+    ],
 )
 def test_conditional_arm_is_omitted_unless_invited_devices_represent_it(routed_arms, omitted_share):
     async def check_fleet(fleet):

@@ -1,5 +1,6 @@
 """Answers a check-in: as that of a member, of a candidate, or with a rejection."""
 
+import zlib
 from typing import NamedTuple
 
 from msgspec import structs
@@ -363,16 +364,25 @@ def _is_outside_sample(
 
 
 def _find_job_in_arm(entry: Job, routed_jobs: list[Job], device_id: str, request: CheckIn) -> Job:
-    """Return the job that has the devices with the fields of `request` in the arm of `entry`."""
+    """Return the job that has the devices with the fields of `request` in the arm of `entry`.
+
+    If several routes cover that arm together, each is chosen in proportion to its part of it.
+    """
     start, end = (entry.targeting or TargetingConfig()).arm or (0, 100)
+    jobs_by_arm: dict[tuple[float, float], Job] = {}
     for job in routed_jobs if request.routed_round_ids is not None else ():
         targeting = job.targeting or TargetingConfig()
         if targeting.arm and not job.is_secure and _is_same_experiment(entry, job):
-            covers_arm = targeting.arm[0] <= start and end <= targeting.arm[1]
             conditions = structs.replace(targeting, experiment=None, arm=None)
-            if covers_arm and matches_check_in(conditions, device_id, request):
-                return job
-    return entry
+            if matches_check_in(conditions, device_id, request):
+                jobs_by_arm.setdefault(targeting.arm, job)
+    fraction = zlib.crc32(device_id.encode(errors="surrogatepass")) / 2**32
+    percentile, covered_end = start + fraction * (end - start), start
+    for arm_start, arm_end in sorted(jobs_by_arm):
+        if arm_start <= covered_end:
+            covered_end = max(covered_end, arm_end)
+    jobs = (job for arm, job in jobs_by_arm.items() if arm[0] <= percentile < arm[1])
+    return next(jobs, entry) if covered_end >= end else entry
 
 
 def _is_same_experiment(first: Job, second: Job) -> bool:
