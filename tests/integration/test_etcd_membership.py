@@ -275,6 +275,31 @@ async def test_member_with_corrupt_file_rejoins(create_group, pattern, offset):
     await group.assert_recovered(0)
 
 
+@pytest.mark.parametrize(("member_count", "damaged_indices"), [(2, [1]), (3, [0, 1])])
+async def test_damaged_counter_does_not_stop_a_healthy_member(
+    create_group, member_count, damaged_indices
+):
+    group = await create_group(member_count, should_start=False)
+    for index in range(member_count):
+        directory = group.get_directory(index)
+        directory.write_state(structs.replace(directory.read_state(), counter=1000))
+    await group.start_members(*range(member_count))
+    await group.write_key(0)
+    await group.wait_for_reports(0)
+    healthy_id = await group.get_member_id(1)
+    await group.kill_members(0)
+    path = group.configs[0].data_directory / "etcd" / "state.json"
+    for index in damaged_indices:
+        key, content = f'"{group.configs[index].name}":', path.read_text()
+        assert f"{key}1" in content
+        # The two digits differ in one bit.
+        path.write_text(content.replace(f"{key}1", f"{key}9"))
+    await group.start_members(0)
+    await group.write_key(0)
+    assert await group.get_member_id(1) == healthy_id
+    await group.assert_recovered(0)
+
+
 @pytest.mark.parametrize(
     "message",
     [

@@ -12,6 +12,7 @@ from hypothesis import strategies as st
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState, request_bootstrap
 from rookfl.etcd_supervisor.process import ExitCause, classify_output_line
 from rookfl.etcd_supervisor.rollback_detection import Witness
@@ -105,3 +106,57 @@ async def test_added_coordinator_does_not_report_itself_as_a_founder(tmp_path):
     await witness._store_state()
 
     assert json.loads(witness._encode_message())["witnessed"] == {"coordinator-1": 7}
+
+
+STATE = MemberState(
+    counter=21,
+    witnessed={NAME: 20, "coordinator-1": 23},
+    name=NAME,
+    cluster_id="new-0123",
+    log_checkpoint=LogCheckpoint("0-0.wal", 64, 1234, 32),
+    disk_identity="boot/1/2",
+)
+
+
+def write_state_file(directory):
+    config = create_config(directory)
+    (member_directory := MemberDirectory(config)).write_state(STATE)
+    return member_directory, config.data_directory / "etcd" / "state.json"
+
+
+def flip_bits(content, *indices):
+    return (int.from_bytes(content) ^ sum(1 << index for index in indices)).to_bytes(len(content))
+
+
+def test_one_flipped_bit_is_corrected(tmp_path):
+    directory, path = write_state_file(tmp_path)
+    content = path.read_bytes()
+    for index in range(0, 8 * len(content), 7):
+        path.write_bytes(flip_bits(content, index))
+        assert directory.read_state() == STATE
+
+
+def test_no_value_of_a_damaged_state_is_used(tmp_path):
+    directory, path = write_state_file(tmp_path)
+    content = path.read_bytes()
+    # The second bit changes the witnessed counter 23 to 63.
+    counter_index = 8 * (len(content) - 1 - content.index(b"23}")) + 2
+    for index in range(0, 8 * len(content), 8):
+        path.write_bytes(flip_bits(content, index, counter_index))
+        assert directory.read_state() == MemberState()
+
+
+def test_state_of_release_0_5_0_is_read_and_written(tmp_path):
+    directory, path = write_state_file(tmp_path)
+    fields = {"format_version": 1, "counter": 21, "witnessed": STATE.witnessed}
+    fields["is_bootstrap_requested"] = False
+    assert json.loads(path.read_bytes()).items() >= fields.items()
+    path.write_text(json.dumps(fields))
+    assert directory.read_state() == MemberState(**fields)
+
+
+def test_later_format_with_a_valid_checksum_is_refused(tmp_path):
+    directory, _ = write_state_file(tmp_path)
+    directory.write_state(MemberState(format_version=2))
+    with pytest.raises(ClusterError, match="unsupported format"):
+        directory.read_state()

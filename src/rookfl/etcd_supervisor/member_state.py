@@ -1,5 +1,6 @@
 """What a coordinator stores beside the data of its etcd member (journal/etcd-membership.md)."""
 
+import contextlib
 import logging
 import shutil
 from typing import Literal
@@ -12,6 +13,7 @@ from rookfl.node.config import CoordinatorConfig
 from rookfl.system.disk_identity import is_written_since_boot, read_disk_identity
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
+from rookfl.system.serialization import json_checksums
 
 _logger = logging.getLogger(__name__)
 
@@ -71,7 +73,7 @@ class MemberDirectory:
 
     def read_state(self) -> MemberState:
         try:
-            state = msgspec.json.decode(self._state_file.read_bytes(), type=MemberState)
+            state = msgspec.json.decode(self._read_verified_content(), type=MemberState)
         except FileNotFoundError:
             return MemberState()
         except msgspec.ValidationError as error:
@@ -88,8 +90,24 @@ class MemberDirectory:
 
     def write_state(self, state: MemberState) -> None:
         self._create_directory()
-        content = msgspec.json.encode(state)
+        content = json_checksums.add_checksum(msgspec.json.encode(state))
         replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
+
+    def _read_verified_content(self) -> bytes:
+        """Raises `msgspec.DecodeError`. A wrong counter would stop another coordinator's member."""
+        content = self._state_file.read_bytes()
+        if json_checksums.has_valid_checksum(content):
+            return content
+        # A member of a cluster of two cannot rejoin, so a correctable state is not discarded.
+        if corrected := json_checksums.correct_bit_error(content):
+            _logger.warning("correcting a flipped bit in %s", self._state_file)
+            return corrected
+        # Release 0.5.0 stores no checksum. Any unknown key may be a damaged "checksum".
+        with contextlib.suppress(ValueError):
+            fields = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
+            if fields.keys() <= set(MemberState.__struct_fields__):
+                return content
+        raise msgspec.DecodeError("the content does not match its checksum")
 
     def _create_directory(self) -> None:
         if not self._directory.exists():

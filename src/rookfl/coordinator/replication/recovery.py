@@ -24,6 +24,7 @@ from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.version_recovery import VersionRecovery
 from rookfl.storage.state.versions import PAGE_SIZE, MissingVersionError
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.serialization.json_checksums import add_checksum, has_valid_checksum
 from rookfl.system.tasks import start_task
 
 logger = logging.getLogger(__name__)
@@ -226,7 +227,8 @@ class BlobRecovery:
         with contextlib.suppress(ValueError):
             content = self._store.read_progress(job.job_id, job.generation)
             progress = msgspec.json.decode(content, type=_Progress)
-            if (progress.salt_digest, progress.disk_identity) == expected:
+            is_current = (progress.salt_digest, progress.disk_identity) == expected
+            if is_current and has_valid_checksum(content):
                 return progress
         return _Progress(job.salt_digest, 0, 0, job.retained, self._disk_identity)
 
@@ -248,7 +250,8 @@ class BlobRecovery:
                 if not self._has_caught_up(job):
                     continue
                 try:
-                    arguments = job.job_id, job.generation, msgspec.json.encode(target)
+                    content = add_checksum(msgspec.json.encode(target))
+                    arguments = job.job_id, job.generation, content
                     await asyncio.to_thread(self._store.stage_progress, *arguments)
                     await self._update_blobs(job, progress)
                     if self._has_caught_up(job):
