@@ -115,10 +115,13 @@ class ReferenceModel:
             self._spans[name] = slice(stop, stop := stop + tensor.size)
         self._initial_model, self._groups = initial_model, GroupStatistics()
         self._starts_untrained = False
-        self.restore_model(initial_model)
+        self._random_tensors, self._is_parent_legacy, self._version = (), False, 0
+        self._set_parent(initial_model)
+        self._is_initial_model, self._moments, self._step_count = True, {}, 0
 
     def restore_model(self, model: bytes) -> None:
         """Continue from `model` with an empty optimizer state, as after a rollback."""
+        self._update_random_tensors(is_rollback=True)
         self._set_parent(model)
         self._is_initial_model = model == self._initial_model
         self._moments, self._step_count = {}, 0
@@ -165,10 +168,13 @@ class ReferenceModel:
         mean_norm = np.average(norms, weights=[entry.weight for entry in entries])
         metrics = {name: summary.mean for name, summary in manifest.evaluation.items()}
         statistics = (count, mean_norm, metrics, self._config.format_version)
+        self._update_random_tensors(is_rollback=False)
         if noise and isinstance(self._config.optimizer, WhitenedConfig):
             deviation = noise.standard_deviation / (total_weight * unit_scale)
             round_number = manifest.privacy.spent_round_count
-            statistics = (ReleaseInfo(deviation, round_number, self._is_initial_model),)
+            random_tensors = self._random_tensors if self._config.format_version >= 5 else None
+            is_initial = self._is_initial_model
+            statistics = (ReleaseInfo(deviation, round_number, is_initial, random_tensors),)
         step, moments = self._compute_step(mean, statistics)
 
         served = decode_flat_model(model)
@@ -199,7 +205,7 @@ class ReferenceModel:
             rule_errors += check_entry(outlier, delta, _estimate_norm(self._config, sent, delta))
 
         self._set_parent(model)
-        self._moments = moments
+        self._moments, self._is_initial_model = moments, False
         if self._config.format_version >= 5 and moments.get("is_untrained"):
             self._starts_untrained = True
         self._step_count += 1
@@ -208,6 +214,22 @@ class ReferenceModel:
             sensitivity_ratio=float(np.max(np.abs(step - step_without_smallest) / tolerance)),
             rule_errors=rule_errors,
         )
+
+    def _update_random_tensors(self, *, is_rollback: bool) -> None:
+        """Apply `fine_tune` to the next version of a private job."""
+        if not self._config.privacy:
+            return
+        fine_tune = getattr(self._config.optimizer, "fine_tune", None)
+        is_trainable = self._get_trainable_mask()
+        trained = tuple(name for name, span in self._spans.items() if is_trainable[span].all())
+        if fine_tune or self._is_initial_model:
+            self._random_tensors = trained if fine_tune is False else ()
+        elif self._is_parent_legacy and not is_rollback and "fine_tune" in self._moments:
+            self._random_tensors = () if self._moments["fine_tune"] else trained
+        elif self._is_parent_legacy and self._step_count < self._version:
+            self._random_tensors = ()
+        self._is_parent_legacy = self._config.format_version < 5
+        self._version += 1
 
     def _get_trainable_mask(self) -> np.ndarray:
         """Return True for the float parameters outside of `privacy.frozen_tensors`."""

@@ -92,32 +92,43 @@ def compute_private_step(optimizer, shapes, parent, moments, mean, step_number, 
     """Like `compute_reference_step`, for `whitened` in a private job of format 3."""
     is_declared = optimizer.fine_tune is False and release.is_initial_model
     state = {"fine_tune": optimizer.fine_tune or moments.get("fine_tune", not is_declared)}
+    controlled = set(shapes) if state["fine_tune"] else set()
+    if release.random_tensors is not None:
+        controlled = set(shapes).difference(release.random_tensors)
+    sizes = [int(np.prod(shape)) for shape in shapes.values()]
+    is_controlled = np.repeat([name in controlled for name in shapes], sizes)
     progress = release.round_number / optimizer.decay_rounds
     tail = optimizer.tail_rate_fraction / max(1, progress) ** 0.5
     rate = optimizer.learning_rate * max(tail, 1 - progress + 1 / optimizer.decay_rounds)
-    if state["fine_tune"]:
+    rates = np.full(mean.size, rate)
+    if release.random_tensors is not None:
+        rates *= (1 - optimizer.beta1**step_number) / (1 - optimizer.beta1**release.round_number)
+    if controlled:
         limit = min(optimizer.learning_rate, 1.4 * rate)
         rate, gain, covariance = moments.get("control", (0, 0, 0))
-        values, history = mean / release.noise_deviation, moments.get("history", 0)
+        state["history"] = moments.get("history", 0) + np.zeros(mean.size)
+        values = mean[is_controlled] / release.noise_deviation
+        history = state["history"][is_controlled]
         variance = (1 - (9 / 64) ** (release.round_number - 1)) * 64 / 55
-        power, error = values @ values, 1.5 * mean.size**0.5
-        signal = max(0, power - mean.size * (1 + variance / 4) - error)
-        agreement = np.sum(values * history) + mean.size * covariance / 2 - 2 * error - signal / 5
+        power, error = values @ values, 1.5 * values.size**0.5
+        signal = max(0, power - values.size * (1 + variance / 4) - error)
+        agreement = np.sum(values * history) + values.size * covariance / 2 - 2 * error - signal / 5
         gain = 0.995 * gain + rate * max(0, agreement) / 8 / (power + 1) ** 0.5
-        target = 0.2 * gain * (power + 1) ** 0.5 / (signal + mean.size / 25 + 1)
+        target = 0.2 * gain * (power + 1) ** 0.5 / (signal + values.size / 25 + 1)
         rate = np.clip(np.clip(target, rate / 1.3, rate * 1.08), limit / 100, limit / 4)
         covariance = 1 + 21 / 64 * covariance - 3 / 16 * variance
         state["control"] = np.float32([rate, gain, covariance]).astype(np.float64)
-        state["history"] = np.float32(values + 7 / 8 * history).astype(np.float64)
-    rate /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
+        state["history"][is_controlled] = np.float32(values + 7 / 8 * history)
+        rates[is_controlled] = rate
+    rates /= max(1, sum(len(shape) >= 2 for shape in shapes.values()) / 3)
     update_moment = functools.partial(_update_moment, moments, state, step_number)
     step = np.zeros(mean.size)
     tensors, deltas, steps = (_split_tall(shapes, vector) for vector in (parent, mean, step))
     for name, delta in deltas.items():
         minimum = 0.5 / max(25, len(delta)) ** 0.5 if delta.shape[1] > 1 else 0.1
         scale = np.clip(_compute_rms(tensors[name]), minimum, 1)
-        steps[name][:] = rate * scale * _compute_direction(optimizer, name, delta, update_moment)
-    return step, state
+        steps[name][:] = scale * _compute_direction(optimizer, name, delta, update_moment)
+    return rates * step, state
 
 
 def _update_moment(moments, next_moments, step_number, key, value, beta):

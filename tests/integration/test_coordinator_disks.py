@@ -151,6 +151,26 @@ async def test_copy_whose_progress_is_ahead_of_its_blobs_is_refilled(
     assert list_intact_blobs(directory) == expected
 
 
+async def test_damaged_progress_does_not_hide_a_missing_version(
+    create_cluster, transport, tmp_path
+):
+    cluster = create_cluster(aggregator_count=2)
+    job, name = Job(cluster, transport), cluster.coordinator_names[0]
+    await restart_with_code(cluster, name, tmp_path / "code", DISABLED_SCRUB)
+    await job.create(create_config(1, 1))
+    await publish_versions(job, 1)
+    directory = get_job_directory(job, name)
+    path = directory / "progress"
+    await wait_until(lambda: path.exists() and '"version_count":2' in path.read_text())
+    await asyncio.to_thread(cluster.stop_node, name)
+    records = await publish_versions(job, 2)
+
+    path.write_text(path.read_text().replace('"version_count":2', '"version_count":6'))
+    await asyncio.to_thread(cluster.start)
+    for record in records:
+        assert (directory / str(record.version) / record.model_digest).exists()
+
+
 async def test_removal_waits_while_only_the_removed_disk_has_an_intact_model(tmp_path):
     async with Deployment(tmp_path, aggregator_count=2) as deployment:
         job = await deployment.create_job()

@@ -14,6 +14,7 @@ from rookfl import tensors
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.planning import create_plan
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.privacy import accounting, correlation, mechanism, noise
 from rookfl.core.privacy.plan import compute_max_contribution
@@ -24,6 +25,7 @@ from rookfl.core.records.manifest import (
     encode_manifest,
 )
 from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import (
     InvalidRoundError,
     create_initial_version,
@@ -59,7 +61,9 @@ def publish_round(parent, updates, config=None):
     manifest, round_id = get_manifest(parent), parent.record.round_id + 1
     config = config or manifest.config
     plan = create_plan(config, manifest.learning_state, {"en/0": config.cohort_size})
-    size = tensors.count_parameters(tensors.get_schema(get_model(parent)))
+    model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
+    plan = add_tensor_rules(plan, config, model, roles)
+    size = count_sum_values(plan, tensors.get_schema(model))
     accumulator = Accumulator(size)
     for device_id, (delta, example_count) in updates.items():
         accumulator.add_update(

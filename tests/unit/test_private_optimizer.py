@@ -55,7 +55,7 @@ class PrivateJob(BigramJob):
     def restore_version(self, target):
         record, model = self.version.record, target.blobs[target.record.model_digest]
         arguments = record, get_manifest(self.version), self.config, target.record.version, model
-        state = self.version.blobs[record.privacy_digest]
+        state = self.version.blobs.get(record.privacy_digest, b"")
         self.version = derive_rollback(*arguments, privacy_state=state)
 
     def is_version_rederived(self):
@@ -87,8 +87,22 @@ def test_any_initial_scale_trains(deviation, fine_tune):
     assert job.is_version_rederived()
 
 
-def test_only_a_rollback_to_version_0_resumes_the_large_steps():
-    job = PrivateJob(create_random_model(0.2), config=create_config(fine_tune=False))
+def test_rollback_loses_no_accuracy_against_an_uninterrupted_job():
+    config = create_config(fine_tune=False)
+    job, uninterrupted = (PrivateJob(create_random_model(0.2), config=config) for _ in range(2))
+    expected = uninterrupted.train_rounds(100)[60:]
+    initial, early_accuracy = job.version, job.train_rounds(60)[10]
+    job.restore_version(job.version)
+    accuracies = job.train_rounds(40)
+    assert min(accuracies) > min(expected) - 1
+    assert np.mean(accuracies) > np.mean(expected) - 1
+    job.restore_version(initial)
+    assert job.train_rounds(15)[-1] > early_accuracy - 5 > BEST_ACCURACY / 2
+
+
+def test_only_a_rollback_to_version_0_resumes_the_large_steps_in_format_4():
+    config = downgrade_config(create_config(fine_tune=False), 4)
+    job = PrivateJob(create_random_model(0.2), config=config)
     initial, early_accuracy = job.version, job.train_rounds(60)[10]
     job.restore_version(job.version)
     accuracies = job.train_rounds(40)

@@ -92,6 +92,8 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     separates_norms: bool
     # A change between `adaptive` and `whitened` restarts the optimizer, also without privacy.
     restarts_on_kind_change: bool
+    # `fine_tune = false` of a private job outlasts the optimizer's state.
+    stores_random_tensors: bool
     # Aggregators tell the leader which devices an evaluation's selection must wait for.
     reports_absences: bool
     # A shard's head has `refusal_buckets`.
@@ -144,6 +146,7 @@ _FORMAT_2_RULES = FormatRules(
     ties_embeddings=False,
     separates_norms=False,
     restarts_on_kind_change=False,
+    stores_random_tensors=False,
 )
 _FORMAT_3_RULES = structs.replace(
     _FORMAT_2_RULES,
@@ -198,6 +201,7 @@ _FORMAT_5_RULES = structs.replace(
     ties_embeddings=True,
     separates_norms=True,
     restarts_on_kind_change=True,
+    stores_random_tensors=True,
 )
 
 # A record of format 1 is converted to format 2 when it is read.

@@ -31,6 +31,8 @@ class ReleaseInfo:
     round_number: int = 1
     # Whether the devices trained the model of version 0.
     is_initial_model: bool = False
+    # `Manifest.random_tensors`, or None before format 5.
+    random_tensors: tuple[str, ...] | None = None
 
 
 @dataclass(frozen=True)

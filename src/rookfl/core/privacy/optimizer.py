@@ -5,7 +5,7 @@ deviation of a round's independent noise, so a new `clip_norm` or `quorum` does 
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -59,24 +59,37 @@ class PrivateOptimizer:
             for name, delta in split_vector(inputs.mean_delta, schema).items()
             if delta.size
         }
-        is_controlled = self._is_rate_controlled(inputs)
+        random_names = inputs.release.random_tensors
+        if random_names is None:
+            is_controlled = self._is_rate_controlled(inputs)
+            controlled = deltas if is_controlled else {}
+        else:
+            controlled = {name: deltas[name] for name in sorted(deltas.keys() - random_names)}
+            is_controlled = bool(controlled)
         next_state: Tensors = {"fine_tune": np.array([is_controlled], np.float32)}
         rate = get_learning_rate(config, inputs.release.round_number, False, 1.0)
+        controlled_rate = 0.0
         if is_controlled:
             full_rate = min(config.learning_rate, _SCHEDULE_FACTOR * rate)
-            rate = _control_rate(inputs, deltas, full_rate, next_state)
-        rate *= compute_depth_factor(inputs.model) / inputs.get_bias_correction(config.beta1)
+            controlled_rate = _control_rate(inputs, controlled, full_rate, next_state)
+        depth_factor = compute_depth_factor(inputs.model)
+        controlled_rate *= depth_factor / inputs.get_bias_correction(config.beta1)
+        # After a restart, correcting the new momentum would make one noisy release a whole step.
+        step_number = inputs.step_number if random_names is None else inputs.release.round_number
+        correction = replace(inputs, step_number=step_number).get_bias_correction(config.beta1)
+        rate *= depth_factor / correction
 
         step = np.empty_like(inputs.mean_delta)
         steps = split_vector(step, schema)
         for name, delta in deltas.items():
             direction = compute_direction(config, inputs, name, delta, next_state)
-            factor = rate * _compute_scale(inputs.model[name], delta)
+            tensor_rate = controlled_rate if name in controlled else rate
+            factor = tensor_rate * _compute_scale(inputs.model[name], delta)
             np.multiply(factor, direction, out=view_as_tall_matrix(steps[name], schema[name]))
         return step, next_state
 
     def _is_rate_controlled(self, inputs: StepInput) -> bool:
-        """Return False if the rate is that of the schedule."""
+        """Return False if the rate is that of the schedule, before format 5."""
         if "fine_tune" in inputs.state:
             # Format 2 stores this too, so an upgraded job continues its schedule.
             return bool(self.config.fine_tune or inputs.state["fine_tune"][0])
@@ -91,7 +104,7 @@ def _control_rate(
     rate, gain, covariance = map(float, inputs.state.get("control", (0, 0, 0)))
     noise = correlation.compute_noise_moments(inputs.release.round_number, covariance)
     power, product = _measure_release(inputs, deltas, next_state)
-    size = inputs.mean_delta.size
+    size = sum(delta.size for delta in deltas.values())
     error = _STANDARD_ERROR * math.sqrt(size)
     signal_power = max(0.0, power - size * noise.variance - error)
     agreement = product - size * noise.history_covariance

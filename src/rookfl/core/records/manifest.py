@@ -240,6 +240,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     model_age: int | UnsetType | None = UNSET
     # Whether the job is exempt from the adaptive optimizer's step bounds. Unset before format 5.
     starts_untrained: bool | UnsetType = UNSET
+    # The tensors that a private job steps at the full rate. Unset before format 5.
+    random_tensors: tuple[str, ...] | UnsetType = UNSET
     # Set if this version repeats an earlier one's model. It then has its parent's `round_id`.
     rollback_version: int | None = None
     # The manifest only reserves the number of a version that a restore has lost.

@@ -64,6 +64,7 @@ from rookfl.core.versions.model_step import (
     get_effective_optimizer,
     get_optimized_schema,
 )
+from rookfl.core.versions.random_tensors import advance_random_tensors
 from rookfl.core.versions.untrained_start import advance_untrained_start, restore_untrained_start
 from rookfl.tensors import (
     IntVector,
@@ -229,6 +230,9 @@ def derive_version(
     elif plan.exact:
         values, exact_total = split_exact_sum(config, plan.exact, total)
     account, blobs, release_info = parent.privacy, {}, None
+    random_tensors = advance_random_tensors(
+        config, parent_manifest, parent_blobs[parent.model_digest], state
+    )
     if account is None:
         weights = [entry.weight for entry in updates]
         measured = list_measured_updates(config, updates, secure)
@@ -271,7 +275,12 @@ def derive_version(
         # The norms of the updates have no noise.
         account, blobs, norm = release.account, release.blobs, plan.clip_norm
         is_initial = 0 in (parent.version, parent_manifest.rollback_version)
-        release_info = ReleaseInfo(release.noise_deviation, account.spent_round_count, is_initial)
+        release_info = ReleaseInfo(
+            release.noise_deviation,
+            account.spent_round_count,
+            is_initial,
+            None if random_tensors is UNSET else random_tensors,
+        )
         sum_tensors[NOISE_KEY_TENSOR_NAME] = np.frombuffer(noise_key, np.uint8)
     # Encoding and hashing the blobs take as long as the optimizer, so they overlap it.
     with ThreadPoolExecutor(1) as executor:
@@ -318,6 +327,7 @@ def derive_version(
         starts_untrained=advance_untrained_start(
             config, parent_manifest, parent_blobs[parent.model_digest], state
         ),
+        random_tensors=random_tensors,
         privacy=account,
         evaluation=evaluation or {},
         invalid_metric_counts=dict(invalid_metric_counts or {}),
@@ -368,6 +378,7 @@ def derive_rollback(
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, model_age),
         starts_untrained=advance_untrained_start(config, parent_manifest, restored_model, {}),
+        random_tensors=advance_random_tensors(config, parent_manifest, restored_model),
         rollback_version=restored_version,
         is_lost=is_lost,
         privacy=account,
