@@ -22,6 +22,7 @@ DATABASE_FILE = "endorsements.sqlite"
 _INITIAL_COUNT_KEY = b""
 # A database may be copied 65,536 times before its counts exceed the protocol's 2**53.
 _COUNT_INCREMENT = 2**36
+_MAX_COUNT = 2**53
 _MIN_FREE_BYTES = 2**20
 # A list takes about 8 bytes per device.
 _RETAINED_LIST_COUNT = 10_000
@@ -82,7 +83,11 @@ class EndorsementCounts:
     def check_health(self) -> None:
         """Raise `UnavailableError` if the next `increment_count` would probably fail."""
         with self._open_transaction() as database:
-            database.execute("SELECT count FROM counts LIMIT 1")
+            query = "SELECT 1 FROM counts WHERE key = ? AND count BETWEEN 0 AND ?"
+            if not database.execute(query, (_INITIAL_COUNT_KEY, _MAX_COUNT)).fetchall():
+                raise UnavailableError(
+                    f"{DATABASE_FILE} is damaged; move it aside and restart the key holder"
+                )
             if shutil.disk_usage(self._path).free < _MIN_FREE_BYTES:
                 raise UnavailableError("the disk of data_directory is full")
 
