@@ -6,16 +6,19 @@ from msgspec import structs
 from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.rounds import transitions
 from rookfl.storage.state.records import decode_job, encode_record
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_secure_encoding import DEVICE_COUNT, SecureJob
 
 
-def find_regression(rounds):
-    """A round has the number of devices in the locale `hi`, and of those with a tenfold loss."""
+def find_regression(rounds, loss_factors=None):
+    """A round has the number of devices in the locale `hi`, and of those with a tenfold loss.
+
+    `loss_factors` has a factor of all losses for each round.
+    """
     secure = SecureJob()
     job = transitions.create_job("job", "salt", secure.config, secure.latest.record, 0.0)
     for index, (hindi_count, worse_count) in enumerate(rounds):
-        metrics = [{"loss": 10 if number < worse_count else 1} for number in range(DEVICE_COUNT)]
+        factor = loss_factors[index] if loss_factors else 1
+        metrics = [{"loss": factor * (10 if n < worse_count else 1)} for n in range(DEVICE_COUNT)]
         secure.run_round(secure.draw_deltas(), metrics)
         updates = [
             structs.replace(entry, stratum="hi/0" if number < hindi_count else "en/0")
@@ -47,11 +50,27 @@ def test_harm_to_a_minority_is_found_between_larger_shifts(hindi_counts):
     assert find_regression(rounds) == (7, "the worst devices")
 
 
-@mark_known_bug("locale-shift-raises-secure-mean")
 def test_shift_of_half_of_the_reports_to_a_locale_with_a_higher_loss_is_no_regression():
     hindi_count = DEVICE_COUNT // 2
     shifted_rounds = [(hindi_count, hindi_count)] * 4
     assert find_regression(shifted_rounds) is None
-    regression = find_regression([(2, 2)] * 3 + shifted_rounds)
-    with expect_bug():
-        assert regression is None
+    assert find_regression(([(2, 2)] * 3 + shifted_rounds * 2) * 2) is None
+
+
+def test_gradual_shift_to_a_locale_with_a_higher_loss_is_no_regression():
+    assert find_regression([(count, count) for count in range(2, 46, 2)]) is None
+
+
+def test_harm_to_all_devices_is_found_during_a_shift():
+    assert find_regression([(2, 2)] * 3 + [(30, 30)] * 3, [1] * 3 + [2] * 3) == (5, None)
+
+
+def test_slow_decline_is_found_across_repeated_shifts():
+    rounds = ([(2, 2)] * 4 + [(30, 30)] * 4) * 4
+    index, _ = find_regression(rounds, [1.04**index for index in range(len(rounds))])
+    # The first shift ends in round 8, and the loss has doubled in round 18.
+    assert 8 < index <= 22
+
+
+def test_shift_to_an_earlier_mix_hides_no_harm():
+    assert find_regression([(30, 0)] * 3 + [(2, 2)] * 8 + [(30, 30)] * 3) == (13, None)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import UNSET, Struct, UnsetType, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
@@ -33,6 +33,12 @@ from rookfl.core.quality.histograms import (
     compute_group_means,
     compute_trimmed_mean,
     identify_units,
+)
+from rookfl.core.quality.mix_history import (
+    MixHistory,
+    SecureRound,
+    advance_history,
+    bound_increases,
 )
 from rookfl.core.quality.tails import Distribution, TailHistory, advance_tail_shares, compare_tails
 from rookfl.core.records.evaluation import (
@@ -148,6 +154,8 @@ class MetricTrend(Struct, frozen=True):
     unit_members: UnitMembers = msgspec.field(default_factory=dict, name="unit_records")
     # Of a secure job, whose histograms have no locales: those of the rounds in `tail_shares`.
     locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
+    # Of a secure job: the mixes of locales at which its levels were measured.
+    mix_history: MixHistory | UnsetType = UNSET
 
 
 def advance_trends(
@@ -269,6 +277,20 @@ def _advance_trend(
             references[key] = _advance_reference(known[key], level, variance)
         else:
             references[key] = _create_reference(level, variance, overall.total_increase)
+    mix_history = trend.mix_history
+    if locale_counts and list(means) == [POOLED_STRATUM]:
+
+        def compute_level(best_fraction: float) -> tuple[float, float]:
+            mean = compute_trimmed_mean(config, sign, histogram.values(), best_fraction)
+            return _compute_level(sign, offset, mean)
+
+        overall, mix_history = _discount_shift(
+            mix_history or None,
+            SecureRound(locale_counts, compute_level),
+            overall,
+            known.get(POOLED_STRATUM),
+            references[POOLED_STRATUM],
+        )
     pool_changes = {}
     for key, pool in pools.items():
         state = known[key].pool_state if key in known else b""
@@ -310,6 +332,7 @@ def _advance_trend(
         trend.worse_round_count + 1 if worse_groups else 0,
         trend.unit_members,
         trend.locale_shares if worse_groups else locale_shares,
+        trend.mix_history if worse_groups else mix_history,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
@@ -336,6 +359,29 @@ def _advance_trend(
     )
     name = worse_group.removesuffix(_POOLED_SUFFIX).removeprefix(LOCALE_PREFIX)
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
+
+
+def _discount_shift(
+    history: MixHistory | None,
+    current: SecureRound,
+    change: _Change,
+    old: _Reference | None,
+    new: _Reference,
+) -> tuple[_Change, MixHistory]:
+    """Return a secure job's `change` without what a shift explains, and its next `history`."""
+    rate = _WORSENING_RATE if change.recent_increase > 0 else _IMPROVEMENT_RATE
+    if history is None or old is None:
+        return change, advance_history(None, current, new.recent_level, rate, new.best_level)
+    best_level = new.last_level + _compute_noise(change.variance)
+    if new.best_level < old.best_level:
+        best_level = min(best_level, new.best_level)
+    recent_increase, total_increase, variance = bound_increases(history, current)
+    change = change._replace(
+        recent_increase=min(change.recent_increase, recent_increase),
+        total_increase=min(change.total_increase, total_increase),
+        variance=min(change.variance, variance),
+    )
+    return change, advance_history(history, current, new.recent_level, rate, best_level)
 
 
 def _list_tested_groups(

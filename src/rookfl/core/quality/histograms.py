@@ -351,11 +351,15 @@ def _is_covered(config: JobConfig, histogram: Histogram, groups: Iterable[Histog
     return sum(sizes) >= _MIN_COVERED_SHARE * _count_devices(histogram)
 
 
-def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricSum]) -> TrimmedMean:
+def compute_trimmed_mean(
+    config: JobConfig, sign: int, buckets: Iterable[MetricSum], best_fraction: float = 1.0
+) -> TrimmedMean:
+    """Only the `best_fraction` of the weight counts, and the mean trims that."""
     buckets = list(buckets)
     ordered = sorted((b for b in buckets if b.weight), key=lambda b: -sign * b.total / b.weight)
     total_weight = sum(bucket.weight for bucket in ordered)
-    retained_weight = _RETAINED_SHARE * total_weight
+    retained_share = _RETAINED_SHARE * best_fraction
+    retained_weight = retained_share * total_weight
     remaining_share, mean, mean_square, cutoff = 1.0, 0.0, 0.0, 0.0
     for bucket in ordered:
         share = min(remaining_share, bucket.weight / retained_weight)
@@ -371,8 +375,8 @@ def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricS
     # Unequal weights are worth fewer devices.
     effective_count = 1 / max(square_sum / total_weight**2, 1 / device_count)
     # The second term is the sampling error of the cutoff, as in the Winsorized variance.
-    spread = mean_square - mean**2 + (1 - _RETAINED_SHARE) * (cutoff - mean) ** 2
-    variance = spread / (_RETAINED_SHARE * effective_count)
+    spread = mean_square - mean**2 + (1 - retained_share) * (cutoff - mean) ** 2
+    variance = spread / (retained_share * effective_count)
     return TrimmedMean(mean, math.sqrt(variance), device_count, ordered)
 
 
