@@ -227,6 +227,33 @@ async def test_withdrawal_skips_the_same_tensors_with_other_metadata(create_job)
     assert (await operator.withdraw_release(job.job_id, 3)).releases[-1].model.job_id == job.job_id
 
 
+async def test_second_withdrawal_skips_the_tensors_of_the_first(create_job):
+    job, other = await create_job(2, 2, {"b": [1]}), await create_job(2, 2, {"b": [2]})
+    operator, copy_id = job.operator, f"{job.job_id}-copy"
+    content = encode_tensors(decode_tensors(await operator.get_model(job.job_id, 0)), {"a": "b"})
+    await operator.create_job(copy_id, create_config(2, 2), content)
+    for source_id in (job.job_id, other.job_id, copy_id):
+        await operator.release_version(job.job_id, 0, source_job_id=source_id)
+    await operator.withdraw_release(job.job_id, 3)
+    assert (await operator.withdraw_release(job.job_id, 4)).releases[-1].model is None
+
+
+async def test_exported_extension_with_control_variates_keeps_its_flag(create_job):
+    job = await create_flagged_job(create_job)
+    operator, job_id = job.operator, job.job_id
+    for version in (1, 3):
+        source = SourceConfig(job_id, version, old_vocabulary_size=1, new_vocabulary_size=2)
+        config = create_config(2, 2, source=source, control_variates=True)
+        await operator.create_job(f"{job_id}-{version}", config)
+        model = decode_tensors(remove_controls(await operator.get_model(f"{job_id}-{version}", 0)))
+        content = encode_tensors(model, create_metadata(16))
+        await operator.create_job(f"{job_id}-{version}-upload", create_config(2, 2), content)
+    await run_rounds(job, [9])
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job_id}:3"):
+        await operator.release_version(f"{job_id}-3-upload", 0)
+    await operator.release_version(f"{job_id}-1-upload", 0)
+
+
 def create_metadata(size):
     """A search tries the metadata of every flagged job, so no other test's job may have this."""
     return {"comment": secrets.token_hex(size // 2)} if size else None

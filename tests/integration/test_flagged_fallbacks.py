@@ -7,6 +7,7 @@ import shutil
 import pytest
 
 from rookfl.client import RefusalError
+from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from testkit.jobs import create_config
@@ -55,6 +56,20 @@ async def test_flagged_release_prevents_a_deletion_while_it_is_served(create_job
     await job.operator.extend_rollout(job.job_id, 2, 100)
     await job.operator.delete_job(source.job_id)
     assert (await job.operator.withdraw_release(job.job_id, 2)).releases[-1].model is None
+
+
+async def test_restore_refuses_to_return_to_a_flagged_copy(create_job, tmp_path):
+    job, original = await release_copy(create_job)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    for number in (3, 4, 5):
+        await job.operator.withdraw_release(job.job_id, number)
+    await delete_jobs(job.operator, job.job_id)
+    await run_rounds(original, [9])
+    arguments = job.operator, job.job_id, tmp_path, 0, 99, (), 9
+    with pytest.raises(RefusalError, match=r"--serve-release names version 0 .* has flagged"):
+        await restore_job(*arguments, served_release=2)
+    status = await restore_job(*arguments, served_release=1)
+    assert status.releases[-1].model.job_id == original.job_id
 
 
 async def test_lost_model_of_another_job_hides_no_flag_from_a_withdrawal(create_job):

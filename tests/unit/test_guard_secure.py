@@ -4,6 +4,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.aggregation.secure_statistics import get_guard_histograms
+from rookfl.core.quality.locale_mix import advance_locale_shares, compute_shifted_share
 from rookfl.core.rounds import transitions
 from rookfl.storage.state.records import decode_job, encode_record
 from tests.unit.test_secure_encoding import DEVICE_COUNT, SecureJob
@@ -74,3 +75,10 @@ def test_slow_decline_is_found_across_repeated_shifts():
 
 def test_shift_to_an_earlier_mix_hides_no_harm():
     assert find_regression([(30, 0)] * 3 + [(2, 2)] * 8 + [(30, 30)] * 3) == (13, None)
+
+
+def test_constant_locales_do_not_offset_a_shift():
+    constant = {f"l{index}": 5 for index in range(42)}
+    shares = advance_locale_shares({}, constant | {"en": 90}, 1)
+    shifted_share = compute_shifted_share(shares, constant | {"en": 24, "hi": 66})
+    assert shifted_share == pytest.approx(0.22, abs=0.03)

@@ -28,4 +28,22 @@ def test_harm_to_a_locale_with_few_reports_is_found():
         return [(locale, x * generator.lognormvariate(0, 0.3)) for locale, x in reports]
 
     regression = find_regression(map(draw_reports, [1] * 10 + [10] * 3))
-    assert (regression.locale, regression.version) == ("sw", 12)
+    assert (regression.locale.split()[0], regression.version) == ("sw", 12)
+    # The mean of fewer than `min_metric_group_size` devices is not shown.
+    assert regression.value < 2
+
+
+@pytest.mark.parametrize("other_count", [0, 1, 2])
+def test_one_false_report_of_a_small_locale_is_no_regression(other_count):
+    reports = [("en", 1)] * 25 + [("sw", 1)] * other_count
+    assert find_regression([*reports, ("sw", loss)] for loss in [1] * 5 + [50] * 5) is None
+
+
+def test_worse_rounds_of_different_small_locales_form_no_series():
+    def create_round(worse_locale):
+        reports = [(locale, 10 if locale == worse_locale else 1) for locale in ("de", "fr", "sw")]
+        return [("en", 1)] * 30 + reports * 2
+
+    assert find_regression(map(create_round, [None] * 5 + ["de", "fr", "sw"] * 2)) is None
+    regression = find_regression(map(create_round, [None] * 5 + ["de", "sw", "sw", "sw"]))
+    assert (regression.locale.split()[0], regression.version) == ("sw", 8)

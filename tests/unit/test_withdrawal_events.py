@@ -3,7 +3,7 @@
 from types import SimpleNamespace
 
 from rookfl.coordinator.releases.outbox import _describe_changes
-from rookfl.core.records.releases import withdraw_release
+from rookfl.core.records.releases import MAX_RELEASE_COUNT, withdraw_release
 from tests.unit.test_releases import create_history, create_model
 
 
@@ -16,3 +16,11 @@ def test_each_release_that_a_withdrawal_skips_has_an_event():
         for name, _, data in _describe_changes(before, after)
     ]
     assert events == [("release.withdrawn", 2, 1), ("release.withdrawn", 3, 1)]
+
+
+def test_withdrawn_release_that_leaves_the_history_has_an_event():
+    history = create_history(*((n, 100) for n in range(1, MAX_RELEASE_COUNT)), (1, 100))
+    changed = withdraw_release(history, MAX_RELEASE_COUNT, 0)
+    before, after = (SimpleNamespace(state="running", releases=item) for item in (history, changed))
+    numbers = [data["withdrawn_release"] for _, _, data in _describe_changes(before, after)]
+    assert numbers == [1, MAX_RELEASE_COUNT]

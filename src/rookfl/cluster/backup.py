@@ -571,7 +571,8 @@ async def restore_job(
         history = restore_releases(job.releases, last_release or 0, served_release, time.time())
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
-    if served_release not in (None, get_last_release(job.releases).number):
+    has_new_fallback = served_release not in (None, get_last_release(job.releases).number)
+    if has_new_fallback:
         _check_release_flag(directory, backup_file, history)
     if last_version - saved.version > MAX_LOST_VERSION_COUNT:
         raise ClusterError(
@@ -650,7 +651,7 @@ async def restore_job(
                 await client.restore_blob(job_id, version, digest, publication.blobs[digest])
             versions.append(publication.record)
             manifest_content = publication.blobs[publication.record.manifest_digest]
-    if served_release not in (None, get_last_release(job.releases).number):
+    if has_new_fallback:
         # A coordinator of 0.4.0 ignores `served_release`.
         job, served_release = structs.replace(job, releases=history), history[-1].number
     page_digests = await _upload_pages(client, job_id, versions)
@@ -669,6 +670,7 @@ async def restore_job(
         min((item for item in generations if item is not None), default=None),
         missing_blob_count=missing_blob_count,
         cyclic_job_ids=[] if withdraw_missing_releases else _list_cyclic_sources(directory, job),
+        has_new_fallback=has_new_fallback,
     )
     status, omissions = await client.restore_job(job_id, request), []
     if saved.version < listed_version:

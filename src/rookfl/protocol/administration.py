@@ -78,3 +78,5 @@ class Restore(Struct, frozen=True):
     cyclic_job_ids: list[str] = []
     # The number of retained blobs that the backup lacks. With it, all others must be stored.
     missing_blob_count: int | None = None
+    # The client has replaced the saved release by an earlier one, which must not be flagged.
+    has_new_fallback: bool = False

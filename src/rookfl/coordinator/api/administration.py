@@ -24,7 +24,7 @@ from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.releases import ReleaseError, restore_releases
+from rookfl.core.records.releases import ReleaseError, get_last_release, restore_releases
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.dependencies import update_pins
 from rookfl.core.rounds.gate_candidates import renew_candidates
@@ -336,8 +336,11 @@ class AdministrationRoutes:
             return msgspec.json.decode(content, type=list[VersionRecord])
 
         later_ids = set(restore.cyclic_job_ids) - view.snapshot.jobs.keys() - {job.job_id}
+        saved_release = get_last_release(records.decode_job(restore.backup.job_record).releases)
+        has_new_fallback = restore.served_release not in (None, saved_release.number)
+        has_new_fallback |= restore.has_new_fallback
         job = await remove_missing_releases(
-            view, self._replicator, job, may_withdraw, read_page, later_ids
+            view, self._replicator, job, may_withdraw, read_page, later_ids, has_new_fallback
         )
         related = await prepare_job_write(view, None, job, is_restore=True, later_job_ids=later_ids)
         return update_pins(job, view.snapshot.jobs.values()), related

@@ -119,13 +119,15 @@ class ReleaseCommands:
         searched = (await self._view.read_job(job_id)).releases
         last, flagged = releases.get_last_release(searched), set[str]()
         absent = await self._find_absent_models(job_id)
-        absent += await self._find_equal_models(job_id, absent)
+        equal = await self._find_equal_models(job_id, absent)
         if last.model and last.number == request.release:
-            flagged = await self._fallbacks.list_skipped_digests(searched, absent)
+            flagged = await self._fallbacks.list_skipped_digests(searched, absent + equal)
 
         def change(history: History) -> History:
             unix_time = self._view.get_unix_time()
-            result = releases.withdraw_release(history, request.release, unix_time, flagged, absent)
+            result = releases.withdraw_release(
+                history, request.release, unix_time, flagged, absent, equal
+            )
             if history != searched:
                 raise UnavailableError(f"the releases of job {job_id!r} changed meanwhile")
             return result

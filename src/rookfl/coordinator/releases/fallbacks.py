@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 from collections.abc import Collection, Mapping
+from functools import partial
 
 from rookfl.coordinator.releases.flags import LostBlobError, find_flagged_original
-from rookfl.coordinator.releases.restoration import read_blob_unless_lost
+from rookfl.coordinator.releases.restoration import read_searched_blob
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
-from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.releases import History, ReleasedModel
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import UnavailableError
@@ -94,12 +94,7 @@ async def _is_model_flagged(
     view: ClusterView, replicator: BlobReplicator, jobs: Mapping[str, Job], model: ReleasedModel
 ) -> bool:
     """A blob that every coordinator has lost must not prevent a withdrawal."""
-
-    async def read_blob(blob_id: BlobId) -> bytes:
-        if (content := await read_blob_unless_lost(replicator, blob_id)) is None:
-            raise LostBlobError(f"no coordinator has the blob {blob_id.digest}")
-        return content
-
+    read_blob = partial(read_searched_blob, replicator)
     source = jobs.get(model.job_id)
     # A restored history can name a version that the cluster lacks.
     if source is None or model.version > source.latest.version:

@@ -74,6 +74,7 @@ async def find_flagged_original(
     for job_id, other in others.items():
         with contextlib.suppress(LostBlobError):
             flagged_versions[job_id] = await _read_flagged_versions(versions, other)
+    variants: list[Metadata] = []
     if read_blob and job.retained.has_model(version):
         # A tool that saves the file again can change its metadata, and so its digest.
         variants = list_metadata_variants(deleted_flags)
@@ -81,7 +82,7 @@ async def find_flagged_original(
             variants += await _read_metadata(read_blob, others[job_id], records)
         if variants:
             content = await read_blob(job.create_blob_id(version, record.model_digest))
-            for variant in await _describe_variants(content, variants):
+            for variant in await _describe_variants(content, [{}, *variants]):
                 digests.add(variant.digest)
                 sizes.add(variant.size)
     source_digests = _trace_sources(deleted_flags, digests)
@@ -103,9 +104,13 @@ async def find_flagged_original(
             if is_copy and (other.is_flagged(0) or not await _is_initial(versions, other, flagged)):
                 return describe_version(other.job_id, flagged)
     # The job of a changed copy has its flag only through its own source.
-    for other in await _list_changed_copies(versions, others.values(), digests):
+    reader = read_blob if variants else None
+    copies = await _list_changed_copies(versions, others.values(), digests, reader)
+    # Otherwise the copies would find each other, in every order.
+    remaining = {job_id: other for job_id, other in others.items() if other not in copies}
+    for other in copies:
         if original := await find_flagged_original(
-            versions, others, deleted_flags, other, 0, read_blob=read_blob
+            versions, remaining, deleted_flags, other, 0, read_blob=read_blob
         ):
             return original
     return await find_deleted_original(versions, others, deleted_flags, digests)
@@ -124,15 +129,24 @@ def list_metadata_variants(deleted_flags: Sequence[DeletedFlag]) -> list[Metadat
 
 
 async def _list_changed_copies(
-    versions: VersionIndex, jobs: Iterable[Job], digests: Collection[object]
+    versions: VersionIndex,
+    jobs: Iterable[Job],
+    digests: Collection[object],
+    read_blob: BlobReader | None,
 ) -> list[Job]:
-    """Return the `jobs` whose version 0 differs from its source, and has one of `digests`."""
+    """Return the `jobs` whose version 0 differs from its source, and has one of `digests`.
+
+    With `read_blob`, its digest without metadata and control variates counts too.
+    """
     copies: dict[str | None, Job] = {}
     for job in jobs:
-        if source := job.config.source:
+        if (source := job.config.source) and source.model_digest not in digests:
             with contextlib.suppress(UnavailableError):
                 digest = (await versions.read_version(job, 0)).model_digest
-                if digest in digests and source.model_digest not in digests:
+                is_other_copy = digest not in {*digests, source.model_digest}
+                if is_other_copy and read_blob and job.retained.has_model(0):
+                    digest = await read_tensor_digest(read_blob, job.create_blob_id(0, digest))
+                if digest in digests:
                     copies[source.model_digest] = job
     return list(copies.values())
 

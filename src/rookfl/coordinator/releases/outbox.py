@@ -77,10 +77,22 @@ def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[
     if new.number == old.number:
         yield "release.extended", text, {"release": new}
     elif structs.replace(old, is_withdrawn=True) in after.releases:
-        for item in after.releases:
-            if item.is_withdrawn and item not in before.releases:
-                summary = f"has withdrawn release {item.number}, and {text}"
-                data = {"release": new, "withdrawn_release": item.number}
-                yield "release.withdrawn", summary, data
+        withdrawn = [x for x in after.releases if x.is_withdrawn and x not in before.releases]
+        # The replacement displaces the first release of a full history, even if that is withdrawn.
+        first = before.releases[0]
+        if (
+            first.number < after.releases[0].number
+            and first.model
+            and not first.is_withdrawn
+            and (
+                first.model.has_same_weights(old.model)
+                or (first.percentage == 100 and not new.model)
+            )
+        ):
+            withdrawn.insert(0, first)
+        for item in withdrawn:
+            summary = f"has withdrawn release {item.number}, and {text}"
+            data = {"release": new, "withdrawn_release": item.number}
+            yield "release.withdrawn", summary, data
     else:
         yield "release.created", text, {"release": new}

@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec import structs
 
-from rookfl.coordinator.releases.flags import find_flagged_original
+from rookfl.coordinator.releases.flags import LostBlobError, find_flagged_original
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
@@ -56,6 +56,13 @@ async def read_blob_unless_lost(replicator: BlobReplicator, blob_id: BlobId) -> 
         raise
 
 
+async def read_searched_blob(replicator: BlobReplicator, blob_id: BlobId) -> bytes:
+    """The `BlobReader` with which a search for flags omits lost blobs."""
+    if (content := await read_blob_unless_lost(replicator, blob_id)) is None:
+        raise LostBlobError(f"no coordinator has the blob {blob_id.digest}")
+    return content
+
+
 async def has_blob(replicator: BlobReplicator, blob_id: BlobId) -> bool:
     return await read_blob_unless_lost(replicator, blob_id) is not None
 
@@ -67,10 +74,12 @@ async def remove_missing_releases(
     may_withdraw: bool,
     read_own_page: PageReader,
     later_job_ids: Collection[str] = (),
+    has_new_fallback: bool = False,
 ) -> Job:
     """Return `job` with only the releases that it can serve, now or after a withdrawal.
 
     It keeps the models of `later_job_ids`, which can be restored only after it.
+    `has_new_fallback` means that the restore has replaced the saved release by an earlier one.
     """
     versions = _RestoredVersionIndex(view, replicator, job, read_own_page)
 
@@ -102,7 +111,8 @@ async def remove_missing_releases(
         try:
             # The lost models of another job must not prevent a restore.
             with contextlib.suppress(UnavailableError):
-                return bool(await find_flagged_original(*arguments, replicator.read_blob))
+                read_blob = partial(read_searched_blob, replicator)
+                return bool(await find_flagged_original(*arguments, read_blob))
             return bool(await find_flagged_original(*arguments))
         except RefusalError as error:
             if error.code != ErrorCode.BLOB_LOST:
@@ -132,6 +142,14 @@ async def remove_missing_releases(
                 "whose model the cluster lacks; restore the job that has it first, with --pin if "
                 "its policy omits it, or pass --withdraw-missing-releases",
             )
+    served = releases.get_last_release(history).model if has_new_fallback else None
+    ungated = set(releases.list_ungated_models(history)) - missing_models
+    if served and served in ungated and await is_flagged(served):
+        raise RefusalError(
+            ErrorCode.INVALID_REQUEST,
+            f"--serve-release names version {served.version} of job {served.job_id}, whose model "
+            "the regression guard has flagged, or may have; name an earlier release, or 0",
+        )
     while any(item.model in missing_models for item in list_served_releases(history)):
         ungated = set(releases.list_ungated_models(history)) - missing_models
         flagged = {model.digest for model in ungated if await is_flagged(model)}

@@ -11,8 +11,8 @@ import math
 import statistics
 import struct
 import zlib
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -66,6 +66,7 @@ _MAX_CHANCE_FRACTION = 0.1
 # limited. One round uses only a part, since its groups differ from those of the next.
 _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
+_MAX_SERIES_COUNT = 8
 # Of the name of an attribute value's test over all locales.
 _POOLED_SUFFIX = "|pooled"
 # A pool's mean only confirms another test, and its error includes the differences between units.
@@ -80,6 +81,7 @@ _MAX_ABSENT_ODDS = 1.25
 _MAX_SMOOTHED_SHIFT = 0.03
 # The name of the test of all groups' tails.
 _TAIL_GROUP = "the worst devices"
+_SMALL_GROUP_SUFFIX = " (too small to show; the values are of all devices)"
 
 
 class _Limits(NamedTuple):
@@ -156,6 +158,8 @@ class MetricTrend(Struct, frozen=True):
     locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
     # Of a secure job: the mixes of locales at which its levels were measured.
     mix_history: MixHistory | UnsetType = UNSET
+    # By the checksum of each test that was worse in the last round: the length of its series.
+    series_lengths: dict[str, int] = msgspec.field(default_factory=dict)
 
 
 def advance_trends(
@@ -305,12 +309,19 @@ def _advance_trend(
 
     # By tested group. None stands for all of them.
     verdicts: dict[str | None, _Verdict] = {None: _test_change(overall, _OVERALL_LIMITS)}
+    small_pools = set()
     for group, keys in tested_groups.items():
         own_changes = {key: changes[key] for key in keys}
         change = _average_changes(own_changes, counts)
         limits = _compute_group_limits(sum(counts[key] for key in keys))
         if keys[0] in pools:
             verdicts[group] = _test_pool_changes(change, pool_changes[keys[0]], limits)
+            if verdicts[group].is_worse and counts[keys[0]] < _MIN_VARIANCE_SAMPLE_SIZE:
+                small_pools.add(group)
+                reports = _create_distribution(config, sign, offset, means[keys[0]])
+                # The trimmed mean of so few reports omits less than one of them.
+                if _count_worse_reports(reports, known[keys[0]], limits) < 2:
+                    verdicts[group] = verdicts[group]._replace(is_sudden=False, is_worse=False)
         else:
             verdicts[group] = _test_change(change, limits)
     is_worse, is_steady = compare_tails(
@@ -323,20 +334,22 @@ def _advance_trend(
     worse_groups = [group for group, verdict in verdicts.items() if verdict.is_worse]
     references |= {key: item for key, item in trend.references.items() if key not in references}
     locale_shares = locale_mix.advance_locale_shares(trend.locale_shares, locale_counts, tail_rate)
+    series_lengths = _advance_series(trend, worse_groups, small_pools)
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
         trend.references if worse_groups else dict(list(references.items())[:reference_count]),
         current if all(verdict.is_steady for verdict in verdicts.values()) else trend.last_steady,
         current if all(verdict.is_best for verdict in verdicts.values()) else trend.last_best,
-        trend.worse_round_count + 1 if worse_groups else 0,
+        max(series_lengths.values(), default=0),
         trend.unit_members,
         trend.locale_shares if worse_groups else locale_shares,
         trend.mix_history if worse_groups else mix_history,
+        series_lengths,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
-    worse_group = worse_groups[0]
+    worse_group = max(worse_groups, key=lambda group: series_lengths.get(_hash_group(group), 0))
     is_sudden = verdicts[worse_group].is_sudden
     last_good = trend.last_steady if is_sudden else trend.last_best
     regression = Regression(
@@ -358,7 +371,37 @@ def _advance_trend(
         for fraction in (math.exp(-sign * good_level) - offset, worse_fraction)
     )
     name = worse_group.removesuffix(_POOLED_SUFFIX).removeprefix(LOCALE_PREFIX)
+    if key in pools and counts[key] < config.min_metric_group_size:
+        # The group's own values would reveal those of a few devices.
+        return trend, structs.replace(regression, locale=name + _SMALL_GROUP_SUFFIX)
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
+
+
+def _count_worse_reports(reports: Distribution, reference: _Reference, limits: _Limits) -> int:
+    max_level = min(
+        reference.recent_level + limits.recent_increase,
+        reference.best_level + limits.total_increase,
+    )
+    return round(reports.device_count * float(reports.shares[0] @ (reports.levels > max_level)))
+
+
+def _advance_series(
+    trend: MetricTrend, worse_groups: Sequence[str | None], small_pools: Container[object]
+) -> dict[str, int]:
+    """Return the next `series_lengths`. A small pool continues only its own series.
+
+    With many small pools, one of them is often worse by chance.
+    """
+    lengths = Counter[str]()
+    for group in worse_groups:
+        key = _hash_group(group)
+        own_length = trend.series_lengths.get(key, 0)
+        lengths[key] = 1 + (own_length if group in small_pools else trend.worse_round_count)
+    return dict(lengths.most_common(_MAX_SERIES_COUNT))
+
+
+def _hash_group(group: str | None) -> str:
+    return f"{zlib.crc32((group or '').encode()):x}"
 
 
 def _discount_shift(

@@ -80,7 +80,8 @@ def compute_shifted_share(shares: Mapping[str, float], counts: Mapping[str, int]
     recent, current = np.vstack([listed, np.maximum(0, 1 - listed.sum(axis=0))]).T
     mean = np.minimum(1, (recent + current) / 2)
     bias = np.sqrt(2 / math.pi * mean * (1 - mean) / total)
-    return max(0.0, float((np.abs(current - recent) - bias).sum()) / 2)
+    # Locales whose devices report in every round have no bias, which must not offset a shift.
+    return float(np.maximum(0, np.abs(current - recent) - bias).sum()) / 2
 
 
 def advance_locale_shares(

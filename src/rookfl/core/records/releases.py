@@ -150,13 +150,15 @@ def withdraw_release(
     unix_time: float,
     flagged_digests: Container[str] = (),
     absent_models: Container[ReleasedModel] = (),
+    equal_models: Iterable[ReleasedModel] = (),
 ) -> History:
     """Serve the last other unflagged model that reached all devices, under a new number.
 
     The releases that it skips are withdrawn too, so that they keep no model and no job.
+    So are all of `equal_models`, which have the withdrawn tensors with other metadata.
     """
     _, model = _get_changeable_release(history, number)
-    marked = _mark_withdrawn(history, [model])
+    marked = _mark_withdrawn(history, [model, *equal_models])
     candidates = list_pinned_models(item for item in marked if item.percentage == 100)
     while candidates and (
         candidates[-1].digest in flagged_digests or candidates[-1] in absent_models
