@@ -14,7 +14,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.auth.enrollment import issue_enrolled_token
-from rookfl.auth.signing_keys import create_signing_key
+from rookfl.auth.signing_keys import create_signing_key, ensure_signing_key
 from rookfl.auth.tokens import issue_device_token
 from rookfl.core.masking.descriptor import Attempt
 from rookfl.node.key_holders import client as client_module
@@ -194,6 +194,63 @@ async def test_holder_that_refuses_every_device_is_not_ready(holders):
     await holders.register_reports(descriptor, holders.create_reports(descriptor))
     await wait_until(lambda: not list_problems())
     polling.cancel()
+
+
+async def test_holder_without_a_new_enrollment_key_counts_as_down_and_is_named(
+    tmp_path, monkeypatch
+):
+    # The result must not depend on which holder answers last.
+    monkeypatch.setattr(client_module, "_FOURTH_REGISTRATION_SECONDS", WAIT_TIMEOUT_SECONDS)
+    cluster = HolderCluster.create(tmp_path, use_key_holders=True, holder_policy=POLICY)
+    config, key_path = cluster.read_node_config("aggregator-0"), tmp_path / "new.key"
+    (old_key,), new_key = config.enrollment_keys, ensure_signing_key(key_path)
+    for name in cluster.key_holder_names[:3]:
+        path = tmp_path / name / "node.toml"
+        path.write_text(path.read_text().replace(f'"{old_key}"', f'"{old_key}", "{new_key}"'))
+    with cluster:
+        async with open_key_holder_client(config) as client:
+            config.enrollment_keys.append(new_key)
+            holders = Harness(cluster, client)
+            descriptor = await holders.open_attempt()
+            reports = holders.create_reports(descriptor)
+            await holders.register_reports(descriptor, reports)
+            assert (await client.fetch_status(3)).problem is None
+            for index in range(4):
+                reports.append(create_device_report(descriptor, key_path.read_text(), f"n{index}"))
+                await holders.register_reports(descriptor, [reports[-1], reports[index]])
+            problems = [(await client.fetch_status(index)).problem for index in range(4)]
+            assert problems[:3] == [None] * 3
+            assert new_key in problems[3]
+            with pytest.raises(RefusalError, match="enrollment_keys"):
+                await holders.send_list(3, descriptor, reports)
+            await holders.check_unmasking(descriptor, reports)
+
+            descriptor = await holders.open_attempt(2, 1)
+            old_report = holders.create_report(descriptor, "d0")
+            report = create_device_report(descriptor, key_path.read_text(), "n0")
+            for item, index in (old_report, 3), (report, 0):
+                header, envelopes = item.entry
+                damaged = envelopes | {index: envelopes[1]}
+                with pytest.raises(RefusalError, match=f"key holder {index} refused"):
+                    await client.register_report(descriptor, header, damaged, item.device_id)
+            cluster.stop_node("key-holder-0", signal.SIGKILL)
+            with pytest.raises(UnavailableError, match="fewer than 3 key holders"):
+                await holders.register_reports(descriptor, [report])
+            config.enrollment_keys.remove(new_key)
+            await holders.register_reports(descriptor, holders.create_reports(descriptor))
+            assert (await client.fetch_status(3)).problem is None
+
+
+async def test_invalid_token_is_not_blamed_on_a_missing_enrollment_key(holders, tmp_path):
+    descriptor, key_path = await holders.open_attempt(), tmp_path / "new.key"
+    caller_keys = [ensure_signing_key(key_path)]
+    for key, lifetime in [(create_signing_key(), 3600), (key_path.read_text(), -3600)]:
+        header, envelopes = create_device_report(descriptor, key, "x", lifetime=lifetime).entry
+        report = messages.SealedReport(header.encode(), envelopes[0], "x")
+        request = messages.RegisterReports(descriptor, [report], caller_keys)
+        result = messages.RegistrationResult(*(await holders.send_request(0, request))[0])
+        assert result.refusal
+        assert not result.lacks_enrollment_key
 
 
 async def test_report_of_another_device_is_refused(holders):

@@ -3,7 +3,8 @@
 import threading
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -40,6 +41,23 @@ class UnusedKey:
     key: AttemptKey
     private_key: X25519PrivateKey
     created_at: float
+
+
+class InvalidTokenError(MaskingError):
+    """The envelope's token is not valid under the holder's `enrollment_keys`."""
+
+    def __init__(self, message: str, token: str, grace_seconds: float) -> None:
+        super().__init__(message)
+        self._token = token
+        self._grace_seconds = grace_seconds
+
+    def find_enrollment_key(self, candidate_keys: Iterable[str]) -> str | None:
+        """Return the key under which the token would be valid."""
+        for key in candidate_keys:
+            with suppress(RefusalError):
+                verify_enrolled_token([key], self._token, self._grace_seconds)
+                return key
+        return None
 
 
 class _Registration(NamedTuple):
@@ -170,7 +188,7 @@ class AttemptState:
                 self._config.enrollment_keys, content.token, grace_seconds
             )
         except RefusalError as error:
-            raise MaskingError(error.message) from error
+            raise InvalidTokenError(error.message, content.token, grace_seconds) from error
         envelopes.verify_device_signature(descriptor, header, content, device.public_key)
         _check_device_id(device.device_id, device_id)
         if device_id is not None and self._report_counts[device_id] >= MAX_REPORTS_PER_DEVICE:

@@ -10,7 +10,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 
 from rookfl.core.masking.descriptor import Attempt, Descriptor, MaskingError, sign_attempt_key
-from rookfl.key_holder.attempt import AttemptState, UnusedKey, create_violation, estimate_memory
+from rookfl.key_holder.attempt import (
+    AttemptState,
+    InvalidTokenError,
+    UnusedKey,
+    create_violation,
+    estimate_memory,
+)
 from rookfl.key_holder.endorsement_counts import EndorsementCounts
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.config import KeyHolderConfig
@@ -22,6 +28,8 @@ _MAX_UNUSED_KEYS_PER_JOB = 8
 _MAX_IDENTIFIER_LENGTH = 256
 # Fewer devices in a row may be faulty themselves.
 _MAX_REFUSED_DEVICE_COUNT = 8
+# Each costs one signature verification per refused token.
+_MAX_UNKNOWN_KEY_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -41,6 +49,8 @@ class KeyHolder:
         # Both describe the reports since the last accepted one.
         self._refused_device_ids: set[str] = set()
         self._problem: str | None = None
+        # A caller's enrollment key that has signed a refused token. Other tokens do not clear it.
+        self._missing_enrollment_key: str | None = None
         # Both are by encryption key.
         self._unused_keys: dict[bytes, UnusedKey] = {}
         self._attempts: dict[bytes, AttemptState] = {}
@@ -51,8 +61,7 @@ class KeyHolder:
                 case messages.CreateAttemptKey():
                     return self._create_key(request.attempt, request.quorum)
                 case messages.RegisterReports():
-                    state = self._open_attempt(request.descriptor, len(request.reports))
-                    return [self._register_report(state, report) for report in request.reports]
+                    return self._register_reports(request)
                 case messages.EndorseList():
                     return self._endorse_list(request)
                 case messages.ReleaseSums():
@@ -68,10 +77,9 @@ class KeyHolder:
                     self._counts.check_health()
                     with self._lock:
                         keys = [*self._unused_keys, *self._attempts]
+                        problem = self._describe_problem()
                     index, policy = self.config.holder_index, self.config.policy
-                    return messages.HolderStatus(
-                        index, self.public_key, policy, keys, self._problem
-                    )
+                    return messages.HolderStatus(index, self.public_key, policy, keys, problem)
         except MaskingError as error:
             raise create_violation(str(error)) from error
 
@@ -119,18 +127,40 @@ class KeyHolder:
             self._unused_keys[public_key] = UnusedKey(attempt, key, private_key, time.monotonic())
         return messages.CreatedKey(key, policy, compares_lists=True)
 
+    def _register_reports(
+        self, request: messages.RegisterReports
+    ) -> list[messages.RegistrationResult]:
+        state = self._open_attempt(request.descriptor, len(request.reports))
+        caller_keys = request.enrollment_keys
+        unknown_keys = [key for key in caller_keys if key not in self.config.enrollment_keys]
+        del unknown_keys[_MAX_UNKNOWN_KEY_COUNT:]
+        with self._lock:
+            # An aggregator of release 0.5.0 states no keys.
+            if caller_keys and self._missing_enrollment_key not in caller_keys:
+                self._missing_enrollment_key = None
+        return [self._register_report(state, report, unknown_keys) for report in request.reports]
+
     def _register_report(
-        self, state: AttemptState, report: messages.SealedReport
+        self, state: AttemptState, report: messages.SealedReport, unknown_keys: list[str]
     ) -> messages.RegistrationResult:
+        missing_key = None
         try:
             residual = state.register_report(report.header, report.envelope, report.device_id)
             result = messages.RegistrationResult(residual)
         except MaskingError as error:
-            result = messages.RegistrationResult(b"", str(error))
+            if isinstance(error, InvalidTokenError):
+                missing_key = error.find_enrollment_key(unknown_keys)
+            result = messages.RegistrationResult(b"", str(error), missing_key is not None)
         with self._lock:
+            self._missing_enrollment_key = missing_key or self._missing_enrollment_key
             self.report_counts["refused" if result.refusal else "accepted"] += 1
             self._update_problem(report.device_id, result.refusal)
         return result
+
+    def _describe_problem(self) -> str | None:
+        if key := self._missing_enrollment_key:
+            return f"it refuses valid device tokens: it started without {key} in enrollment_keys"
+        return self._problem
 
     def _update_problem(self, device_id: str, refusal: str | None) -> None:
         if not refusal:

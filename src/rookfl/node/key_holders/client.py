@@ -44,6 +44,7 @@ from rookfl.node.config import NodeConfig
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.connection import (
     HolderConnection,
+    MissingKeyCause,
     Registration,
     get_registration_timeout,
 )
@@ -96,7 +97,9 @@ class KeyHolderClient:
         self._node_timeout_seconds = config.node_timeout_seconds
         self._timeout_seconds = _TIMEOUT_FACTOR * config.node_timeout_seconds
         self.connections = [
-            HolderConnection(session, config.key_holders, index, self._timeout_seconds)
+            HolderConnection(
+                session, config.key_holders, index, self._timeout_seconds, config.enrollment_keys
+            )
             for index in range(HOLDER_COUNT)
         ]
 
@@ -166,7 +169,8 @@ class KeyHolderClient:
                     connection.is_responsive = False
         causes = {index: result for index, result in results.items() if isinstance(result, str)}
         if len(envelopes) - len(causes) < HOLDER_QUORUM or any(
-            self.connections[index].is_accepting for index in causes
+            self.connections[index].is_accepting and not isinstance(cause, MissingKeyCause)
+            for index, cause in causes.items()
         ):
             index, cause = min(causes.items())
             message = f"key holder {index} refused the report: {cause}"

@@ -39,6 +39,10 @@ _MAX_MESSAGE_LENGTH = 300
 _REGISTRATION_DECODER = msgspec.msgpack.Decoder(list[RegistrationResult])
 
 
+class MissingKeyCause(str):
+    """The cause of a refusal with `lacks_enrollment_key`, which a quorum may overrule."""
+
+
 class Registration(NamedTuple):
     descriptor: Descriptor
     report: SealedReport
@@ -53,11 +57,13 @@ class HolderConnection:
         addresses: Sequence[KeyHolderAddress],
         holder_index: int,
         timeout_seconds: float,
+        enrollment_keys: list[str],
     ) -> None:
         self._session = session
         self._addresses = addresses
         self._holder_index = holder_index
         self._timeout_seconds = timeout_seconds
+        self._enrollment_keys = enrollment_keys
         self._tokens: dict[Path, FileKeyRing] = {}
         # A holder that falls behind loses the oldest reports, and receives them with the list.
         self._queue: deque[Registration] = deque(maxlen=_MAX_QUEUE_LENGTH)
@@ -136,19 +142,19 @@ class HolderConnection:
 
     async def _send_batch(self, batch: list[Registration]) -> None:
         descriptor = batch[0].descriptor
-        request = RegisterReports(descriptor, [item.report for item in batch])
+        reports = [item.report for item in batch]
+        request = RegisterReports(descriptor, reports, self._enrollment_keys)
         results: list[bytes | str | ProtocolError]
         try:
             seconds = get_registration_timeout(descriptor, len(batch))
             reply = await self.send_request(request, _REGISTRATION_DECODER, seconds)
-            results = [item.residual or item.refusal for item in reply]
+            results = [_convert_result(item) for item in reply]
             if len(results) != len(batch):
                 raise UnavailableError(f"{self.address.name} answered for {len(results)} reports")
         except ProtocolError as error:
             results = [error] * len(batch)
         for item, result in zip(batch, results, strict=True):
             if isinstance(result, str):
-                result = result[:_MAX_MESSAGE_LENGTH]
                 self._refusal_count += 1
             elif isinstance(result, bytes):
                 self._refusal_count = 0
@@ -163,6 +169,11 @@ class HolderConnection:
 def get_registration_timeout(descriptor: Descriptor, report_count: int) -> float:
     """Return about ten times what a key holder needs to register `report_count` reports."""
     return report_count * (0.004 + descriptor.value_count * 1e-8)
+
+
+def _convert_result(result: RegistrationResult) -> bytes | str:
+    cause = result.refusal[:_MAX_MESSAGE_LENGTH]
+    return result.residual or (MissingKeyCause(cause) if result.lacks_enrollment_key else cause)
 
 
 async def _read_reply(response: aiohttp.ClientResponse, max_size: int) -> bytearray:

@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from rookfl.core.masking.descriptor import Attempt, AttemptKey, Descriptor, Signature
 from rookfl.core.masking.policy import HolderPolicy
+from rookfl.node.config import PublicKeyText
 
 KEY_HOLDER_PATH = "/v1/key-holder"
 
@@ -41,12 +42,16 @@ class RegisterReports(Struct, frozen=True, tag=True):
 
     descriptor: Descriptor
     reports: list[SealedReport]
+    # The caller's. They only classify a refusal: the holder accepts no token because of them.
+    enrollment_keys: list[PublicKeyText] = []
 
 
 class RegistrationResult(Struct, frozen=True, array_like=True):
     # Of the report's mask. It is empty after a refusal.
     residual: bytes
     refusal: str = ""
+    # The token is valid under one of the caller's `enrollment_keys`, so the device is not at fault.
+    lacks_enrollment_key: bool = False
 
 
 class EndorseList(Struct, frozen=True, tag=True):
@@ -105,7 +110,7 @@ class HolderStatus(Struct, frozen=True):
     policy: HolderPolicy
     # The `encryption_key` of each attempt that it can serve.
     encryption_keys: list[bytes]
-    # Set while it refuses the reports of every device.
+    # Set while it refuses the reports of every device, or the tokens of a caller's enrollment key.
     problem: str | None = None
 
 
