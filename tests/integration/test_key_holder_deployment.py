@@ -125,6 +125,25 @@ async def test_key_holders_join_a_running_deployment_and_rotate_their_keys(tmp_p
         assert new_key in await run_round(await create_secure_job(deployment), 1)
 
 
+async def test_old_ca_is_retired_only_once_no_key_holder_uses_it(tmp_path):
+    async with Deployment(tmp_path, coordinator_count=1, aggregator_count=2) as deployment:
+        await add_key_holders(deployment)
+        await deployment.run_command("certificate", "add-ca")
+        await deployment.run_command("certificate", "renew", "--force")
+        deployment.copy_files([*deployment.files.node_names, "k0", "k1", "k3"])
+        for name in reversed(deployment.files.node_names):
+            await asyncio.to_thread(deployment.hosts.stop_node, name)
+        await asyncio.to_thread(deployment.hosts.start)
+        deployment.hosts.stop_node("k3")
+        output = await deployment.run_command("certificate", "retire-ca", expected_code=1)
+        assert "do not use the newest CA yet: k2, k3 (no answer);" in output
+        assert "k2" in await deployment.run_command("certificate", "status")
+
+        deployment.copy_files(["k2"])
+        await asyncio.to_thread(deployment.hosts.start)
+        await deployment.run_command("certificate", "retire-ca")
+
+
 async def test_certificate_of_a_key_holder_opens_no_internal_port(create_cluster):
     cluster = create_cluster(
         coordinator_count=1, aggregator_count=2, use_tls=True, use_key_holders=True

@@ -117,12 +117,12 @@ def retire_key(
 @certificate_app.command("status")
 @operator_command
 async def print_certificates(client: "OperatorClient") -> None:
-    """Show the certificate and the CAs that each node has loaded."""
+    """Show the certificate and the CAs that each node and key holder has loaded."""
     rows = [
         [name, status.expires_at.date(), status.issuer, "; ".join(status.trusted_issuers)]
         if node and (status := node.certificate)
         else [name, *3 * ["" if node else "?"]]
-        for name, node in (await client.get_credentials()).items()
+        for name, node in (await client.get_credentials(include_key_holders=True)).items()
     ]
     print_table(["NAME", "EXPIRES", "ISSUER", "TRUSTED"], rows)
 
@@ -154,25 +154,42 @@ def renew_certificates(
 def retire_authorities(
     directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY, is_forced: ForceOption = False
 ) -> None:
-    """Trust only the newest CA, once every node has a certificate from it."""
+    """Trust only the newest CA, once no node or key holder has a certificate from an older one."""
     from rookfl.cluster.rotation import AuthorityRotation
 
     rotation = AuthorityRotation(open_cluster(directory))
     if not is_forced:
-        _wait_for_nodes(directory, rotation.is_retirement_safe, "use the newest CA")
+        _wait_for_nodes(
+            directory,
+            rotation.is_retirement_safe,
+            "use the newest CA",
+            rotation.is_holder_retirement_safe,
+        )
     rotation.retire_authorities()
     typer.echo(f"Only the newest CA is trusted. {_RESTART_NOTE}")
 
 
 def _wait_for_nodes(
-    directory: Path, is_safe: Callable[[NodeCredentials], bool], expectation: str
+    directory: Path,
+    is_safe: Callable[[NodeCredentials], bool],
+    expectation: str,
+    is_holder_safe: Callable[[NodeCredentials], bool] | None = None,
 ) -> None:
+    """With `is_holder_safe`, also wait for the key holders."""
+    holder_names = open_cluster(directory).key_holder_names if is_holder_safe else []
+    checks = dict.fromkeys(holder_names, is_holder_safe or is_safe)
+
+    async def fetch_credentials(client: "OperatorClient") -> dict[str, NodeCredentials | None]:
+        nodes = await client.get_credentials(include_key_holders=bool(holder_names))
+        # A coordinator of release 0.5.0 reports no key holder.
+        return nodes | {name: nodes.get(name) for name in holder_names}
+
     async def poll_nodes(client: "OperatorClient") -> None:
         deadline = time.monotonic() + _LOAD_TIMEOUT_SECONDS
         while names := [
             name if node else f"{name} (no answer)"
-            for name, node in (await client.get_credentials()).items()
-            if not (node and is_safe(node))
+            for name, node in (await fetch_credentials(client)).items()
+            if not (node and checks.get(name, is_safe)(node))
         ]:
             if time.monotonic() > deadline:
                 raise CommandError(

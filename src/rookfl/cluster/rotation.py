@@ -8,7 +8,7 @@ import json
 import secrets
 
 from rookfl.auth.certificates import CertificateAuthority, read_authorities, read_hosts
-from rookfl.auth.key_history import KeyHistory, extend_history
+from rookfl.auth.key_history import KeyHistory, extend_history, read_history
 from rookfl.auth.key_rings import compute_key_id, get_accepted_path, read_accepted_keys
 from rookfl.auth.secret_files import Secret
 from rookfl.cluster.directory import (
@@ -121,6 +121,12 @@ class AuthorityRotation:
     def is_retirement_safe(self, node: NodeCredentials) -> bool:
         name = read_authority(self._cluster.directory).name
         return node.certificate is not None and name == node.certificate.issuer
+
+    def is_holder_retirement_safe(self, holder: NodeCredentials) -> bool:
+        """A key holder's certificate may also come from a CA that the system trusts."""
+        names = read_authorities(self._ca_file).keys() | read_history(self._ca_file).retired_ids
+        old_names = names - {read_authority(self._cluster.directory).name}
+        return holder.certificate is None or holder.certificate.issuer not in old_names
 
     def retire_authorities(self) -> None:
         name = read_authority(self._cluster.directory).name

@@ -159,7 +159,8 @@ class KeyHolder:
 
     def _describe_problem(self) -> str | None:
         if key := self._missing_enrollment_key:
-            return f"it refuses valid device tokens: it started without {key} in enrollment_keys"
+            cause = f"it started without {key} in enrollment_keys"
+            return f"{self.config.name} refuses valid device tokens: {cause}"
         return self._problem
 
     def _update_problem(self, device_id: str, refusal: str | None) -> None:

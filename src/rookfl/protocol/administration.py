@@ -9,6 +9,8 @@ from rookfl.core.records.manifest import VersionRecord
 
 NODE_PATH = "/v1/cluster/nodes/{name}"
 CREDENTIALS_PATH = "/v1/cluster/credentials"
+# If this query parameter is "true", the reply also has the certificate that each key holder serves.
+KEY_HOLDERS_PARAMETER = "include_key_holders"
 BACKUP_PATH = "/v1/jobs/{job_id}/backup"
 # With this query parameter, the reply has a limited number of versions.
 FIRST_VERSION_PARAMETER = "first_version"

@@ -64,6 +64,11 @@ _ABORT = [*_TICKET, _describe_parameter(device.ABORT_CAUSE_HEADER, "header", _CA
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
 _RELEASE = [_describe_parameter(device.HIGHEST_RELEASE_PARAMETER, "query", _COUNT, False)]
 _FIRST = [_describe_parameter(admin.FIRST_VERSION_PARAMETER, "query", _COUNT, False)]
+_HOLDERS = [
+    _describe_parameter(
+        admin.KEY_HOLDERS_PARAMETER, "query", _TEXT | {"enum": ["true", "false"]}, False
+    )
+]
 _RESTORE_ID = [_describe_parameter(admin.RESTORE_ID_PARAMETER, "query", _TEXT, False)]
 _ROUND_QUERY = [
     _describe_parameter("before", "query", _COUNT, False),
@@ -159,7 +164,12 @@ _OPERATOR_OPERATIONS = [
     _Operation("pruneAuditLog", "post", access.AUDIT_PRUNE_PATH, Json, access.AuditPrune),
     _Operation("removeNode", "delete", admin.NODE_PATH, Json),
     _Operation(
-        "getCredentials", "get", admin.CREDENTIALS_PATH, dict[str, admin.NodeCredentials | None]
+        "getCredentials",
+        "get",
+        admin.CREDENTIALS_PATH,
+        dict[str, admin.NodeCredentials | None],
+        None,
+        _HOLDERS,
     ),
     _Operation("getBackup", "get", admin.BACKUP_PATH, admin.JobBackup, None, _FIRST),
     _Operation("restoreBlob", "put", admin.RESTORE_BLOB_PATH, Json, bytes),

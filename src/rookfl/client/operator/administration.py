@@ -25,10 +25,13 @@ class AdministrationMethods(OperatorRequests):
         path = administration.NODE_PATH.format(name=quote(name, safe=""))
         await self._client.fetch_message("DELETE", path, object, self._retry_timeout_seconds)
 
-    async def get_credentials(self) -> dict[str, administration.NodeCredentials | None]:
+    async def get_credentials(
+        self, *, include_key_holders: bool = False
+    ) -> dict[str, administration.NodeCredentials | None]:
         """Return what each registered node has loaded, or None if it does not answer."""
         reply_type = dict[str, administration.NodeCredentials | None]
-        return await self._get_message(administration.CREDENTIALS_PATH, reply_type)
+        query = f"?{administration.KEY_HOLDERS_PARAMETER}=true" if include_key_holders else ""
+        return await self._get_message(administration.CREDENTIALS_PATH + query, reply_type)
 
     async def create_operator(self, name: str, role: access.OperatorRole) -> str:
         """Return the new operator's token. The cluster stores only its hash."""

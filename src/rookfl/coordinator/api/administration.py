@@ -33,6 +33,7 @@ from rookfl.core.rounds.nodes import get_node_name
 from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response
+from rookfl.node.key_holders.certificates import fetch_holder_credentials
 from rookfl.node.listener import parse_integer
 from rookfl.node.peers import AwaitCatchUp
 from rookfl.node.runtime import NodeRuntime
@@ -137,7 +138,10 @@ class AdministrationRoutes:
     async def _get_credentials(self, request: web.Request) -> web.Response:
         nodes = (await self._read_snapshot()).nodes
         replies = await asyncio.gather(*map(self._runtime.fetch_credentials, nodes.values()))
-        return create_json_response(dict(zip(nodes, replies, strict=True)))
+        credentials = dict(zip(nodes, replies, strict=True))
+        if request.query.get(administration.KEY_HOLDERS_PARAMETER) == "true":
+            credentials |= await fetch_holder_credentials(self._runtime.config)
+        return create_json_response(credentials)
 
     async def _get_backup(self, request: web.Request) -> web.Response:
         # A full disk must not prevent the backup that precedes a prune.

@@ -6,7 +6,6 @@ A method raises `UnavailableError` if a retry can succeed, and `AttemptLostError
 import asyncio
 import contextlib
 import functools
-import ssl
 from collections.abc import (
     AsyncIterator,
     Awaitable,
@@ -40,8 +39,9 @@ from rookfl.core.masking.endorsements import (
     compute_header_digest,
 )
 from rookfl.core.masking.policy import OVERLAP_REASON, HolderPolicy, combine_policies
-from rookfl.node.config import NodeConfig
+from rookfl.node.config import AggregatorConfig, NodeConfig
 from rookfl.node.key_holders import messages
+from rookfl.node.key_holders.certificates import create_holder_context
 from rookfl.node.key_holders.connection import (
     HolderConnection,
     MissingKeyCause,
@@ -96,9 +96,10 @@ class KeyHolderClient:
         self._addresses = config.key_holders
         self._node_timeout_seconds = config.node_timeout_seconds
         self._timeout_seconds = _TIMEOUT_FACTOR * config.node_timeout_seconds
+        enrollment_keys = config.enrollment_keys if isinstance(config, AggregatorConfig) else []
         self.connections = [
             HolderConnection(
-                session, config.key_holders, index, self._timeout_seconds, config.enrollment_keys
+                session, config.key_holders, index, self._timeout_seconds, enrollment_keys
             )
             for index in range(HOLDER_COUNT)
         ]
@@ -390,11 +391,7 @@ def _create_quorum_error(holder_count: int, errors: Iterable[ProtocolError]) -> 
 
 @contextlib.asynccontextmanager
 async def open_key_holder_client(config: NodeConfig) -> AsyncIterator[KeyHolderClient]:
-    """A key holder's certificate comes from the cluster's CA or from one that the system trusts."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    if config.peer_tls:
-        context.load_verify_locations(config.peer_tls.ca_file)
-    context.set_default_verify_paths()
+    context = create_holder_context(config)
     connector = aiohttp.TCPConnector(limit=0, ssl=context, keepalive_timeout=_KEEPALIVE_SECONDS)
     async with aiohttp.ClientSession(
         connector=connector, timeout=aiohttp.ClientTimeout(), auto_decompress=False
