@@ -671,3 +671,25 @@ async def test_checksums_decide_between_two_pairs_of_four_members(create_group):
             assert [*snapshot.unreadable_jobs] == ["old"]
             with pytest.raises(UnavailableError, match="members have different data"):
                 await create_store(group, index).read_value("versions/new")
+
+
+@pytest.mark.parametrize(("member_count", "damaged_count"), [(4, 1), (4, 2), (5, 2)])
+async def test_two_members_that_are_no_majority_hide_no_job(
+    create_group, monkeypatch, member_count, damaged_count
+):
+    monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
+    group, key = await create_group(member_count), "state/jobs/paused"
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {key: encode_job("paused", "")})
+        await group.kill_members(*range(3, member_count))
+        for index in range(damaged_count):
+            change_stored_value(group, index, f"test/{key}".encode())
+        for index in range(3):
+            read_state = create_state_reader(store := create_store(group, index))
+            if damaged_count == 1:
+                assert [*(await read_state()).jobs] == ["paused"]
+                continue
+            # The second read gets no confirmation, as after a timeout of the other members.
+            for store._confirmer._suspended_until in (-math.inf, math.inf):
+                with pytest.raises(UnavailableError, match="no majority agrees"):
+                    await read_state()

@@ -25,7 +25,7 @@ class ReplyConfirmer:
     async def is_contradicted(
         self, compare_reply: Callable[[int], Awaitable[bool]], indices: Sequence[int]
     ) -> bool:
-        """Return whether more of the members at `indices` have other data than the same.
+        """Return whether a member at `indices` has other data, and no majority has the same.
 
         A node that reaches only one member must keep working, so silence contradicts nothing.
         """
@@ -42,7 +42,7 @@ class ReplyConfirmer:
                 await asyncio.sleep(delay_seconds)
                 delay_seconds *= 2
 
-        required_count = (len(indices) + 1) // 2
+        required_count = majority_count = (len(indices) + 1) // 2
         if loop.time() < self._suspended_until:
             required_count = min(required_count, self._reachable_count)
         indices = sorted(indices, key=lambda index: index not in self._preferred_indices)
@@ -62,4 +62,4 @@ class ReplyConfirmer:
         except UnavailableError:
             pass
         self._preferred_indices = agreeing or self._preferred_indices
-        return len(differing) > len(agreeing)
+        return bool(differing) and len(agreeing) < majority_count

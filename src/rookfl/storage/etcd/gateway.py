@@ -115,6 +115,8 @@ class EtcdStore(MetadataStore):
         # A node of format 2 may have stored values that exceed `KeyRange.max_value_size`.
         self._has_oversized_values = False
         self._confirmer = ReplyConfirmer(timeout_seconds)
+        # The member ID, start and end of each range whose last comparison has refused that member.
+        self._refused_ranges: set[tuple[str, str, str]] = set()
         # The origin of the last accepted reply, and its entry of `_FAILURE_COUNT_KEY`.
         self._last_failure_count: tuple[str, list[_KeyValue]] = "", []
         # The start of the last successful read of new revisions.
@@ -140,7 +142,7 @@ class EtcdStore(MetadataStore):
             if failure_count != self._last_failure_count:
                 unconfirmed.append(results[-1])
             comparison = _Comparison(unconfirmed, header, index)
-            if unconfirmed and await self._is_contradicted(comparison):
+            if unconfirmed and await self._is_refused(comparison):
                 _logger.warning("etcd member %s has other data than the rest", header.member_id)
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
@@ -207,6 +209,16 @@ class EtcdStore(MetadataStore):
             items += page.kvs
         return items
 
+    async def _is_refused(self, comparison: _Comparison) -> bool:
+        """A node repeats a refused read, which must not pass once the other members are silent."""
+        member_id = comparison.header.member_id
+        ranges = {(member_id, item.start, item.end) for item, _ in comparison.results}
+        if await self._is_contradicted(comparison):
+            self._refused_ranges |= ranges
+        elif len(comparison.votes) >= len(self._endpoints) // 2:
+            self._refused_ranges -= ranges
+        return not self._refused_ranges.isdisjoint(ranges)
+
     async def _is_contradicted(self, comparison: _Comparison) -> bool:
         member_count, votes = len(self._endpoints), comparison.votes
 
@@ -218,7 +230,9 @@ class EtcdStore(MetadataStore):
         if not await self._confirmer.is_contradicted(compare_reply, others):
             return False
         differing = [index for index, is_equal in votes.items() if not is_equal]
-        if member_count == 2 or len(votes) < len(others) or 2 * len(differing) != member_count:
+        is_even_split = len(votes) == len(others) and 2 * len(differing) == member_count
+        # A silent member may differ too, so its absence never helps an outvoted source.
+        if member_count == 2 or (2 * len(differing) > len(votes) and not is_even_split):
             return True
         break_tie = partial(self._compare_ranges, comparison, is_tie=True)
         return not all(await call_all(break_tie, differing))
