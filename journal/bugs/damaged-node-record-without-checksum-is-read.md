@@ -9,6 +9,6 @@ Each node rewrites these records with a checksum when it is upgraded, so this ta
 **Cause.** Two different copies without a checksum hold no evidence of which is intact, and every job needs these records.
 
 **Attempts.** Refusing the read was [implemented and undone](two-members-cannot-outvote-damage.md): one bit then stopped all jobs for good, because a node reads the state before it rewrites its records.
-Omitting the record was not tried. A missing coordinator would lower the number of disks that must hold a version.
+Omitting the record was not tried. A missing coordinator would lower the number of disks that must hold a version, and a missing heartbeat could lower the privacy floor or raise the cluster's format while a node of 0.5.0 is down.
 
 **Test.** `test_damaged_node_record_without_a_checksum_is_not_read` in `tests/integration/test_etcd_disk_faults.py`.

@@ -6,9 +6,13 @@ import signal
 
 import aiohttp
 import msgspec
+import pytest
 
+from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.coordinator.dashboard.routes import CONTENT_PATH
 from rookfl.core.rounds.jobs import ShardHead
+from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.protocol.errors import RefusalError
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
@@ -114,6 +118,53 @@ async def test_undecodable_job_record_blocks_only_its_job(create_job, cluster):
     await job.operator.resume_job(job.job_id)
     await check_job_publishes(job)
     assert cluster.get_process_ids() == process_ids
+
+
+async def test_undecodable_job_is_not_taken_for_absent(create_job, cluster, tmp_path):
+    job, trial, saved = [await create_job(1, 1) for _ in range(3)]
+    operator, trial_id = job.operator, trial.job_id
+    targeting = {"targeting": {"experiment": job.job_id, "arm": [0, 50]}}
+    await operator.update_config(job.job_id, targeting)
+    await operator.release_version(job.job_id, 0, source_job_id=trial_id)
+    await operator.pause_job(job.job_id)
+    await check_job_publishes(trial)
+    await operator.release_version(trial_id, 0)
+    staged = await create_job(1, 1)
+    await operator.release_version(staged.job_id, 0, percentage=1)
+    await back_up_job(operator, saved.job_id, tmp_path)
+    await operator.stop_job(saved.job_id)
+    await operator.delete_job(saved.job_id)
+
+    async def assert_refused(command):
+        with pytest.raises(RefusalError, match=f"job '{job.job_id}' is blocked"):
+            await command
+
+    key = records.JOB_PREFIX + job.job_id
+    async with connect_store(cluster) as store:
+        content = await store.read_value(key)
+        await store.transact(Transaction(key, puts={key: b"undecodable"}))
+        try:
+            await check_reason_is_reported(job, "cannot be decoded")
+            await assert_refused(operator.update_config(trial_id, targeting))
+            privacy = PrivacyConfig(5, 1e-8)
+            await assert_refused(
+                create_job(1, 1, privacy=privacy, max_example_count=1, clip_norm=1.0)
+            )
+            await assert_refused(restore_job(operator, saved.job_id, tmp_path, 0, 99))
+            await assert_refused(operator.release_version(staged.job_id, 0, source_job_id=trial_id))
+            await assert_refused(operator.extend_rollout(staged.job_id, 1, 100))
+            await operator.withdraw_release(staged.job_id, 1)
+            # A trained model is no copy of another job's.
+            await operator.release_version(trial_id, 1, percentage=1)
+            await operator.extend_rollout(trial_id, 2, 100)
+            await assert_refused(operator.withdraw_release(trial_id, 2))
+            await operator.stop_job(staged.job_id)
+            await assert_refused(operator.delete_job(staged.job_id))
+        finally:
+            await store.transact(Transaction(key, puts={key: content}))
+    await operator.resume_job(job.job_id)
+    await operator.delete_job(staged.job_id)
+    assert (await restore_job(operator, saved.job_id, tmp_path, 0, 99)).state == "paused"
 
 
 async def test_two_failure_domains_survive_the_loss_of_either(create_cluster, transport):

@@ -10,7 +10,9 @@ import pytest
 from rookfl.cluster.backup import back_up_job, restore_job
 from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.core.config import JobConfig
+from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.node.monitoring.logs import BURST_RECORD_COUNT, RateLimitFilter
+from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job
 from rookfl.system.errors import ClusterError
 from testkit.jobs import Device, Job, create_config, send_request
@@ -149,6 +151,33 @@ async def test_backup_during_a_second_restore_needs_no_device_report(
             await back_up_job(operator, job_id, tmp_path)
     await operator.delete_job(job_id)
     status = await restore_job(operator, job_id, tmp_path, 1, 199)
-    assert status.state == "paused"
+    assert status.state == ("stopped" if has_periodic_backup else "paused")
     await operator.resume_job(job_id)
     await publish_versions(job, 1)
+
+    await operator.stop_job(job_id)
+    with pytest.raises(RefusalError, match="job_finished"):
+        await operator.resume_job(job_id)
+
+
+async def test_restored_stopped_arm_reserves_no_devices(create_job, tmp_path):
+    entry = await create_job(1, 1)
+    targeting = TargetingConfig(entry_job=entry.job_id, experiment=entry.job_id, arm=(0, 80))
+    arm, operator = await create_job(1, 1, targeting=targeting), entry.operator
+    await back_up_job(operator, arm.job_id, tmp_path)
+    await delete_job(arm)
+    await restore_job(operator, arm.job_id, tmp_path, 0, 99)
+    await operator.stop_job(arm.job_id)
+    await back_up_job(operator, arm.job_id, tmp_path)
+    await operator.delete_job(arm.job_id)
+
+    successor = await create_job(1, 1, targeting=targeting)
+    assert (await restore_job(operator, arm.job_id, tmp_path, 9, 199)).state == "stopped"
+    with pytest.raises(RefusalError, match="job_finished"):
+        await operator.pause_job(arm.job_id)
+    with pytest.raises(RefusalError, match="targeting overlaps"):
+        await operator.resume_job(arm.job_id)
+    await operator.stop_job(successor.job_id)
+    await delete_job(entry)
+    with pytest.raises(RefusalError, match="another existing job"):
+        await operator.resume_job(arm.job_id)

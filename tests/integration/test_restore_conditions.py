@@ -328,3 +328,38 @@ async def test_lost_page_of_another_job_prevents_no_restore(create_cluster, tran
     [manifest_path] = directory.glob(f"*/{backup.versions[50].manifest_digest}*")
     manifest_path.unlink()
     assert await restore_releases() == [None]
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+async def test_lost_page_of_an_unflagged_job_withdraws_no_release(
+    create_cluster, transport, tmp_path, is_copy
+):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    other, job, missing = (Job(cluster, transport, name) for name in ("other", "saved", "missing"))
+    operator = job.operator
+    await missing.create(create_config(1, 1), {"a": [3, 3]})
+    await Job(cluster, transport, "seed").create(create_config(1, 1), {"a": [4, 4]})
+    await operator.create_job("other", create_config(1, 1, source=SourceConfig("seed", 0)))
+    if is_copy:
+        await operator.create_job("saved", create_config(1, 1, source=SourceConfig("other", 0)))
+    else:
+        await job.create(create_config(1, 1), {"a": [2, 2]})
+        flagged = Job(cluster, transport, "flagged")
+        await flagged.create(create_config(2, 2, min_metric_group_size=2), {"b": [1000]})
+        assert (await run_rounds(flagged, [1, 1, 9, 9, 9])).regression
+    await back_up_job(operator, "other", tmp_path)
+    await delete_job(other)
+    # The lost versions complete a page.
+    await restore_job(operator, "other", tmp_path, 120, 99)
+    await run_command(other, "job", "archive", "other", str(tmp_path / "archive"), "--before=50")
+    for source_id in ("saved", "missing"):
+        await operator.release_version("saved", 0, source_job_id=source_id)
+    await back_up_job(operator, "saved", tmp_path)
+    for number in (2, 3):
+        await operator.withdraw_release("saved", number)
+    for item in (job, missing):
+        await delete_job(item)
+
+    shutil.rmtree(get_job_directory(other, *cluster.coordinator_names).with_suffix(".1") / "pages")
+    status = await restore_job(operator, "saved", tmp_path, 0, 99, (), 9, True, served_release=2)
+    assert (model := status.releases[-1].model) and model.job_id == "saved"

@@ -94,20 +94,24 @@ async def test_model_that_is_pruned_during_a_backup_is_not_reported_as_missing(t
 
 
 @pytest.mark.parametrize(
-    ("lineage_digest", "is_deleted", "has_higher_bound", "expected_state"),
+    ("changes", "is_deleted", "has_higher_bound", "is_revocable"),
     [
-        ("restored", True, True, "paused"),
-        ("restored", True, False, "stopped"),
-        ("restored", False, True, "stopped"),
-        (UNSET, True, True, "stopped"),
+        ({}, True, True, True),
+        ({}, True, False, False),
+        ({}, False, True, False),
+        ({"lineage_digest": UNSET}, True, True, False),
+        ({"flagged_ranges": ((0, 0),)}, True, True, False),
+        ({"is_stop_revocable": True}, False, False, True),
     ],
 )
-def test_only_a_repeated_restore_with_a_higher_bound_discards_a_stop(
-    lineage_digest, is_deleted, has_higher_bound, expected_state
+def test_only_a_repeated_restore_with_a_higher_bound_has_a_revocable_stop(
+    changes, is_deleted, has_higher_bound, is_revocable
 ):
     backup, _ = create_history(JobConfig(), version_count=3 if has_higher_bound else 1)
     job = transitions.create_job("job", "0" * 32, JobConfig(), backup.versions[0], 0.0)
-    job = structs.replace(job, requested_state="stopped", lineage_digest=lineage_digest)
+    job = structs.replace(job, requested_state="stopped", lineage_digest="restored")
+    job = structs.replace(job, **changes)
     restore = Restore(JobBackup(encode_record(job), backup.versions), 70, NEW_SALT)
     tombstone = Tombstone(1, salt_digest=compute_lineage_digest(job) if is_deleted else "other")
-    assert _create_restored_job("job", restore, tombstone, None, now=0.0).state == expected_state
+    restored = _create_restored_job("job", restore, tombstone, None, now=0.0)
+    assert (restored.state, bool(restored.is_stop_revocable)) == ("stopped", is_revocable)

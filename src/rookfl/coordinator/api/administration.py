@@ -339,6 +339,7 @@ class AdministrationRoutes:
             content = await self._replicator.read_blob(page_id)
             return msgspec.json.decode(content, type=list[VersionRecord])
 
+        view.snapshot.check_readable_jobs("a restore")
         later_ids = set(restore.cyclic_job_ids) - view.snapshot.jobs.keys() - {job.job_id}
         saved_release = get_last_release(records.decode_job(restore.backup.job_record).releases)
         has_new_fallback = restore.served_release not in (None, saved_release.number)
@@ -390,11 +391,14 @@ def _create_restored_job(
         and cluster_key_id is not None
         and cluster_key_id == restore.backup.cluster_key_id
     )
-    # To raise the bound of an earlier restore, an operator must stop and delete the job. The result
-    # must not depend on whether a backup has saved that stop.
+    is_paused = is_continuable and job.requested_state != "stopped"
+    # To raise the bound of an earlier restore, an operator must stop and delete the job. A backup
+    # may save that stop, and only the operator knows whether it was final.
     is_repeated = bool(job.lineage_digest) and lineage_digest in tombstone.last_versions
     raises_bound = is_repeated and last_old_version > job.latest.version
-    is_paused = is_continuable and (job.requested_state != "stopped" or raises_bound)
+    # A stop resets the guard, which would not flag the successors of a flagged version.
+    can_resume = is_continuable and not is_paused and not job.is_flagged(job.latest.version)
+    is_stop_revocable = can_resume and (raises_bound or job.is_stop_revocable)
     if job.regression and job.requested_state == "running":
         # Only the restore pauses this job, so the resumption must not accept its regression.
         job = structs.replace(job, regression=structs.replace(job.regression, is_unseen=True))
@@ -409,6 +413,7 @@ def _create_restored_job(
         recent_versions=versions[-1:],
         version_page_count=len(restore.page_digests),
         requested_state="paused" if is_paused else "stopped",
+        is_stop_revocable=is_stop_revocable or UNSET,
         idempotency_keys=(),
         pending_evaluations=(),
         version_reports=UNSET,

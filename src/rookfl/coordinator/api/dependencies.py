@@ -57,6 +57,10 @@ async def prepare_job_write(
         sources = dependencies.list_changed_sources(initial_snapshot.jobs, job)
         return _write_jobs(initial_snapshot, sources)
     snapshot, fence = await read_fenced_snapshot(view)
+    if is_reserving or any(item.job_id in snapshot.unreadable_jobs for item in added):
+        snapshot.check_readable_jobs("a new arm, route or dependency")
+    if before is None and list_protections(job):
+        snapshot.check_readable_jobs("a new private or secure job")
     for dependency in added:
         if dependency.job_id in later_job_ids:
             continue
@@ -83,6 +87,7 @@ def prepare_job_deletion(
 
     `snapshot` and `fence` are the result of `read_fenced_snapshot`.
     """
+    snapshot.check_readable_jobs("a deletion")
     if reason := dependencies.find_deletion_conflict(snapshot.jobs, job_id, flagged_fallbacks):
         raise RefusalError(ErrorCode.INVALID_REQUEST, reason)
     jobs = dependencies.remove_references(snapshot.jobs, job_id, flagged_copy_ids)

@@ -12,6 +12,7 @@ from rookfl.coordinator.evaluations.models import check_model_exists, read_usabl
 from rookfl.coordinator.releases.fallbacks import FallbackSearch
 from rookfl.coordinator.releases.flags import (
     BlobReader,
+    check_readable_flags,
     find_flagged_original,
     read_plain_file,
     read_tensor_digest,
@@ -73,6 +74,7 @@ class ReleaseCommands:
         subject = f"version {model.version} of job {model.job_id}"
         evaluation, flagged, recent = None, None, []
         if request.evaluation_id is None:
+            await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
             flagged = await self._find_flagged_original(model, self._replicator.read_blob)
         else:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
@@ -88,6 +90,8 @@ class ReleaseCommands:
             if evaluation:
                 job = self._view.snapshot.get_job(job_id)
                 _check_gate(job, model, request.gate or Gate(), evaluation, recent)
+                if evaluation.underrepresented_groups is UNSET:
+                    self._view.snapshot.check_readable_jobs("a gate with an evaluation of 0.5.0")
                 _check_secure_routes(self._view.snapshot.jobs.values(), job_id, evaluation)
             elif flagged:
                 remedy = "release it through a gate, or release an earlier version"
@@ -180,6 +184,9 @@ class ReleaseCommands:
     ) -> dict[str, EvaluatedModel]:
         """Return the flagged original of each released model that passed no gate, by digest."""
         history = (await self._view.read_job(job_id)).releases
+        last = releases.get_last_release(history).model
+        if last and last in releases.list_ungated_models(history):
+            await check_readable_flags(self._replicator.versions, self._view.snapshot, last)
         return {
             model.digest: original
             for model in releases.list_ungated_models(history)

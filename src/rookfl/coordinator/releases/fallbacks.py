@@ -5,7 +5,11 @@ import contextlib
 from collections.abc import Collection, Mapping
 from functools import partial
 
-from rookfl.coordinator.releases.flags import LostBlobError, find_flagged_original
+from rookfl.coordinator.releases.flags import (
+    LostBlobError,
+    check_readable_flags,
+    find_flagged_original,
+)
 from rookfl.coordinator.releases.restoration import read_searched_blob
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
@@ -38,7 +42,10 @@ class FallbackSearch:
         flagged: set[str] = set()
         while True:
             model = releases.withdraw_release(history, number, 0, flagged, absent_models)[-1].model
-            if model is None or model not in ungated or not await self._is_flagged(model, deadline):
+            if model is None or model not in ungated:
+                break
+            await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
+            if not await self._is_flagged(model, deadline):
                 break
             flagged.add(model.digest)
         for model in self._searches.keys() & ungated:

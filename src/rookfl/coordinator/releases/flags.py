@@ -16,11 +16,12 @@ from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import EvaluatedModel, describe_version
-from rookfl.core.records.releases import ModelFile
+from rookfl.core.records.releases import ModelFile, ReleasedModel
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.transitions import flag_versions
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.state.deleted_flags import DeletedFlag
+from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.tensors import Metadata, compute_digest, encode_tensors, get_metadata, view_tensors
 from rookfl.tensors.control_variates import remove_controls, split_controls
@@ -116,6 +117,17 @@ async def find_flagged_original(
     return await find_deleted_original(versions, others, deleted_flags, digests)
 
 
+async def check_readable_flags(
+    versions: VersionIndex, snapshot: Snapshot, model: ReleasedModel
+) -> None:
+    """Refuse `model` if `find_flagged_original` may need a job that is not in `snapshot.jobs`."""
+    if snapshot.unreadable_jobs:
+        job = snapshot.jobs.get(model.job_id)
+        if job is None or model.digest == (await versions.read_version(job, 0)).model_digest:
+            subject = f"version {model.version} of job {model.job_id!r}"
+            snapshot.check_readable_jobs(f"an ungated release of {subject}")
+
+
 async def _is_initial(versions: VersionIndex, job: Job, record: VersionRecord) -> bool:
     with contextlib.suppress(LostBlobError):
         return record.model_digest == (await versions.read_version(job, 0)).model_digest
@@ -141,7 +153,8 @@ async def _list_changed_copies(
     copies: dict[str | None, Job] = {}
     for job in jobs:
         if (source := job.config.source) and source.model_digest not in digests:
-            with contextlib.suppress(UnavailableError):
+            # An index that cannot rebuild a lost page raises `blob_lost`.
+            with contextlib.suppress(UnavailableError, RefusalError):
                 digest = (await versions.read_version(job, 0)).model_digest
                 is_other_copy = digest not in {*digests, source.model_digest}
                 if is_other_copy and read_blob and job.retained.has_model(0):

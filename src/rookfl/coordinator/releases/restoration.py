@@ -107,6 +107,9 @@ async def remove_missing_releases(
         if (source := jobs.get(model.job_id)) is None:
             return False
         flags = await read_deleted_flags(view.store)
+        has_deleted_flag = any(flag.source_digest is None for flag in flags)
+        if not (has_deleted_flag or any(x.flagged_ranges or x.regression for x in jobs.values())):
+            return False
         arguments = versions, jobs, flags, source, model.version, model.plain_file or None
         try:
             # The lost models of another job must not prevent a restore.

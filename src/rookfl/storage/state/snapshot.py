@@ -62,6 +62,12 @@ class Snapshot:
             message = f"{action} needs every node to be upgraded; see `rookfl node list`"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
 
+    def check_readable_jobs(self, action: str) -> None:
+        """Refuse `action`, which checks every job, because an unreadable one is not absent."""
+        for job_id, reason in self.unreadable_jobs.items():
+            message = f"{action} must check every job, and job {job_id!r} is blocked: {reason}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+
     def get_ready_nodes(self, role: Role | None = None) -> dict[str, Node]:
         """Return the live nodes that accept work, by instance. `role` filters them."""
         return {
