@@ -14,12 +14,12 @@ only in the clipped updates, need the same bound. A missing histogram, or a clip
 
 Three sums had a similar gap: a list that was a combination of two earlier ones passed, whatever their clip norms. That now needs lists that it could also repeat.
 
-The bound alone refused too much. With a `min_effective_size` of 25 and log-normal norms with a sigma of 0.5, it accepted 10 of 10 simulated fleets of 60 equal weights,
-but with weights of 1 to 4 none of 200 devices, and all of 1,000. A refusal therefore names the earlier clip norm, and the retry uses it in place of normalization.
-That gives the earlier sum again, which holders accept.
+The bound is strict. With a `min_effective_size` of 25 and log-normal norms with a sigma of 0.5, it accepted 10 of 10 simulated fleets of 60 equal weights,
+but with weights of 1 to 4 none of 200 devices, and all of 1,000. A refused list is retried with fewer devices.
+A retry with the earlier clip norm was implemented and removed, because it [revealed a device whose data had changed](clip-norm-retry-isolates-changed-device.md).
 
 The cost is one more request and disk write per holder and round, off the critical path. A fleet that repeats its list exactly can lose one round after a rollback.
-If the training settings have changed too, the earlier sum cannot be repeated, and a fleet [barely above its quorum](fleet-near-quorum-cannot-retrain-model.md) is blocked unless the bound holds.
+A fleet [barely above its quorum](fleet-near-quorum-cannot-retrain-model.md) is blocked unless the bound holds.
 Holders cannot verify the histogram, so [servers that lie](crafted-secure-round.md) still pass.
 
 The tests are `test_normalized_round_cannot_isolate_a_device_after_norms_rose` and the two after it in `tests/integration/test_secure_overlap.py`, and `tests/unit/test_norm_spread.py`.

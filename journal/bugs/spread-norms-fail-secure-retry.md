@@ -18,6 +18,6 @@ These are the failures among 48 simulated jobs, with 100 devices and then 75:
 | 1 | 1, 1.5, 2, 3 | 15, 25, 36, 47 | 0, 0, 1, 17 |
 
 The range of 32 bits is still finite, as the sigma of 3 shows. A job with `control_variates` gains nothing, because the histogram omits the controls.
-Rounds other than retries are unchanged, so widely spread norms still cost single sums.
+Later rounds [keep that range while they need it](large-device-fails-every-round-after-retry.md). Others are unchanged, so widely spread norms still cost single sums.
 
 The tests are `test_retry_tolerates_a_norm_far_above_those_of_the_first_sum` and `test_retry_publishes_the_exact_mean_or_measures_its_norms`.

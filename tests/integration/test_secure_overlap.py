@@ -142,14 +142,7 @@ async def retrain_after_rollback(job, clip_norm, norm_growth, max_norm=4):
     assert not await report_deltas(norm_growth)
     assert not (await job.operator.get_manifest(job.job_id, 2)).plan.is_normalized
     await job.operator.roll_back_job(job.job_id, 1)
-    if reason := await report_deltas(norm_growth):
-        # The retry has the earlier clip norm, so its sum differs in no device.
-        assert not await report_deltas(norm_growth)
-        first, second = [await job.operator.get_manifest(job.job_id, v) for v in (2, 4)]
-        assert (second.plan.clip_norm, second.plan.is_normalized) == (first.plan.clip_norm, False)
-        first, second = [(await job.wait_for_values(version))["w"] for version in (2, 4)]
-        assert second == pytest.approx(first, abs=1e-5)
-    return reason
+    return await report_deltas(norm_growth)
 
 
 async def test_fleet_of_one_quorum_continues_after_a_rollback(cluster, transport):
@@ -172,6 +165,39 @@ async def test_normalized_round_cannot_isolate_the_device_with_another_norm(clus
     job = Job(cluster, transport)
     reason = await retrain_after_rollback(job, clip_norm=100, norm_growth=1, max_norm=2)
     assert "differs from an earlier one" in reason
+
+
+async def test_retry_of_a_normalized_round_does_not_repeat_the_earlier_sum(cluster, transport):
+    """With the earlier list and clip norm, all devices whose data is unchanged would cancel."""
+    job, generator = Job(cluster, transport), np.random.default_rng(38)
+    config = create_secure_config(DEVICE_COUNT, 20, adaptive_clipping=True, clip_norm=100.0)
+    model = {"w": generator.random(SIZE, np.float32), "bn.running_var": np.ones(4, np.float32)}
+    await job.create(config, encode_tensors(model))
+    rows = generator.laplace(size=(DEVICE_COUNT, SIZE))
+    rows *= (np.linspace(2, 3.9, DEVICE_COUNT) / np.linalg.norm(rows, axis=1))[:, None]
+    deltas = [{"w": row, "bn.running_var": np.full(4, 0.01)} for row in rows]
+
+    async def report_deltas():
+        await job.open_round()
+        await job.report_updates(*((delta, 8) for delta in deltas))
+        return (await job.wait_for_round_end())[1].abandon_reason or ""
+
+    assert not await report_deltas()
+    assert not await report_deltas()
+    await job.operator.roll_back_job(job.job_id, 1)
+    assert "its clip norm" in await report_deltas()
+
+    async def run_device(device, delta):
+        while True:
+            await device.client.run_round(lambda *_: TrainingResult(dict(delta), 8, True))
+
+    async with asyncio.TaskGroup() as group:
+        tasks = list(map(group.create_task, map(run_device, job.devices, deltas)))
+        await job.wait_for_values(4)
+        for task in tasks:
+            task.cancel()
+    manifest = await job.operator.get_manifest(job.job_id, 4)
+    assert (len(manifest.updates), manifest.plan.is_normalized) == (20, True)
 
 
 @pytest.mark.parametrize(("clip_norm", "is_refused"), [(1000, False), (2, True)])

@@ -389,6 +389,35 @@ def test_device_with_constantly_large_norms_fails_no_round():
         check_mean_step(job, np.array([0.002] * 399 + [0.2]), 1)
 
 
+def create_job_after_retry(norms):
+    settings = SECURE_AVERAGE | {"max_example_count": 10_000, "quorum": 60}
+    job = InProcessJob({"w": np.zeros(1024, np.float32)}, 100, **settings)
+    with pytest.raises(publication.InvalidRoundError, match="rounding error") as caught:
+        check_mean_step(job, norms, 5)
+    job.retry_norm = caught.value.max_norm
+    check_mean_step(job, norms, 5)
+    return job
+
+
+@pytest.mark.parametrize("large_norm", [0.1, 0.4])
+@pytest.mark.parametrize("growth", [1, 1.5])
+def test_rounds_after_a_retry_fit_its_largest_norm(large_norm, growth):
+    norms = np.array([0.001] * 99 + [large_norm])
+    job = create_job_after_retry(norms)
+    for index in range(1, 6):
+        state = job.manifest.learning_state
+        plan = check_mean_step(job, norms * growth**index, 5)
+        # Verification passes the stored `retry_norm`, and must derive the same plan.
+        arguments = job.config, state, {(STRATUM, 0): 100}, "none"
+        assert derive_plan(*arguments, retry_norm=plan.secure.retry_norm) == derive_plan(*arguments)
+
+
+def test_clip_norm_is_raised_only_while_the_largest_norm_needs_it():
+    job = create_job_after_retry(np.array([0.001] * 99 + [0.1]))
+    assert check_mean_step(job, np.full(100, 0.001), 5).secure.retry_norm
+    assert not check_mean_step(job, np.full(100, 0.001), 5).secure.retry_norm
+
+
 def test_secure_job_keeps_a_fixed_clip_norm_that_resolves_its_sum():
     job = InProcessJob({"w": np.zeros(1024, np.float32)}, 24, **SECURE_AVERAGE)
     check_mean_step(job, np.full(24, 0.02), 500)

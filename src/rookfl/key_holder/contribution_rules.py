@@ -8,7 +8,6 @@ import numpy as np
 from msgspec import Struct
 
 from rookfl.core.masking.combinations import bound_spread_size
-from rookfl.core.masking.policy import EARLIER_CLIP_NORM_PREFIX
 from rookfl.core.secure.encoding import MAX_WORD_RMS
 from rookfl.core.secure.parameters import EncodingParameters
 from rookfl.core.secure.tail import NORM_BINS
@@ -56,14 +55,6 @@ class ContributionRule(Struct, frozen=True, array_like=True):
             ratios.append(ratios[0][:, ::-1] / norms[:, ::-1])
         has_same_deltas = self.delta_digest == earlier.delta_digest
         return min(bound_spread_size(item, weights, has_same_deltas) for item in ratios)
-
-    def format_retry_hint(self, earlier: "ContributionRule") -> str:
-        """Return the end of a refusal: the clip norm that would give the earlier sum, if any."""
-        if self._can_isolate_metric(earlier):
-            return ""
-        if self.is_normalized and earlier.clip_norm and self.delta_digest == earlier.delta_digest:
-            return f" ({EARLIER_CLIP_NORM_PREFIX}{earlier.clip_norm!r})"
-        return ""
 
     def _can_isolate_metric(self, earlier: "ContributionRule") -> bool:
         """Another range may exclude the value of a single device."""

@@ -159,7 +159,7 @@ class EndorsementCounts:
             if not is_repeatable and (
                 violation := policy.find_clipping_violation(earlier_weights, weights)
             ):
-                raise MaskingError(violation + compared.rule.format_retry_hint(rule))
+                raise MaskingError(violation)
             recent.append((earlier_weights, is_repeatable))
         recent_lists = [item for item, _ in recent]
         violation = policy.find_combination_violation(recent_lists, weights)

@@ -34,11 +34,7 @@ from rookfl.core.rounds import opening, transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.nodes import count_domains
-from rookfl.core.rounds.secure_rounds import (
-    find_earlier_clip_norm,
-    get_retry_norm,
-    select_attempt_keys,
-)
+from rookfl.core.rounds.secure_rounds import get_retry_norm, select_attempt_keys
 from rookfl.core.weighting.device_classes import classify_members
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
@@ -252,8 +248,7 @@ class RoundOpener:
         latest = await asyncio.to_thread(decode_manifest, manifest)
         state, members = latest.learning_state, cohort.list_members()
         relaxation = choose_relaxation(config, latest, job.last_training_round)
-        retry_norm = find_earlier_clip_norm(job) or get_retry_norm(job)
-        options = relaxation, cohort.supports_masked_exact, retry_norm
+        options = relaxation, cohort.supports_masked_exact, get_retry_norm(job)
         if early := await self.classifier.get_result(job, latest, cohort):
             cells = count_cells(members, early.device_classes)
             plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)

@@ -21,6 +21,7 @@ from rookfl.core.aggregation.outliers import (
 )
 from rookfl.core.aggregation.secure_scales import (
     advance_encoding,
+    derive_retry_norm,
     limit_expected_norms,
     limit_fixed_clip_norm,
     plan_encoding,
@@ -107,9 +108,6 @@ def derive_plan(
     # The scale is a power of two with clip_norm * unit_scale < 2**fixed_point_bits.
     unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
     rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
-    if rule and retry_norm:
-        # The clip norm comes from an earlier round on this model, and replaces normalization.
-        rule = structs.replace(rule, is_normalized=False)
     strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
     plan = RoundPlan(
         clip_norm,
@@ -136,6 +134,7 @@ def derive_plan(
     plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
     secure = plan_encoding(config, state.secure, plan, relaxation)
     if secure:
+        retry_norm = retry_norm or derive_retry_norm(config, state, plan.clip_norm)
         secure = structs.replace(secure, retry_norm=retry_norm)
     if secure and supports_masked_exact and config.rules.has_exact_sums:
         is_upgraded = not config.initial_rules.has_exact_sums

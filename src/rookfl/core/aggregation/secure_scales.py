@@ -143,6 +143,19 @@ def _get_retry_ratio(config: JobConfig) -> float:
     return _RETRY_CLIP_NORM_RATIO if can_raise else 1.0
 
 
+def derive_retry_norm(
+    config: JobConfig, state: LearningState, clip_norm: float
+) -> float | UnsetType:
+    """Return the `retry_norm` with the scale of `clip_norm`, if the previous norms need a raise.
+
+    `clip_norm` is from `limit_fixed_clip_norm`, which returns it for that `retry_norm` too.
+    """
+    required_norm = (state.secure or SecureState()).min_raised_clip_norm or 0.0
+    if _get_retry_ratio(config) == 1 or clip_norm >= min(config.clip_norm, required_norm):
+        return UNSET
+    return clip_norm / _MIN_CLIP_NORM_RATIO
+
+
 def raise_retry_clip_norm(config: JobConfig, plan: RoundPlan) -> float:
     """Return the clip norm of `plan`, whose scale is final.
 
@@ -240,13 +253,14 @@ def advance_encoding(
     growth = math.fsum(min(x, clip_norm) for x in norms) / math.fsum(summed) if norms else 0.0
     slice_weight = _sum_invited_weights(config, plan)[0] / plan.secure.slice_count
     sum_norm = growth * record.deviation / (plan.secure.norm_scale * slice_weight)
-    min_clip_norm: float | UnsetType = UNSET
-    if norms and can_limit_fixed_clip_norm(config):
-        # A clip norm above this round's might not resolve the same updates.
-        min_clip_norm = min(compute_scale_norm(config, plan), _MIN_LARGEST_NORM_RATIO * max(norms))
-    return SecureState(
-        plan.secure.rotation_seed + 1, sum_norm, digest_training(config), min_clip_norm
-    )
+    state = SecureState(plan.secure.rotation_seed + 1, sum_norm, digest_training(config))
+    if not (norms and can_limit_fixed_clip_norm(config)):
+        return state
+    required_norm = min(plan.clip_norm, _MIN_LARGEST_NORM_RATIO * max(norms))
+    # A scale below this round's might not resolve the same updates.
+    min_clip_norm = min(compute_scale_norm(config, plan), required_norm)
+    raised_norm = required_norm if required_norm > min_clip_norm else UNSET
+    return structs.replace(state, min_clip_norm=min_clip_norm, min_raised_clip_norm=raised_norm)
 
 
 def _sum_invited_weights(config: JobConfig, plan: RoundPlan) -> tuple[int, int]:

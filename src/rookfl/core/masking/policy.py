@@ -15,8 +15,6 @@ from rookfl.core.masking.endorsements import ListedUpdate
 
 # Starts every refusal that follows from an earlier list.
 OVERLAP_REASON = "the list differs from an earlier one of the same model"
-# Follows it, with the value, if a normalized round's list could repeat the earlier sum instead.
-EARLIER_CLIP_NORM_PREFIX = "the earlier clip norm was "
 
 # A device's largest share of a difference's squared weights, times `min_effective_size`.
 _MAX_SHARE_FACTOR = 4

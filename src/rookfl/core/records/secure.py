@@ -23,7 +23,7 @@ class SecurePlan(Struct, frozen=True):
     metric_factors: tuple[int, ...] | UnsetType = UNSET
     # The round may have `RoundPlan.exact`, although release 0.5.0 created the job.
     allows_exact: bool | UnsetType = UNSET
-    # The clip norm follows from it. It is `BaseCounts.max_norm`, or from `find_earlier_clip_norm`.
+    # The clip norm follows from it. It is `BaseCounts.max_norm`, or from `derive_retry_norm`.
     retry_norm: float | UnsetType = UNSET
 
     @property
@@ -41,6 +41,8 @@ class SecureState(Struct, frozen=True):
     training_digest: str = ""
     # A lowered fixed clip norm needs this value to fit the largest update.
     min_clip_norm: float | UnsetType = UNSET
+    # The clip norm that the largest update needs, if a retry's scale has limited `min_clip_norm`.
+    min_raised_clip_norm: float | UnsetType = UNSET
 
 
 class BaseCounts(Struct, frozen=True):

@@ -1,14 +1,13 @@
 """What follows from the stored records of a secure round (journal/secure-rounds.md)."""
 
 import math
-import re
 from collections.abc import Sequence
 from itertools import takewhile
 
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
-from rookfl.core.masking.policy import EARLIER_CLIP_NORM_PREFIX, OVERLAP_REASON, SliceTotals
+from rookfl.core.masking.policy import OVERLAP_REASON, SliceTotals
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.records.secure import BaseCounts
@@ -18,9 +17,6 @@ from rookfl.tensors import Schema
 
 # In standard deviations of a reduced cohort's update count.
 _DROPOUT_MARGIN = 2.0
-_EARLIER_CLIP_NORM_PATTERN = re.compile(EARLIER_CLIP_NORM_PREFIX + r"(\d+(\.\d+)?(e[+-]\d+)?)\)")
-# A key holder is not trusted, and a plan's scales would overflow with a far smaller clip norm.
-_MIN_EARLIER_CLIP_NORM = 1e-30
 
 
 def derive_descriptor(
@@ -75,19 +71,6 @@ def get_retry_norm(job: Job) -> float | UnsetType:
     counts = job.base_counts
     versions = [r.version for r in job.recent_versions if r.model_digest == job.latest.model_digest]
     return counts.max_norm if counts and counts.base_version in versions else UNSET
-
-
-def find_earlier_clip_norm(job: Job) -> float | UnsetType:
-    """Return the clip norm with which the last round's refused list would repeat an earlier sum.
-
-    Key holders accept that sum again, because it reveals nothing new.
-    """
-    last = job.last_training_round
-    if not (last and last.base_version == job.latest.version):
-        return UNSET
-    match = _EARLIER_CLIP_NORM_PATTERN.search(last.abandon_reason or "")
-    norm = float(match[1]) if match and job.config.rules.bounds_secure_sums else 0.0
-    return norm if _MIN_EARLIER_CLIP_NORM <= norm <= job.config.clip_norm else UNSET
 
 
 def _is_base_inherited(job: Job) -> bool:
@@ -161,7 +144,7 @@ def choose_invited_count(job: Job) -> int:
     """
     ended = reversed(job.ended_rounds)
     refused = list(takewhile(lambda item: OVERLAP_REASON in (item.abandon_reason or ""), ended))
-    if job.active_round or not refused or find_earlier_clip_norm(job):
+    if job.active_round or not refused:
         return job.cohort_size
     quorum, largest = job.config.quorum, max(refused, key=lambda item: item.invited_count)
     rate = max(1, largest.update_count) / largest.invited_count
