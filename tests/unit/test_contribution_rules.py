@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.records.manifest import ExactValues
 from rookfl.key_holder.contribution_rules import decode_contribution_rule
 from testkit.masking import create_parameters
@@ -29,4 +30,6 @@ def test_list_repeats_only_if_no_update_can_change(is_normalized, changes, expec
         decode_contribution_rule(msgspec.json.encode(create_parameters(100, **item)).decode())
         for item in (fields, fields | changes)
     )
-    assert first.can_repeat_list(second) is second.can_repeat_list(first) is expected
+    for rule, earlier in (first, second), (second, first):
+        size = rule.bound_difference_size(earlier, {}, [1] * 100)
+        assert HolderPolicy().can_hide_update(size) is expected
