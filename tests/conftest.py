@@ -12,6 +12,7 @@ from hypothesis import settings
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.system.process.file_limit import raise_file_limit
+from testkit.compilation import compile_nodes
 from testkit.workers import limit_numeric_threads
 from tests.programs import extend_search_path, use_sparse_etcd
 
@@ -84,6 +85,7 @@ def disable_garbage_collection():
 @pytest.fixture(scope="session")
 def run_cluster(request, tmp_path_factory):
     """A context manager that runs a cluster, and keeps its logs only if a test has failed."""
+    compile_nodes()
 
     @contextmanager
     def run_temporary_cluster(**options):

@@ -16,6 +16,7 @@ from rookfl.cluster.backup import read_backup
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.tensors import decode_tensors
+from testkit.compilation import compile_nodes
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, encode_values, list_update_ids
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
@@ -55,6 +56,7 @@ def prefix(format_version):
 
 
 async def run_release(prefix, directory, *arguments):
+    await asyncio.to_thread(compile_nodes, prefix)
     return await run_rookfl(*arguments, f"--cluster={directory}", command_prefix=prefix)
 
 
