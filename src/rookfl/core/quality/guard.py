@@ -40,6 +40,7 @@ from rookfl.core.quality.mix_history import (
     advance_history,
     bound_increases,
 )
+from rookfl.core.quality.pool_shifts import PoolMix, encode_counts, is_shifted, reweight_buckets
 from rookfl.core.quality.tails import Distribution, TailHistory, advance_tail_shares, compare_tails
 from rookfl.core.records.evaluation import (
     POOLED_STRATUM,
@@ -67,6 +68,7 @@ _MAX_CHANCE_FRACTION = 0.1
 _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
 _MAX_SERIES_COUNT = 8
+_REFERENCES_PER_POOL_MIX = 8
 # Of the name of an attribute value's test over all locales.
 _POOLED_SUFFIX = "|pooled"
 # A pool's mean only confirms another test, and its error includes the differences between units.
@@ -160,6 +162,8 @@ class MetricTrend(Struct, frozen=True):
     mix_history: MixHistory | UnsetType = UNSET
     # By the checksum of each test that was worse in the last round: the length of its series.
     series_lengths: dict[str, int] = msgspec.field(default_factory=dict)
+    # By group that pools small locales, the most recently measured first.
+    pool_mixes: dict[str, PoolMix] = msgspec.field(default_factory=dict)
 
 
 def advance_trends(
@@ -184,9 +188,13 @@ def advance_trends(
             fraction = compute_trimmed_mean(config, sign, histograms[name].values()).fraction
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
-            trend, found = _advance_trend(
-                config, trend, name, means, histogram, units, current, locale_counts
-            )
+            arguments = name, means, histogram, units, current, locale_counts
+            previous = trend
+            trend, found = _advance_trend(config, previous, *arguments)
+            if found and (restarted := _restart_shifted_pools(config, previous, means)):
+                restarted, _ = _advance_trend(config, restarted, *arguments)
+                if not restarted.worse_round_count:
+                    trend, found = restarted, None
             members = measured_members if trend.last_steady == current else members
             advanced[name] = structs.replace(trend, unit_members=members)
             regressions += filter(None, [found])
@@ -236,9 +244,7 @@ def _advance_trend(
 ) -> tuple[MetricTrend, Regression | None]:
     """Return the next trend, and the regression if the worsening is sustained."""
     sign, minimum, maximum = trend.definition
-    offset = _OFFSETS[sign]
-    if sign < 0 and has_wide_sums(config):
-        offset *= min(1, _MAX_OFFSET_RANGE / (maximum - minimum))
+    offset = _compute_offset(config, trend)
     reference_count = _TOTAL_REFERENCE_COUNT // len(config.metric_signs)
     reference_count = min(max(reference_count, _MIN_REFERENCE_COUNT), _MAX_REFERENCE_COUNT)
     known = _find_references(trend, metric, means)
@@ -335,6 +341,8 @@ def _advance_trend(
     references |= {key: item for key, item in trend.references.items() if key not in references}
     locale_shares = locale_mix.advance_locale_shares(trend.locale_shares, locale_counts, tail_rate)
     series_lengths = _advance_series(trend, worse_groups, small_pools)
+    mixes = _advance_pool_mixes(trend, means, references)
+    mixes = dict(list(mixes.items())[: reference_count // _REFERENCES_PER_POOL_MIX])
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
@@ -346,6 +354,7 @@ def _advance_trend(
         trend.locale_shares if worse_groups else locale_shares,
         trend.mix_history if worse_groups else mix_history,
         series_lengths,
+        trend.pool_mixes if worse_groups or locale_counts else mixes,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
@@ -375,6 +384,44 @@ def _advance_trend(
         # The group's own values would reveal those of a few devices.
         return trend, structs.replace(regression, locale=name + _SMALL_GROUP_SUFFIX)
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
+
+
+def _compute_offset(config: JobConfig, trend: MetricTrend) -> float:
+    sign, minimum, maximum = trend.definition
+    if sign < 0 and has_wide_sums(config):
+        return _OFFSETS[sign] * min(1, _MAX_OFFSET_RANGE / (maximum - minimum))
+    return _OFFSETS[sign]
+
+
+def _advance_pool_mixes(
+    trend: MetricTrend, means: Mapping[str, TrimmedMean], references: Mapping[str, _Reference]
+) -> dict[str, PoolMix]:
+    mixes = {}
+    for key, mean in means.items():
+        if mean.pooled_histogram:
+            old, new = trend.references.get(key), references[key]
+            if old and old.best_level <= new.best_level and key in trend.pool_mixes:
+                mixes[key] = trend.pool_mixes[key]
+            else:
+                mixes[key] = PoolMix(encode_counts(mean.pooled_histogram), new.last_level)
+    return mixes | {key: item for key, item in trend.pool_mixes.items() if key not in mixes}
+
+
+def _restart_shifted_pools(
+    config: JobConfig, trend: MetricTrend, means: Mapping[str, TrimmedMean]
+) -> MetricTrend | None:
+    """Return `trend` without the references of the pools that only a shift has worsened, if any."""
+    sign, offset = trend.definition[0], _compute_offset(config, trend)
+    worst_value, references = (sign < 0) << get_fraction_bits(config), dict(trend.references)
+    for key, best in trend.pool_mixes.items():
+        histogram = means[key].pooled_histogram if key in means else None
+        if histogram and is_shifted(best.mix, encode_counts(histogram)):
+            buckets = reweight_buckets(histogram, best.mix, worst_value)
+            level, _ = _compute_level(sign, offset, compute_trimmed_mean(config, sign, buckets))
+            shift_increase = _compute_level(sign, offset, means[key])[0] - level
+            if level - best.level < _OVERALL_LIMITS.recent_increase < shift_increase:
+                references.pop(key, None)
+    return structs.replace(trend, references=references) if references != trend.references else None
 
 
 def _count_worse_reports(reports: Distribution, reference: _Reference, limits: _Limits) -> int:

@@ -59,6 +59,8 @@ class TrimmedMean(NamedTuple):
     device_count: int
     # Those that the mean omits are included.
     buckets: Sequence[MetricSum]
+    # Of a group that pools locales: its part of the round's histogram.
+    pooled_histogram: Histogram | None = None
 
 
 class PoolMeans(NamedTuple):
@@ -244,16 +246,19 @@ def compute_group_means(
     ]
     partitions = [{key: get_group(key) for key in sorted(histogram)} for get_group in namers]
     while True:
-        groups, remaining = defaultdict[str, list[MetricSum]](list), dict(histogram)
+        groups, remaining = defaultdict[str, dict[str, MetricSum]](dict), dict(histogram)
         for names in partitions:
             # Only the last pool can have fewer than `min_size` devices.
             size = config.min_metric_group_size if names is partitions[-1] else min_size
             for name, part in _list_large_groups(remaining, names.__getitem__, size).items():
-                groups[name] += [remaining.pop(key) for key in part]
+                groups[name] |= {key: remaining.pop(key) for key in part}
         if len(groups) <= max_group_count or min_size > _count_devices(histogram):
             break
         min_size *= 2
-    means = {name: compute_trimmed_mean(config, sign, part) for name, part in groups.items()}
+    means = {name: compute_trimmed_mean(config, sign, p.values()) for name, p in groups.items()}
+    for name, part in groups.items():
+        if get_locale(name) == POOLED_STRATUM:
+            means[name] = means[name]._replace(pooled_histogram=part)
     return _select_largest(means, max_group_count)
 
 
