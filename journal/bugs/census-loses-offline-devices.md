@@ -18,7 +18,6 @@ A copy on disk would avoid the refusals, but would store device IDs and attribut
 **Cost.** After all aggregators restart at once, the only one restarts, or a cluster is upgraded from 0.5.0, the gates of existing jobs refuse for 20 minutes or two check-in periods, unless `min_locale_share` is 1. New jobs do not wait.
 A sampled device's first check-in of an epoch takes one more round trip: 5 ms in all on loopback. When all peers fail, such check-ins take up to 1 s until the heartbeat is stored. A stop takes up to 2 s longer.
 
-**Limits.** A loss is unnoticed if every aggregator with an entry fails, one of them has confirmed it, and the remaining ones ran throughout but were paused or cut off.
-The same holds once the node that reported a loss is removed. A restored job counts the check-ins since its restore.
+**Limits.** [Some losses are unnoticed](incomplete-census-is-trusted.md).
 
 **Tests.** `tests/state_machine/test_census_limits.py`, and `test_gate_refuses_after_all_aggregators_were_killed_at_once` in `tests/integration/test_gate_census.py`.

@@ -26,7 +26,7 @@ The harm begins in the round of the step. A fleet that was paused before its har
 | The shifting locales' losses times 5, with a step (of 120) | 120 | 3 |
 | The same without a step (of 280) | 219 | 224 |
 
-**Cost.** Harm to only some devices is missed if it begins with a shift to a new mix, because a healthy fleet can give the same sums.
+**Cost.** Harm to only some devices is [missed](locale-shift-hides-harm-in-secure-job.md) if it begins with a shift to a new mix, because a healthy fleet can give the same sums.
 During a slow decline with a cycle, the last good version was up to 12 rounds into the decline, against 6 before (8 fleets per kind). The job's record grows by up to 1.3 KB per metric.
 
 **Limits.** A shift can still pause a job if its earlier locales keep under a tenth of their shares, or if its level is already 1.25 times its best.

@@ -16,7 +16,6 @@ Before a deletion or a prune removes a version 0 that is a source, it stores the
 **Cost.** etcd keeps each distinct metadata and up to 400 bytes per link permanently. Each upload encodes its model once more per stored metadata.
 Such a deletion or prune reads one or two models of each trained job.
 
-**Limits.** The second case remains if the upload is unreadable at its deletion, or if the original has metadata and its job is absent then, and is restored and flagged later.
-If a job changes its tensor roles repeatedly, the metadata between two changes can be unknown. A pruned model with [control variates](control-variates-hide-flag.md) cannot be compared.
+**Limits.** [Rarer cases remain](absent-model-hides-flagged-copy.md).
 
 **Tests.** The last three of `tests/integration/test_flagged_copies.py`.

@@ -12,6 +12,7 @@ from rookfl.core.settings.source import SourceConfig
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import create_config
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_isolation import list_version_directories, wait_for_state
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import create_flagged_job, run_rounds
@@ -329,3 +330,17 @@ async def test_extension_of_a_pruned_upload_gets_a_later_flag(create_job):
     await run_rounds(job, [9])
     with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job.job_id}:3"):
         await operator.release_version(extended_id, 0)
+
+
+@mark_known_bug("absent-model-hides-flagged-copy")
+async def test_copy_of_a_pruned_model_with_control_variates_keeps_its_flag(create_job):
+    job = await create_flagged_job(create_job, control_variates=True, regression_guard="alert")
+    operator, copy_id = job.operator, f"{job.job_id}-copy"
+    content = remove_controls(await operator.get_model(job.job_id, 3))
+    await operator.create_job(copy_id, create_config(2, 2), content)
+    await run_rounds(job, [9] * 3)
+    with pytest.raises(RefusalError, match="gate_failed"):
+        await operator.release_version(copy_id, 0)
+    await operator.prune_job(job.job_id, 4)
+    with expect_bug(), pytest.raises(RefusalError, match="gate_failed"):
+        await operator.release_version(copy_id, 0)

@@ -1,6 +1,7 @@
 """A gate's comparison of its cohort with the census, on the virtual clock."""
 
 import asyncio
+import random
 
 import pytest
 
@@ -9,6 +10,7 @@ from rookfl.core.config import TargetingConfig
 from rookfl.core.quality.gate import list_missing_groups
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.device import CheckIn
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, OTHER_ID
 from tests.state_machine.test_evaluation_restarts import (
     add_devices,
@@ -17,6 +19,7 @@ from tests.state_machine.test_evaluation_restarts import (
     run_evaluation,
     run_scoring_fleet,
 )
+from tests.state_machine.test_evaluation_verdicts import GateOperator
 
 SPANISH_FAILURE, UNKNOWN_FAILURE = "locale=es has 50.0% of the fleet", "has restarted or failed"
 SHORT_EPOCH_SECONDS = 180
@@ -134,3 +137,41 @@ def test_gate_finds_no_missing_group_with_a_random_route_of_another_experiment(a
         assert list_missing_groups(Gate(), await run_evaluation(fleet)) == []
 
     run_scoring_fleet(check_fleet)
+
+
+@mark_known_bug("incomplete-census-is-trusted")
+def test_gate_knows_of_check_ins_that_the_only_surviving_aggregator_missed():
+    failures = []
+
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        *hosts, survivor = fleet.environment.get_hosts("aggregator")
+        fleet.environment.blocked_links |= {(host.name, survivor.name) for host in hosts}
+        await check_in_spanish_devices(hosts[0])
+        for host in hosts:
+            host.process.kill()
+        fleet.environment.blocked_links.clear()
+        await restart_aggregators(fleet, len(hosts))
+        failures.append(await get_gate_failures(fleet))
+
+    run_scoring_fleet(check_fleet)
+    with expect_bug():
+        assert failures != [""]
+
+
+@mark_known_bug("incomplete-census-is-trusted")
+def test_gate_knows_of_check_ins_from_before_a_restore():
+    failures = []
+
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        await check_in_spanish_devices(fleet.environment.get_hosts("aggregator")[0])
+        await GateOperator(fleet.environment, random.Random(0)).restore_job()
+        # The operator has used the idempotency key of the first evaluation.
+        start_evaluation = fleet.start_evaluation
+        fleet.start_evaluation = lambda job_id, _: start_evaluation(job_id, "evaluation")
+        failures.append(await get_gate_failures(fleet))
+
+    run_scoring_fleet(check_fleet)
+    with expect_bug():
+        assert failures != [""]

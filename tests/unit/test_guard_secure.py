@@ -7,6 +7,7 @@ from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.quality.locale_mix import advance_locale_shares, compute_shifted_share
 from rookfl.core.rounds import transitions
 from rookfl.storage.state.records import decode_job, encode_record
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_secure_encoding import DEVICE_COUNT, SecureJob
 
 
@@ -82,3 +83,12 @@ def test_constant_locales_do_not_offset_a_shift():
     shares = advance_locale_shares({}, constant | {"en": 90}, 1)
     shifted_share = compute_shifted_share(shares, constant | {"en": 24, "hi": 66})
     assert shifted_share == pytest.approx(0.22, abs=0.03)
+
+
+@mark_known_bug("locale-shift-hides-harm-in-secure-job")
+def test_harm_to_a_locale_is_found_if_it_begins_with_a_shift():
+    harmed_rounds = [(30, 30)] * 3
+    assert find_regression([(30, 0)] * 3 + harmed_rounds)
+    regression = find_regression([(2, 0)] * 3 + harmed_rounds)
+    with expect_bug():
+        assert regression
