@@ -18,6 +18,6 @@ Its own pauses and partitions do not count. Seed 9415 ran once with each version
 
 With the fix, one term began without a fault or a handover. The gaps between publications remain.
 
-**Cost.** On busy cores, a real failover takes up to one more node timeout. On idle ones, eight successive pauses and kills of the leader took 2.0 to 2.9 s each.
+**Cost.** On busy cores, a real failover takes up to one more node timeout, unless [the leader's port refuses connections](leader-queues-outdated-writes.md). On idle ones, eight successive pauses and kills of the leader took 2.0 to 2.9 s each.
 
 **Tests.** `test_leader_with_slow_commits_keeps_its_term` and `test_pauses_and_partitions_do_not_delay_a_failover` in `tests/state_machine/test_regressions.py`.

@@ -112,6 +112,19 @@ def test_leader_with_slow_commits_keeps_its_term(idle_seconds, timeout_count):
     run_scenario(check_cluster)
 
 
+def test_killed_leader_with_slow_commits_is_replaced_without_a_delay():
+    async def check_cluster(environment):
+        await run_slow_commits(environment)
+        leader = get_leader_host(environment)
+        # The node timeout counts from this heartbeat.
+        await leader.view.read()
+        leader.process.kill()
+        await asyncio.sleep(NODE_TIMEOUT_SECONDS + 1)
+        assert get_leader_host(environment) is not leader
+
+    run_scenario(check_cluster)
+
+
 @pytest.mark.parametrize("fault_seconds", [1.2, 3, 6])
 def test_pauses_and_partitions_do_not_delay_a_failover(fault_seconds):
     async def check_cluster(environment):

@@ -5,8 +5,11 @@ import math
 from collections import deque
 
 from rookfl.core.rounds.nodes import Heartbeat, get_node_name
+from rookfl.node.peers import PeerTransport
+from rookfl.node.reachability import send_probe
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
+from rookfl.system.tasks import has_failed, start_task
 
 # In multiples of node_timeout_seconds.
 _LATE_INTERVAL_FACTOR = 0.5
@@ -19,7 +22,8 @@ _LATE_COUNT = 3
 class ElectionDelay:
     """A busy leader's heartbeats come late before it is silent. Those of a failed one just stop."""
 
-    def __init__(self, view: ClusterView) -> None:
+    def __init__(self, view: ClusterView, transport: PeerTransport) -> None:
+        self._transport = transport
         self._timeout_seconds = view.timeout_seconds
         self._get_time = asyncio.get_running_loop().time
         # None without a leader, and once its node has restarted.
@@ -29,6 +33,8 @@ class ElectionDelay:
         self._late_times = deque([-math.inf] * _LATE_COUNT, maxlen=_LATE_COUNT)
         self._observed_at = self._changed_at = -math.inf
         self._dead_since = math.inf
+        # One request to the silent leader. It fails at once if the leader's process has exited.
+        self._probe_task: asyncio.Task[None] | None = None
         view.events.listeners.append(self._observe_snapshot)
 
     def is_active(self) -> bool:
@@ -36,6 +42,7 @@ class ElectionDelay:
         is_often_late = now < self._late_times[0] + _WINDOW_FACTOR * self._timeout_seconds
         return (
             self._heartbeat is not None
+            and not (self._probe_task and has_failed(self._probe_task))
             and (self._is_heartbeat_late or is_often_late)
             and self._dead_since <= now < self._dead_since + _DELAY_FACTOR * self._timeout_seconds
         )
@@ -54,6 +61,12 @@ class ElectionDelay:
             self._heartbeat, self._changed_at, self._dead_since = heartbeat, now, math.inf
             if self._is_heartbeat_late:
                 self._late_times.append(now)
+            if self._probe_task:
+                self._probe_task.cancel()
+                self._probe_task = None
         if instance not in snapshot.live_nodes:
             self._dead_since = min(self._dead_since, now)
+            node = snapshot.nodes.get(get_node_name(instance))
+            if node and self._probe_task is None and self.is_active():
+                self._probe_task = start_task(send_probe(self._transport, node))
         self._observed_at = now

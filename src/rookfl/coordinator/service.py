@@ -108,7 +108,7 @@ class Coordinator:
 
     async def _run_elections(self) -> None:
         view, get_time = self.view, asyncio.get_running_loop().time
-        due_since, delay = math.inf, ElectionDelay(view)
+        due_since, delay = math.inf, ElectionDelay(view, self._transport)
         while True:
             await view.events.changed.wait()
             with contextlib.suppress(UnavailableError):

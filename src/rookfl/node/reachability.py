@@ -19,6 +19,11 @@ _PROBES: dict[str, peers.PeerRequest] = {
 }
 
 
+async def send_probe(transport: peers.PeerTransport, node: Node) -> None:
+    """Raise `UnavailableError` unless `node` answers."""
+    await transport.call(node.peer_url, _PROBES[node.role])
+
+
 async def find_unreachable_peers(view: ClusterView, transport: peers.PeerTransport) -> set[str]:
     """Return the instances that send heartbeats, but do not answer this node in time."""
     nodes = [node for node in view.snapshot.live_nodes.values() if node != view.node]
@@ -27,7 +32,7 @@ async def find_unreachable_peers(view: ClusterView, transport: peers.PeerTranspo
     async def probe_node(node: Node) -> None:
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(view.timeout_seconds):
-                await transport.call(node.peer_url, _PROBES[node.role])
+                await send_probe(transport, node)
             unreachable.remove(node.instance)
 
     await asyncio.gather(*map(probe_node, nodes))

@@ -48,9 +48,21 @@ class JobWriter:
         puts: Mapping[str, object] | None = None,
         expected: Mapping[str, bytes | None] | None = None,
     ) -> None:
-        """Write `job` if the leader and the job record are still those of `snapshot`."""
-        async with self._lock:
-            await self._commit(snapshot, job, puts, expected, ())
+        """Write `job` if the leader and the job record are still those of `snapshot`.
+
+        A write that is known to fail is not sent: it would delay this job and every queued commit.
+        """
+        compared = snapshot.get_expected(records.LEADER_KEY, records.JOB_PREFIX + job.job_id)
+
+        def is_current() -> bool:
+            return self._view.snapshot.get_expected(*compared) == compared
+
+        if is_current():
+            async with self._lock:
+                if is_current():
+                    async with self._view.lock_commits():
+                        if is_current():
+                            await self._commit(snapshot, job, puts, expected, ())
 
     async def commit_change(
         self,
@@ -65,16 +77,23 @@ class JobWriter:
 
         `change` returns None if it no longer applies, which includes that it has been applied.
         """
+        view, salt = self._view, snapshot.jobs[job_id].salt
+        attempted: Job | None = None
+
+        def apply_change() -> Job | None:
+            job = view.snapshot.jobs.get(job_id)
+            if job is None or job is attempted or job.salt != salt:
+                return None
+            return change(job) if view.snapshot.leader == snapshot.leader else None
+
         async with self._lock:
-            attempted: Job | None = None
-            while (current := self._view.snapshot).leader == snapshot.leader:
-                job = current.jobs.get(job_id)
-                if job is None or job is attempted or job.salt != snapshot.jobs[job_id].salt:
-                    return
-                if (changed := change(job)) is None:
-                    return
-                await self._commit(current, changed, puts, expected, delete_prefixes)
-                attempted = job
+            while apply_change() is not None:
+                async with view.lock_commits():
+                    # An operator's command may have changed the record during the wait.
+                    if (changed := apply_change()) is None:
+                        return
+                    attempted = view.snapshot.jobs[job_id]
+                    await self._commit(view.snapshot, changed, puts, expected, delete_prefixes)
 
     async def abandon_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Retry while only the shards have changed since `snapshot`."""

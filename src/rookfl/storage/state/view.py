@@ -6,10 +6,11 @@ starts after the call.
 """
 
 import asyncio
+import contextlib
 import dataclasses
 import logging
 import time
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
@@ -66,6 +67,7 @@ class ClusterView:
         self._lock = asyncio.Lock()
         # Commits queue here, so that a heartbeat waits for at most one of them.
         self._commit_lock = asyncio.Lock()
+        self._commit_lock_owner: asyncio.Task[object] | None = None
         self._read_requested = asyncio.Event()
         self._read_timer: asyncio.TimerHandle | None = None
         self._read_due_at = 0.0
@@ -189,10 +191,26 @@ class ClusterView:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
         encoded = {key: self._encode_value(record) for key, record in puts.items()}
         writes = Transaction((), expected, encoded, delete_prefixes, delete_keys)
-        async with self._commit_lock:
+        async with self.lock_commits():
             if intercept_commit := self.commit_interceptors.get(asyncio.current_task()):
                 return await intercept_commit(writes, self._run_transaction)
             return await self._run_transaction(writes)
+
+    @contextlib.asynccontextmanager
+    async def lock_commits(self) -> AsyncIterator[None]:
+        """Wait for the queued commits, so that this task's `commit` is the next. It is reentrant.
+
+        A write that is derived from `snapshot` inside the block does not age in the queue.
+        """
+        if (task := asyncio.current_task()) is self._commit_lock_owner:
+            yield
+            return
+        async with self._commit_lock:
+            self._commit_lock_owner = task
+            try:
+                yield
+            finally:
+                self._commit_lock_owner = None
 
     def _encode_value(self, record: object) -> bytes:
         """A node of an earlier format would write a changed record back with its old checksum."""
