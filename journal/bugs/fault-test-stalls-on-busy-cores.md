@@ -33,6 +33,12 @@ Two other seeds exceeded the limit of 35 s on shared cores, at the default durat
 In that selection, `privacy.min_separation` excluded 20 of the first 39 candidates, and the leader failed. A new leader also
 [restarted `selection_timeout_seconds`](new-leader-restarts-selection-timeout.md), which did not decide this run.
 
+Seed 9415 failed again at d80aec4, on six cores of a machine with a load average of 130. Its gap of 50.3 s after a kill of all nodes was a sum too: 10 s until a leader,
+5 s until the opening, about 13 s for an attempt that a rollback cancelled (excused), 4 s until the next opening, 14 s for a round that ran to its deadline, and 4 s for the publication.
+The leader was cut off in both attempts. No [outdated write](leader-queues-outdated-writes.md) shows in that gap.
+About 2 s of the first election were probably [the delay of a compiling coordinator](compiling-coordinator-leads.md). Its removal was not tried:
+after a restart of all nodes, only that delay keeps a coordinator with an empty Numba cache from leading, which would cost 30 s.
+
 **Fixed on the way.** [The leadership moved between equal coordinators](leadership-moves-between-busy-coordinators.md), and
 [a late fourth key](distant-key-holder-is-omitted.md) made one holder's crash cost an attempt. Neither is confirmed as the reported run's cause.
 [Slow commits made devices sleep too long after a pause](slow-commits-lengthen-check-in-period.md), which cost a job in `short.toml` 28 s after the restart of all nodes.
