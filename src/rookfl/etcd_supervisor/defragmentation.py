@@ -37,6 +37,7 @@ class EtcdSpace:
         self.quota_bytes = member.quota_bytes
         self._member = member
         self._data_directory = data_directory
+        self._database_file = data_directory / "etcd" / "data" / "member" / "snap" / "db"
         self._next_warning_at = 0.0
 
     async def run(
@@ -53,6 +54,9 @@ class EtcdSpace:
                 self.status = status = await get_status(local_url)
             except MembershipError:
                 self.status = None
+                continue
+            if self._is_truncated(status) and self._has_space(status):
+                await self._rewrite_truncated_database(admin, status)
                 continue
             if not (_list_alarmed_members(status) or self._is_fragmented(status)):
                 continue
@@ -95,6 +99,27 @@ class EtcdSpace:
             # The copy may therefore fit when `_has_space` says otherwise, and nothing else helps.
             started_at = time.monotonic()
             await self._defragment_database(admin, status)
+            await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - started_at))
+
+    def _is_truncated(self, status: MemberStatus) -> bool:
+        """etcd runs on a file that has lost only free pages, but cannot send it as a snapshot."""
+        try:
+            return self._database_file.stat().st_size < status.database_bytes
+        except OSError:
+            return False
+
+    async def _rewrite_truncated_database(self, admin: EtcdAdmin, status: MemberStatus) -> None:
+        """It does not wait for absent members, which may need the snapshot in order to start."""
+        _logger.warning(
+            "defragmenting %s, which is shorter than its declared %d bytes",
+            self._database_file,
+            status.database_bytes,
+        )
+        started_at = time.monotonic()
+        try:
+            await self._defragment_database(admin, status)
+        except MembershipError as error:
+            _logger.warning("cannot defragment %s: %s", self._database_file, error)
             await asyncio.sleep(_PAUSE_FACTOR * (time.monotonic() - started_at))
 
     def _has_space(self, status: MemberStatus) -> bool:
