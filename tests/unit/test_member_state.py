@@ -160,3 +160,12 @@ def test_later_format_with_a_valid_checksum_is_refused(tmp_path):
     directory.write_state(MemberState(format_version=2))
     with pytest.raises(ClusterError, match="unsupported format"):
         directory.read_state()
+
+
+@pytest.mark.parametrize("key", ["format_version", "is_bootstrap_requested"])
+def test_damaged_key_of_release_0_5_0_keeps_the_counters(tmp_path, key):
+    directory, path = write_state_file(tmp_path)
+    fields = {"format_version": 1, "counter": 21, "witnessed": STATE.witnessed}
+    fields["is_bootstrap_requested"] = False
+    path.write_text(json.dumps(fields).replace(key, key.capitalize()))
+    assert directory.read_state() == MemberState(**fields)

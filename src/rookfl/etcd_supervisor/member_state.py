@@ -15,6 +15,8 @@ from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
 from rookfl.system.serialization import json_checksums
 
+_LEGACY_FIELD_COUNT = 4
+
 _logger = logging.getLogger(__name__)
 
 
@@ -102,10 +104,11 @@ class MemberDirectory:
         if corrected := json_checksums.correct_bit_error(content):
             _logger.warning("correcting a flipped bit in %s", self._state_file)
             return corrected
-        # Release 0.5.0 stores no checksum. Any unknown key may be a damaged "checksum".
+        # Release 0.5.0 stores no checksum. With more fields, an unknown key may be "checksum".
         with contextlib.suppress(ValueError):
             fields = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
-            if fields.keys() <= set(MemberState.__struct_fields__):
+            is_legacy = len(fields) == _LEGACY_FIELD_COUNT and "checksum" not in fields
+            if is_legacy or fields.keys() <= set(MemberState.__struct_fields__):
                 return content
         raise msgspec.DecodeError("the content does not match its checksum")
 
