@@ -1,12 +1,13 @@
-"""A key holder whose initial count is outside the protocol's range does not report readiness."""
+"""A key holder whose database is damaged does not report readiness."""
 
 import contextlib
 import sqlite3
 
 import pytest
 
+from rookfl.core.masking.descriptor import Attempt
 from rookfl.core.masking.policy import HolderPolicy
-from rookfl.key_holder.endorsement_counts import DATABASE_FILE, EndorsementCounts
+from rookfl.key_holder.endorsement_counts import DATABASE_FILE, ComparedList, EndorsementCounts
 from rookfl.protocol.errors import UnavailableError
 
 
@@ -18,3 +19,39 @@ def test_invalid_initial_count_fails_the_health_check(tmp_path, count):
         database.execute("UPDATE counts SET count = ?", (count,))
     with pytest.raises(UnavailableError, match="is damaged"):
         counts.check_health()
+
+
+def endorse_list(counts, round_id):
+    attempt = Attempt("job", round_id, round_id, "0" * 64)
+    compared = ComparedList({f"device-{round_id}-{index}": 1 for index in range(200)})
+    assert counts.increment_count(attempt, counts.read_count(attempt), compared)
+
+
+@pytest.mark.parametrize("name", ["lists", "lists_by_base", "weights"])
+def test_damage_that_fails_an_endorsement_fails_the_health_check(tmp_path, name):
+    path = tmp_path / DATABASE_FILE
+    counts = EndorsementCounts(path, HolderPolicy())
+    endorse_list(counts, 1)
+    with contextlib.closing(sqlite3.connect(path)) as database, database:
+        (page_size,) = database.execute("PRAGMA page_size").fetchone()
+        root_pages = dict(database.execute("SELECT name, rootpage FROM sqlite_master"))
+        if name == "weights":
+            database.execute("UPDATE lists SET weights = substr(weights, 2)")
+    if name in root_pages:
+        content = bytearray(path.read_bytes())
+        content[(root_pages[name] - 1) * page_size] ^= 0x80
+        path.write_bytes(content)
+    with pytest.raises(UnavailableError):
+        endorse_list(counts, 2)
+    with pytest.raises(UnavailableError, match="is damaged; move it aside"):
+        counts.check_health()
+
+
+def test_temporary_error_is_not_remembered_as_damage(tmp_path):
+    (directory := tmp_path / "data").mkdir()
+    counts = EndorsementCounts(directory / DATABASE_FILE, HolderPolicy())
+    moved_directory = directory.rename(tmp_path / "moved")
+    with pytest.raises(UnavailableError):
+        endorse_list(counts, 1)
+    moved_directory.rename(directory)
+    counts.check_health()

@@ -19,6 +19,7 @@ from rookfl.system.serialization.hashing import hash_parts
 
 DATABASE_FILE = "endorsements.sqlite"
 
+_DAMAGE_MESSAGE = f"{DATABASE_FILE} is damaged; move it aside and restart the key holder"
 _INITIAL_COUNT_KEY = b""
 # A database may be copied 65,536 times before its counts exceed the protocol's 2**53.
 _COUNT_INCREMENT = 2**36
@@ -51,6 +52,7 @@ class EndorsementCounts:
     def __init__(self, path: Path, policy: HolderPolicy) -> None:
         self._path = path
         self._policy = policy
+        self._is_damaged = False
         with self._open_transaction() as database:
             database.execute(
                 "CREATE TABLE IF NOT EXISTS counts (key BLOB PRIMARY KEY, count INTEGER NOT NULL)"
@@ -84,10 +86,9 @@ class EndorsementCounts:
         """Raise `UnavailableError` if the next `increment_count` would probably fail."""
         with self._open_transaction() as database:
             query = "SELECT 1 FROM counts WHERE key = ? AND count BETWEEN 0 AND ?"
-            if not database.execute(query, (_INITIAL_COUNT_KEY, _MAX_COUNT)).fetchall():
-                raise UnavailableError(
-                    f"{DATABASE_FILE} is damaged; move it aside and restart the key holder"
-                )
+            rows = database.execute(query, (_INITIAL_COUNT_KEY, _MAX_COUNT)).fetchall()
+            if self._is_damaged or not rows:
+                raise UnavailableError(_DAMAGE_MESSAGE)
             if shutil.disk_usage(self._path).free < _MIN_FREE_BYTES:
                 raise UnavailableError("the disk of data_directory is full")
 
@@ -180,7 +181,13 @@ class EndorsementCounts:
                 database.execute("BEGIN IMMEDIATE")
                 yield database
                 database.execute("COMMIT")
-        except (OSError, sqlite3.Error) as error:
+        except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
+            # The low byte of an extended result code is the primary one.
+            is_corrupt = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_CORRUPT
+            if is_corrupt or isinstance(error, msgspec.DecodeError):
+                # `check_health` runs too often to read every page itself.
+                self._is_damaged = True
+                raise UnavailableError(f"{_DAMAGE_MESSAGE} ({error})") from error
             raise UnavailableError(f"cannot use {DATABASE_FILE}: {error}") from error
 
 
