@@ -15,7 +15,6 @@ That correction now follows the spent rounds. The lowest accuracy is then 28.2%,
 - A rollback no longer lowers the rate of a model that has converged. That bigram model ended at 32.4% with the low rate, and ends at 32.0% without a rollback.
 - After a rollback to version 0, the momentum builds up over several rounds. Rounds 21 to 30 were within 0.3 points in six cases, and 1.3 to 3.2 lower in three with very large initial values.
 - A job that 0.5.0 has already slowed stays so until a rollback to version 0, because its state does not show whether a pretrained tensor was unfrozen.
-  The same holds for a job whose optimizer restarted under 0.5.0, and restarts again before its first round of format 5.
 
 **Test.** `tests/unit/test_random_tensors.py`, and `test_rollback_loses_no_accuracy_against_an_uninterrupted_job` in `tests/unit/test_private_optimizer.py`.
 The test that required the low rate after a rollback now runs in format 4, with its limits unchanged.

@@ -115,15 +115,15 @@ class ReferenceModel:
             self._spans[name] = slice(stop, stop := stop + tensor.size)
         self._initial_model, self._groups = initial_model, GroupStatistics()
         self._starts_untrained = False
-        self._random_tensors, self._is_parent_legacy, self._version = (), False, 0
+        self._random_tensors, self._is_initial_model_known = (), False
         self._set_parent(initial_model)
         self._is_initial_model, self._moments, self._step_count = True, {}, 0
 
-    def restore_model(self, model: bytes) -> None:
+    def restore_model(self, model: bytes, restored_version: int = 0) -> None:
         """Continue from `model` with an empty optimizer state, as after a rollback."""
         self._update_random_tensors(is_rollback=True)
         self._set_parent(model)
-        self._is_initial_model = model == self._initial_model
+        self._is_initial_model = self._equals_initial_model and restored_version == 0
         self._moments, self._step_count = {}, 0
 
     def set_config(self, config: JobConfig) -> None:
@@ -222,14 +222,18 @@ class ReferenceModel:
         fine_tune = getattr(self._config.optimizer, "fine_tune", None)
         is_trainable = self._get_trainable_mask()
         trained = tuple(name for name, span in self._spans.items() if is_trainable[span].all())
-        if fine_tune or self._is_initial_model:
-            self._random_tensors = trained if fine_tune is False else ()
-        elif self._is_parent_legacy and not is_rollback and "fine_tune" in self._moments:
-            self._random_tensors = () if self._moments["fine_tune"] else trained
-        elif self._is_parent_legacy and self._step_count < self._version:
+        if self._config.format_version < 5:
+            is_declared = fine_tune is False and self._is_initial_model
+            is_controlled = fine_tune or self._moments.get("fine_tune", not is_declared)
+            is_whitened = isinstance(self._config.optimizer, WhitenedConfig)
+            has_full_rate = is_whitened and not (is_rollback or is_controlled)
+            self._random_tensors = trained if has_full_rate else ()
+            return
+        self._is_initial_model_known |= self._is_initial_model
+        if fine_tune:
             self._random_tensors = ()
-        self._is_parent_legacy = self._config.format_version < 5
-        self._version += 1
+        elif self._is_initial_model_known and self._equals_initial_model and not is_rollback:
+            self._random_tensors = trained if fine_tune is False else ()
 
     def _get_trainable_mask(self) -> np.ndarray:
         """Return True for the float parameters outside of `privacy.frozen_tensors`."""
@@ -276,6 +280,7 @@ class ReferenceModel:
     def _set_parent(self, model: bytes) -> None:
         self._tensors = dict(sorted(safetensors.numpy.load(model).items()))
         self._parent = decode_flat_model(model)
+        self._equals_initial_model = model == self._initial_model
         self._is_float = np.concatenate(
             [np.full(tensor.size, tensor.dtype.kind == "f") for tensor in self._tensors.values()]
         )

@@ -56,7 +56,10 @@ class PrivateJob(BigramJob):
         record, model = self.version.record, target.blobs[target.record.model_digest]
         arguments = record, get_manifest(self.version), self.config, target.record.version, model
         state = self.version.blobs.get(record.privacy_digest, b"")
-        self.version = derive_rollback(*arguments, privacy_state=state)
+        optimizer_state = self.version.blobs.get(record.optimizer_digest)
+        self.version = derive_rollback(
+            *arguments, privacy_state=state, optimizer_state=optimizer_state
+        )
 
     def is_version_rederived(self):
         blobs = self.parent.blobs | self.version.blobs

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from hypothesis import Phase, given, settings
+from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
@@ -79,13 +79,28 @@ def list_full_rate_tensors(history, **options):
         "round upgrade repeat repeat",
         "round rollback-0 round upgrade round repeat",
         "true round false rollback-0",
+        "true round rollback-0 repeat false",
+        "round round upgrade rollback-1",
+        "round rollback-0 round upgrade repeat",
+        "round rollback-0 rollback-1",
     ],
 )
 def test_declared_tensors_keep_the_full_rate(history):
     assert list_full_rate_tensors(history) == ["left", "right"]
 
 
-@pytest.mark.parametrize("history", ["unfreeze", "unfreeze repeat", "unfreeze round rollback-1"])
+@pytest.mark.parametrize(
+    "history",
+    [
+        "unfreeze",
+        "unfreeze repeat",
+        "unfreeze round rollback-1",
+        "unfreeze round rollback-0 rollback-2",
+        "unfreeze round rollback-0 repeat rollback-2",
+        "upgrade unfreeze",
+        "upgrade unfreeze repeat",
+    ],
+)
 def test_tensor_that_was_frozen_in_version_0_does_not_get_the_full_rate(history):
     assert list_full_rate_tensors(f"round {history}", frozen_tensors=("left",)) == ["right"]
 
@@ -97,6 +112,10 @@ def test_tensor_that_was_frozen_in_version_0_does_not_get_the_full_rate(history)
         "true round false repeat",
         "round true round false repeat",
         "true round upgrade repeat",
+        "true round false round upgrade repeat",
+        "true round false round upgrade rollback-1",
+        "freeze true round false round upgrade unfreeze",
+        "true round false rollback-0 rollback-1",
         "freeze round unfreeze round upgrade",
         "freeze round unfreeze round upgrade repeat",
     ],
@@ -106,10 +125,14 @@ def test_restart_does_not_raise_a_controlled_rate(history):
 
 
 EVENTS = ["round", "round", "round repeat", "rollback-0", "upgrade", "true", "false", "adam round"]
+EVENTS += ["repeat", "round rollback-0 rollback-1"]
 
 
 @settings(derandomize=True, deadline=None, max_examples=25, phases=[Phase.generate])
 @given(st.lists(st.sampled_from(EVENTS), min_size=4, max_size=8))
+@example(["true round rollback-0 repeat false"])
+@example(["true round false round upgrade repeat"])
+@example(["repeat repeat round upgrade"])
 def test_reference_agrees_after_any_history(events):
     versions = apply_events(" ".join([*events, "round"]))
     manifests = list(map(get_manifest, versions))
@@ -132,7 +155,7 @@ def test_reference_agrees_after_any_history(events):
     for manifest, model in zip(manifests[1:], models[1:], strict=True):
         reference.set_config(manifest.config)
         if manifest.rollback_version is not None:
-            reference.restore_model(model)
+            reference.restore_model(model, manifest.rollback_version)
             continue
         sent = {entry.update_id: SentUpdate(8, lambda: delta) for entry in manifest.updates}
         assert reference.compare_version(manifest, model, sent, next(noises)).error_ratio <= 1

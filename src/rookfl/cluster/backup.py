@@ -641,11 +641,20 @@ async def restore_job(
     if last_version > saved.version or absent_states:
         model = read_blob(BlobId(job_id, saved.version, saved.model_digest))
         manifest_content = read_blob(BlobId(job_id, saved.version, saved.manifest_digest))
+        state_digest = saved.optimizer_digest
+        state_id = BlobId(job_id, saved.version, state_digest) if state_digest else None
+        optimizer_state = store.read_blob(state_id) if state_id and job.is_private else None
         # Devices refuse a version below the highest they have seen, so the model gets a new one.
         for version in range(saved.version + 1, last_version + 2):
             manifest = decode_manifest(manifest_content)
             publication = derive_rollback(
-                versions[-1], manifest, job.config, saved.version, model, version <= last_version
+                versions[-1],
+                manifest,
+                job.config,
+                saved.version,
+                model,
+                version <= last_version,
+                optimizer_state=optimizer_state,
             )
             for digest in job.get_retained_digests(publication.record):
                 await client.restore_blob(job_id, version, digest, publication.blobs[digest])

@@ -17,7 +17,7 @@ from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.dependencies import prepare_job_write
 from rookfl.coordinator.api.idempotency import Command, identify_command, is_command_stored
-from rookfl.coordinator.api.model_age import read_model_age
+from rookfl.coordinator.api.model_age import read_legacy_optimizer_state, read_model_age
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.flags import (
@@ -293,9 +293,14 @@ class JobCommands:
         state = b""
         if (digest := parent.privacy_digest) and not job.is_privacy_state_erased:
             state = await self._replicator.read_blob(job.create_blob_id(parent.version, digest))
+        optimizer_state = await read_legacy_optimizer_state(self._replicator, job, parent, manifest)
         arguments = parent, manifest, job.config, version, model
         publication = await asyncio.to_thread(
-            derive_rollback, *arguments, privacy_state=state, model_age=model_age
+            derive_rollback,
+            *arguments,
+            privacy_state=state,
+            model_age=model_age,
+            optimizer_state=optimizer_state,
         )
 
         def change(job: Job) -> Job:

@@ -9,6 +9,7 @@ from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import EARLY_STEP_COUNT, is_start_near_zero
 from rookfl.core.records.manifest import Manifest, VersionRecord, decode_manifest
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.versions.random_tensors import get_legacy_state_digest
 
 
 async def read_model_age(replicator: BlobReplicator, job: Job, record: VersionRecord) -> int | None:
@@ -33,6 +34,14 @@ async def read_model_age(replicator: BlobReplicator, job: Job, record: VersionRe
         return None
     arguments = job.config, initial_model, model, step_count
     return step_count if await asyncio.to_thread(is_start_near_zero, *arguments) else None
+
+
+async def read_legacy_optimizer_state(
+    replicator: BlobReplicator, job: Job, parent: VersionRecord, manifest: Manifest
+) -> bytes | None:
+    """Return the `optimizer_state` that `derive_rollback` needs for a child of `parent`."""
+    digest = get_legacy_state_digest(job.config, manifest)
+    return await _read_retained_blob(replicator, job, parent, digest) if digest else None
 
 
 async def _count_steps(replicator: BlobReplicator, job: Job, record: VersionRecord) -> int:

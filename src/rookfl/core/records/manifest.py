@@ -242,6 +242,8 @@ class Manifest(Struct, frozen=True, kw_only=True):
     starts_untrained: bool | UnsetType = UNSET
     # The tensors that a private job steps at the full rate. Unset before format 5.
     random_tensors: tuple[str, ...] | UnsetType = UNSET
+    # Of version 0 in a private job, from the first child of that model in format 5 on.
+    initial_model_digest: str | UnsetType = UNSET
     # Set if this version repeats an earlier one's model. It then has its parent's `round_id`.
     rollback_version: int | None = None
     # The manifest only reserves the number of a version that a restore has lost.

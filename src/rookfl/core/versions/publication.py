@@ -64,7 +64,11 @@ from rookfl.core.versions.model_step import (
     get_effective_optimizer,
     get_optimized_schema,
 )
-from rookfl.core.versions.random_tensors import advance_random_tensors
+from rookfl.core.versions.random_tensors import (
+    advance_random_tensors,
+    get_initial_model_digest,
+    inherit_random_tensors,
+)
 from rookfl.core.versions.untrained_start import advance_untrained_start, restore_untrained_start
 from rookfl.tensors import (
     IntVector,
@@ -230,8 +234,9 @@ def derive_version(
     elif plan.exact:
         values, exact_total = split_exact_sum(config, plan.exact, total)
     account, blobs, release_info = parent.privacy, {}, None
+    optimizer_state = parent_blobs.get(parent.optimizer_digest or "")
     random_tensors = advance_random_tensors(
-        config, parent_manifest, parent_blobs[parent.model_digest], state
+        config, parent_manifest, parent_blobs[parent.model_digest], optimizer_state
     )
     if account is None:
         weights = [entry.weight for entry in updates]
@@ -328,6 +333,7 @@ def derive_version(
             config, parent_manifest, parent_blobs[parent.model_digest], state
         ),
         random_tensors=random_tensors,
+        initial_model_digest=get_initial_model_digest(config, parent_manifest),
         privacy=account,
         evaluation=evaluation or {},
         invalid_metric_counts=dict(invalid_metric_counts or {}),
@@ -349,11 +355,13 @@ def derive_rollback(
     privacy_state: bytes = b"",
     learning_state: LearningState | None = None,
     model_age: int | UnsetType | None = UNSET,
+    optimizer_state: bytes | None = None,
 ) -> Publication:
     """Repeat an earlier version's model. The optimizer and an adaptive clip norm start afresh.
 
     The spent privacy budget stays spent. `privacy_state` is the blob of `parent.privacy_digest`.
     `model_age` is that of `restored_version`, and is needed unless `parent` has the same model.
+    `optimizer_state` is the blob of `get_legacy_state_digest`, unless that is lost.
     """
     model_digest = compute_digest(restored_model)
     account, blobs = parent.privacy, {model_digest: restored_model}
@@ -378,7 +386,10 @@ def derive_rollback(
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, model_age),
         starts_untrained=advance_untrained_start(config, parent_manifest, restored_model, {}),
-        random_tensors=advance_random_tensors(config, parent_manifest, restored_model),
+        random_tensors=inherit_random_tensors(
+            config, parent_manifest, restored_model, optimizer_state
+        ),
+        initial_model_digest=get_initial_model_digest(config, parent_manifest),
         rollback_version=restored_version,
         is_lost=is_lost,
         privacy=account,
@@ -409,6 +420,7 @@ def derive_base_repeat(
         blobs[base.model_digest],
         privacy_state=blobs[base.privacy_digest] if base.privacy_digest else b"",
         learning_state=manifest.learning_state,
+        optimizer_state=blobs.get(base.optimizer_digest or ""),
     )
 
 
