@@ -17,4 +17,4 @@ That correction now follows the spent rounds. The lowest accuracy is then 28.2%,
 - A job that 0.5.0 has already slowed stays so until a rollback to version 0, because its state does not show whether a pretrained tensor was unfrozen.
 
 **Test.** `tests/unit/test_random_tensors.py`, and `test_rollback_loses_no_accuracy_against_an_uninterrupted_job` in `tests/unit/test_private_optimizer.py`.
-The test that required the low rate after a rollback now runs in format 4, with its limits unchanged.
+The test that required the low rate after a rollback passes in format 4, and [fails in format 5](private-job-at-full-rate-stays-below-its-best-accuracy.md).

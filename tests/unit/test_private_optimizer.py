@@ -17,6 +17,7 @@ from rookfl.core.versions.publication import derive_rollback
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import flatten_tensors, get_schema
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.optimizers import compute_private_step
 from tests.unit.test_optimizer_safety import (
     BEST_ACCURACY,
@@ -101,6 +102,19 @@ def test_rollback_loses_no_accuracy_against_an_uninterrupted_job():
     assert np.mean(accuracies) > np.mean(expected) - 1
     job.restore_version(initial)
     assert job.train_rounds(15)[-1] > early_accuracy - 5 > BEST_ACCURACY / 2
+
+
+@mark_known_bug("private-job-at-full-rate-stays-below-its-best-accuracy")
+def test_only_a_rollback_to_version_0_resumes_the_large_steps():
+    job = PrivateJob(create_random_model(0.2), config=create_config(fine_tune=False))
+    initial, early_accuracy = job.version, job.train_rounds(60)[10]
+    job.restore_version(job.version)
+    accuracies = job.train_rounds(40)
+    job.restore_version(initial)
+    assert job.train_rounds(15)[-1] > early_accuracy - 5 > BEST_ACCURACY / 2
+    with expect_bug():
+        assert min(accuracies) > accuracies[0] - 1
+        assert accuracies[-1] > BEST_ACCURACY - 1
 
 
 def test_only_a_rollback_to_version_0_resumes_the_large_steps_in_format_4():
