@@ -131,6 +131,53 @@ def test_random_model_without_a_correct_guess_counts_as_untrained():
     assert np.std(last["head"] - target) < 0.7
 
 
+@pytest.mark.parametrize("deviation", [0.003, 0.01, 0.02, 0.04])
+@pytest.mark.parametrize("has_pretrained_layer", [False, True])
+def test_deep_model_of_small_random_weights_learns_without_metrics(deviation, has_pretrained_layer):
+    generator = np.random.default_rng(0)
+    centers, shares = generator.normal(size=(10, 16)), np.arange(5, 15) / 95
+    shapes = {"embedding": (16, 16), "hidden": (16, 16), "projection": (16, 16), "output": (16, 10)}
+    model = {name: np.float32(generator.normal(0, deviation, shapes[name])) for name in shapes}
+    model["bias"] = np.zeros(10, np.float32)
+    if has_pretrained_layer:
+        model["embedding"] = np.float32(0.4 * np.eye(16) + 0.1)
+
+    def compute_activations(model, generator, example_count):
+        labels = generator.choice(10, example_count, p=shares)
+        activations = [generator.normal(centers[labels], 0.5)]
+        for name in list(shapes)[:-1]:
+            activations.append(np.tanh(activations[-1] @ model[name]))
+        return labels, activations, activations[-1] @ model["output"] + model["bias"]
+
+    def compute_delta(model, generator):
+        labels, activations, logits = compute_activations(model, generator, 32)
+        probabilities = np.exp(logits - np.logaddexp.reduce(logits, 1, keepdims=True))
+        errors = 0.05 * (np.eye(10)[labels] - probabilities) / len(labels)
+        delta = {"bias": errors.sum(0)}
+        for name, inputs in zip(reversed(shapes), reversed(activations), strict=True):
+            delta[name], errors = inputs.T @ errors, errors @ model[name].T * (1 - inputs**2)
+        return delta
+
+    last = train_rounds(model, compute_delta, 40)[-1]
+    labels, _, logits = compute_activations(last, generator, 2000)
+    assert np.mean(logits.argmax(1) == labels) > 0.9
+
+
+def test_pretrained_matrix_keeps_its_bounds_if_all_gradients_vanish():
+    generator = np.random.default_rng(0)
+    pretrained = generator.normal(size=(100, 4)) @ generator.normal(0, 0.1, (4, 16))
+    model = {"body": pretrained, "head": generator.normal(0, 0.01, (100, 16)), "bias": np.zeros(16)}
+    model = {name: np.float32(tensor) for name, tensor in model.items()}
+    gradients = {name: generator.normal(0, 1e-7, (100, 16)) for name in ("body", "head")}
+
+    def compute_delta(model, generator):
+        return gradients | {"bias": 0.05 * (generator.normal(1, 1, 16) - model["bias"])}
+
+    last = train_rounds(model, compute_delta, 15)[-1]
+    body_change, head_change = (np.std(last[name] - model[name]) for name in gradients)
+    assert body_change < 0.1 * head_change
+
+
 def test_new_output_layer_does_not_expose_a_pretrained_one_to_large_steps():
     generator = np.random.default_rng(0)
     pretrained = generator.normal(size=(100, 4)) @ generator.normal(0, 0.1, (4, 16))
@@ -222,6 +269,19 @@ def test_decay_below_the_upload_precision_is_not_amplified(shape, axis, encoding
     unused_change, used_error = fine_tune_table(shape, axis, decay, upload_encoding=encoding)
     assert unused_change < 1.5 * 30 * decay
     assert used_error < 0.6
+
+
+def test_decay_of_unused_rows_does_not_slow_the_used_ones():
+    """Otherwise the next layer learns in their place, and forgets the unused rows."""
+    table, target = np.random.default_rng(0).normal(size=(2, 200, 32)).astype(np.float32)
+    is_used = np.indices(table.shape)[0] % 3 == 0
+
+    def compute_delta(model, generator):
+        gradient = is_used * (model["table"] - generator.normal(target))
+        return {"table": -2e-4 * gradient - 4e-6 * model["table"]}
+
+    last = train_rounds({"table": table}, compute_delta, 30)[-1]
+    assert np.std((last["table"] - target)[is_used]) < 0.6
 
 
 def test_job_passes_its_upload_encoding_to_the_optimizer():
