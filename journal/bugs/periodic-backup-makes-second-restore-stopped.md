@@ -8,7 +8,7 @@ An independent tester (a model) ran a backup between the runbook's stop and dele
 
 **Fix.** A backup keeps the saved record of a restored job that was stopped after devices reported a later version, which is the procedure's condition. It names the job, and exits with 1. A request for `latest` now reports a version too, like a check-in.
 
-**Cost and limits.** A final backup of such a job needs another directory. [Without a report](backup-saves-stop-of-unreported-restore.md), as in the tester's script, a backup cannot tell a stop and a withdrawal from final ones,
-and saves them. That also applies to the other jobs that the procedure changes, so the runbook first copies the directory.
+**Cost and limits.** A final backup of such a job needs another directory. [Without a report](backup-saves-stop-of-unreported-restore.md), as in the tester's script, a stop and a withdrawal cannot be told from final ones,
+which a restore must keep. That also applies to the other jobs that the procedure changes, so the runbook first copies the directory.
 
 **Test.** `test_backup_during_a_second_restore_keeps_the_job_resumable` in `tests/integration/test_restore_bounds.py`.

@@ -7,8 +7,8 @@ It took its devices back, so its entry job published nothing. If a successor had
 
 **Cause.** [An earlier fix](backup-saves-stop-of-unreported-restore.md) took the margin as a sign that the stop was not final, and a paused job has a reservation and routes.
 
-**Fix.** A restore keeps every saved stop. Only `job resume` can revoke one, after the usual checks of the arm and the entry job.
+**Fix.** That fix was undone, so a restore keeps every saved stop.
 
-**Cost.** None beyond that of the earlier fix.
+**Cost.** The earlier bug is open again.
 
 **Test.** `test_restored_stopped_arm_reserves_no_devices` in `tests/integration/test_restore_bounds.py`.

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from msgspec import UNSET, structs
 
 from rookfl.cluster.backup import write_backup
 from rookfl.coordinator.api.administration import _create_restored_job
@@ -13,7 +12,7 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.storage.state.records import encode_record
-from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest
+from rookfl.storage.state.tombstones import Tombstone
 
 NEW_SALT = "1" * 32
 
@@ -91,27 +90,3 @@ async def test_model_that_is_pruned_during_a_backup_is_not_reported_as_missing(t
     backup_file = await write_backup(backup, fetch_blob, tmp_path, is_live=True)
     assert backup_file.missing_blobs == []
     assert [backup_file.job.retained.has_model(n) for n in range(4)] == [True, False, True, True]
-
-
-@pytest.mark.parametrize(
-    ("changes", "is_deleted", "has_higher_bound", "is_revocable"),
-    [
-        ({}, True, True, True),
-        ({}, True, False, False),
-        ({}, False, True, False),
-        ({"lineage_digest": UNSET}, True, True, False),
-        ({"flagged_ranges": ((0, 0),)}, True, True, False),
-        ({"is_stop_revocable": True}, False, False, True),
-    ],
-)
-def test_only_a_repeated_restore_with_a_higher_bound_has_a_revocable_stop(
-    changes, is_deleted, has_higher_bound, is_revocable
-):
-    backup, _ = create_history(JobConfig(), version_count=3 if has_higher_bound else 1)
-    job = transitions.create_job("job", "0" * 32, JobConfig(), backup.versions[0], 0.0)
-    job = structs.replace(job, requested_state="stopped", lineage_digest="restored")
-    job = structs.replace(job, **changes)
-    restore = Restore(JobBackup(encode_record(job), backup.versions), 70, NEW_SALT)
-    tombstone = Tombstone(1, salt_digest=compute_lineage_digest(job) if is_deleted else "other")
-    restored = _create_restored_job("job", restore, tombstone, None, now=0.0)
-    assert (restored.state, bool(restored.is_stop_revocable)) == ("stopped", is_revocable)

@@ -392,13 +392,6 @@ def _create_restored_job(
         and cluster_key_id == restore.backup.cluster_key_id
     )
     is_paused = is_continuable and job.requested_state != "stopped"
-    # To raise the bound of an earlier restore, an operator must stop and delete the job. A backup
-    # may save that stop, and only the operator knows whether it was final.
-    is_repeated = bool(job.lineage_digest) and lineage_digest in tombstone.last_versions
-    raises_bound = is_repeated and last_old_version > job.latest.version
-    # A stop resets the guard, which would not flag the successors of a flagged version.
-    can_resume = is_continuable and not is_paused and not job.is_flagged(job.latest.version)
-    is_stop_revocable = can_resume and (raises_bound or job.is_stop_revocable)
     if job.regression and job.requested_state == "running":
         # Only the restore pauses this job, so the resumption must not accept its regression.
         job = structs.replace(job, regression=structs.replace(job.regression, is_unseen=True))
@@ -413,7 +406,6 @@ def _create_restored_job(
         recent_versions=versions[-1:],
         version_page_count=len(restore.page_digests),
         requested_state="paused" if is_paused else "stopped",
-        is_stop_revocable=is_stop_revocable or UNSET,
         idempotency_keys=(),
         pending_evaluations=(),
         version_reports=UNSET,

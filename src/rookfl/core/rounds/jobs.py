@@ -91,8 +91,6 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     earlier_salts: tuple[str, ...] | UnsetType = UNSET
     # In a restored job: what tombstones identify it by, across all of its restores.
     lineage_digest: str | UnsetType = UNSET
-    # The job is restored with a stop that may only have prepared this restore.
-    is_stop_revocable: bool | UnsetType = UNSET
     # Those of the most recent operator commands, oldest first. `format_command_key` has more.
     idempotency_keys: tuple[str, ...] = ()
     blocked_reason: str | None = None
