@@ -155,34 +155,32 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
+- [absent-model-hides-flagged-copy](bugs/absent-model-hides-flagged-copy.md): A copy of a flagged model is not recognized if a file for the comparison is gone
 - [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns gets the proximal term again
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
-- [census-loses-offline-devices](bugs/census-loses-offline-devices.md): A gate overlooks offline devices after all aggregators stop at once
+- [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
-- [damaged-record-without-checksum-is-read](bugs/damaged-record-without-checksum-is-read.md): With two coordinators, a damaged record without a checksum is read
+- [damaged-node-record-without-checksum-is-read](bugs/damaged-node-record-without-checksum-is-read.md): With two coordinators, a damaged node record without a checksum is read
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
-- [gate-refuses-undersampled-entry-job](bugs/gate-refuses-undersampled-entry-job.md): A gate refuses because an entry job's small arm undersamples its own devices
+- [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
-- [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
+- [locale-shift-hides-harm-in-secure-job](bugs/locale-shift-hides-harm-in-secure-job.md): A secure job's guard misses harm to some devices that begins with a shift
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
-- [other-metadata-hides-flagged-copy](bugs/other-metadata-hides-flagged-copy.md): Other metadata can still hide a copy of a flagged model
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [risen-norms-isolate-unclipped-device](bugs/risen-norms-isolate-unclipped-device.md): After a sudden rise of norms, a rollback reveals the one unclipped device
-- [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejects every honest update
+- [replaced-small-locales-pause-job](bugs/replaced-small-locales-pause-job.md): Small locales that replace others can pause a healthy job
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
-- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
@@ -204,19 +202,26 @@ One entry per design decision. An entry names modules and figures as they were w
 - [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
 - [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
+- [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
+- [busy-leader-is-deposed](bugs/busy-leader-is-deposed.md): A busy leader was deposed, and then each successor
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
 - [cancelled-training-overlaps-next-call](bugs/cancelled-training-overlaps-next-call.md): A cancelled training function changed the next call's update
+- [census-copies-are-outdated](bugs/census-copies-are-outdated.md): The other aggregators' copies of the census are outdated
 - [census-keeps-decoded-check-ins](bugs/census-keeps-decoded-check-ins.md): Ignored attributes inflate the census's memory and replication
+- [census-loses-offline-devices](bugs/census-loses-offline-devices.md): A gate overlooks offline devices after all aggregators stop at once
 - [changed-clip-norm-isolates-device](bugs/changed-clip-norm-isolates-device.md): A rollback with a lower clip norm revealed the device that it clipped
 - [changed-device-blocks-repeated-base](bugs/changed-device-blocks-repeated-base.md): One changed device blocked a secure job's repeated base
+- [changed-metric-range-isolates-device](bugs/changed-metric-range-isolates-device.md): Key holders accepted an equal list with another metric range
 - [checker-ignores-stopped-cluster-clock](bugs/checker-ignores-stopped-cluster-clock.md): The fault test held a round that survived a full restart to its first deadline
 - [checkpoint-times-out-on-full-link](bugs/checkpoint-times-out-on-full-link.md): A checkpoint timed out on a full link, although it kept moving
 - [checks-hide-failures](bugs/checks-hide-failures.md): Checks that passed although their promise was broken
 - [client-crashes-on-numpy-dtypes](bugs/client-crashes-on-numpy-dtypes.md): A float64 Flower client and a profile with NumPy numbers crashed
 - [client-hangs-on-broken-chunked-reply](bugs/client-hangs-on-broken-chunked-reply.md): A chunked reply with broken framing hung the Python SDK
 - [client-reports-wrong-outcome](bugs/client-reports-wrong-outcome.md): Clients reported the outcome of another request
+- [clip-norm-retry-isolates-changed-device](bugs/clip-norm-retry-isolates-changed-device.md): The retry with the earlier clip norm revealed a device whose data had changed
 - [clock-correction-stops-device](bugs/clock-correction-stops-device.md): A clock correction during a call stopped a device for that long
+- [cold-kernels-exceed-readiness-timeout](bugs/cold-kernels-exceed-readiness-timeout.md): A test's cluster is not ready in time in a new checkout
 - [commands-between-cyclic-restores](bugs/commands-between-cyclic-restores.md): Commands between the restores of jobs that release each other left a release without its model
 - [compiling-coordinator-leads](bugs/compiling-coordinator-leads.md): A coordinator that still had to compile could take the leadership
 - [concurrent-restores-mix-evaluations](bugs/concurrent-restores-mix-evaluations.md): A restore could adopt the evaluations of a concurrent one
@@ -229,9 +234,14 @@ One entry per design decision. An entry names modules and figures as they were w
 - [corrupt-etcd-page-never-recovers](bugs/corrupt-etcd-page-never-recovers.md): With etcd 3.5, a member with a damaged page crashed at every start
 - [counted-scores-reported-as-abandoned](bugs/counted-scores-reported-as-abandoned.md): Counted scores got `round_abandoned`, and an archived round got no answer
 - [cyclic-restore-serves-lost-model](bugs/cyclic-restore-serves-lost-model.md): With mutual releases, a restore kept a release whose model could not be restored
+- [damaged-count-leaves-key-holder-ready](bugs/damaged-count-leaves-key-holder-ready.md): A key holder with a damaged count reported readiness, but could take part in no round
+- [damaged-counter-stops-healthy-member](bugs/damaged-counter-stops-healthy-member.md): Damage on one coordinator's disk stopped a healthy coordinator, and with it the cluster
 - [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log made `backup salvage` save nothing
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit served old state until it was outvoted
+- [damaged-member-state-never-recovers](bugs/damaged-member-state-never-recovers.md): After one flipped bit in `etcd/state.json`, a coordinator never recovered by itself
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
+- [damaged-progress-hides-missing-versions](bugs/damaged-progress-hides-missing-versions.md): After one flipped bit in a job's `progress` file, a coordinator was ready without the versions that it had missed
+- [damaged-record-without-checksum-is-read](bugs/damaged-record-without-checksum-is-read.md): With two coordinators, a job's damaged record without a checksum was read
 - [damaged-stored-update-is-published](bugs/damaged-stored-update-is-published.md): A damaged stored update was uploaded and published
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
@@ -255,22 +265,28 @@ One entry per design decision. An entry names modules and figures as they were w
 - [etcd-leadership-moves-to-failed-leader](bugs/etcd-leadership-moves-to-failed-leader.md): etcd's new leader tried to hand over to the coordinator that had just failed
 - [etcd-outage-costs-shards](bugs/etcd-outage-costs-shards.md): A healthy aggregator gave up its shards after a short outage of etcd
 - [evaluation-evicts-routed-round](bugs/evaluation-evicts-routed-round.md): A device repeated an evaluation and a routed round in a loop
+- [evaluation-fails-while-quorum-sleeps](bugs/evaluation-fails-while-quorum-sleeps.md): An evaluation fails for lack of a quorum that is known to be asleep
 - [evaluation-omits-devices-of-earlier-schedule](bugs/evaluation-omits-devices-of-earlier-schedule.md): An evaluation omits devices that still follow an earlier schedule
 - [evaluation-scores-quantized-copy](bugs/evaluation-scores-quantized-copy.md): An evaluation scores a quantized copy
 - [evaluation-takes-other-cohort](bugs/evaluation-takes-other-cohort.md): An evaluation took a cohort that was gathered for something else
 - [evaluations-displace-last-training-round](bugs/evaluations-displace-last-training-round.md): Evaluations displaced the last training round
+- [even-split-of-four-members-stops-cluster](bugs/even-split-of-four-members-stops-cluster.md): Two equally damaged etcd members of four stopped all jobs
 - [example-count-limit](bugs/example-count-limit.md): A high `max_example_count` rounded small deltas to zero
 - [expire-all-deletes-archive-of-other-job](bugs/expire-all-deletes-archive-of-other-job.md): `backup expire --all` deleted the archive of a later job with the same ID
 - [expire-keeps-noise-keys-of-deleted-job](bugs/expire-keeps-noise-keys-of-deleted-job.md): `backup expire` kept a deleted private job's sums and noise keys
+- [extension-with-controls-loses-flag](bugs/extension-with-controls-loses-flag.md): The exported model of a flagged extension with control variates needs no gate
 - [external-etcd-damage-is-not-reported](bugs/external-etcd-damage-is-not-reported.md): Nothing reported a damaged member of an external etcd
 - [failed-add-ca-erases-old-authority](bugs/failed-add-ca-erases-old-authority.md): A failed `certificate add-ca` emptied `ca.pem`
+- [fast-rounds-delay-rollback](bugs/fast-rounds-delay-rollback.md): `job rollback` retried for long if rounds took under a second
 - [fault-test-checks-were-weakened](bugs/fault-test-checks-were-weakened.md): Checks of the fault test had become weaker than in 0.5.0
 - [fetch-changes-output-permissions](bugs/fetch-changes-output-permissions.md): A fetch changed the owner and mode of an existing file
 - [fetch-truncates-output-file](bugs/fetch-truncates-output-file.md): A failed `job fetch` or `backup fetch` destroyed the existing output file
 - [first-progress-file-hides-lost-blobs](bugs/first-progress-file-hides-lost-blobs.md): A job's first progress file could cover blobs that were lost
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
+- [flagged-release-blocks-job-deletion](bugs/flagged-release-blocks-job-deletion.md): A flagged earlier release prevents the deletion of its model's job
 - [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
 - [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
+- [four-members-lose-job-while-one-is-down](bugs/four-members-lose-job-while-one-is-down.md): With two equally damaged etcd members of four, one crash hid a job
 - [frozen-copy-makes-tied-weight-drift](bugs/frozen-copy-makes-tied-weight-drift.md): A tied embedding drifted if only its output layer was frozen
 - [frozen-disk-stalls-all-jobs](bugs/frozen-disk-stalls-all-jobs.md): A hung disk on the leader stopped all publishing
 - [gate-ignores-staged-release](bugs/gate-ignores-staged-release.md): A gate ignores the staged release that it replaces
@@ -278,7 +294,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [gate-omits-part-of-fleet](bugs/gate-omits-part-of-fleet.md): A gate passes although no evaluation can invite a part of the fleet
 - [gate-passes-without-evidence](bugs/gate-passes-without-evidence.md): A gate passes a group for which it has no evidence
 - [gate-refuses-mixed-routes](bugs/gate-refuses-mixed-routes.md): A gate refuses a better model because it samples routes at different rates
+- [gate-refuses-undersampled-entry-job](bugs/gate-refuses-undersampled-entry-job.md): A gate refuses because an entry job's small arm undersamples its own devices
 - [gate-skips-group-outside-metric-range](bugs/gate-skips-group-outside-metric-range.md): A gate passes a large group that has no valid value
+- [gate-skips-half-upgraded-group](bugs/gate-skips-half-upgraded-group.md): A gate exempts a large group from a metric once older apps outnumber its newer ones
 - [gate-skips-hidden-group](bugs/gate-skips-hidden-group.md): A gate does not test a large group whose mean is hidden
 - [generality-hides-misses](bugs/generality-hides-misses.md): The generality benchmark exited with 0 on a miss, and left some misses out
 - [generate-crashes-after-failed-run](bugs/generate-crashes-after-failed-run.md): After a failed run, `deployment generate` crashed on every repetition
@@ -310,17 +328,22 @@ One entry per design decision. An entry names modules and figures as they were w
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
 - [kotlin-upgrade-forgets-release-number](bugs/kotlin-upgrade-forgets-release-number.md): Kotlin returned release 0 for a damaged release of 0.5.0
+- [large-device-fails-every-round-after-retry](bugs/large-device-fails-every-round-after-retry.md): After a retry, one device with large norms failed every other sum of a secure job
 - [large-model-stalls-event-loops](bugs/large-model-stalls-event-loops.md): A 256 MiB model stalled the event loops
 - [large-norm-prevents-secure-retry](bugs/large-norm-prevents-secure-retry.md): One large norm disabled the retry of a secure job's clip norm
 - [late-slow-minority-learns-slowly](bugs/late-slow-minority-learns-slowly.md): A slow group that joined late left the model over 3 points behind 20 rounds later
 - [leader-omits-unreachable-key-holder](bugs/leader-omits-unreachable-key-holder.md): A leader that lacked one key holder kept leading
+- [leader-queues-outdated-writes](bugs/leader-queues-outdated-writes.md): A busy leader queued writes that could only fail
 - [leadership-moves-between-busy-coordinators](bugs/leadership-moves-between-busy-coordinators.md): The leadership kept moving between equally busy coordinators
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
 - [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
+- [locale-hash-collision-pauses-job](bugs/locale-hash-collision-pauses-job.md): A shift between two locales with one hash pauses a healthy job
 - [locale-shift-pauses-secure-job](bugs/locale-shift-pauses-secure-job.md): A shift between locales pauses a healthy secure job
+- [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
+- [lost-page-of-other-job-prevents-restore](bugs/lost-page-of-other-job-prevents-restore.md): A lost page of one job's version records prevented the restore of another job
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
 - [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm shortened one step of a secure average
 - [lowered-rate-isolates-clipped-device](bugs/lowered-rate-isolates-clipped-device.md): A rollback with a lower local rate revealed the one clipped device
@@ -346,12 +369,14 @@ One entry per design decision. An entry names modules and figures as they were w
 - [older-overlapping-backup-wins](bugs/older-overlapping-backup-wins.md): Of two overlapping backups, the older replaced the newer
 - [one-partitioned-device-evicts-uploads](bugs/one-partitioned-device-evicts-uploads.md): One device that could not reach its aggregator ended all uploads there
 - [one-request-hides-unreachable-aggregator](bugs/one-request-hides-unreachable-aggregator.md): One device's requests hid an aggregator that the others could not reach
+- [opening-round-is-reported-as-ended](bugs/opening-round-is-reported-as-ended.md): An aggregator answered "round 6 has ended" just as that round opened
 - [optimizer-amplifies-secure-rounding](bugs/optimizer-amplifies-secure-rounding.md): In a secure job, `adam`, `yogi` and plugins erased rows that no device changed
 - [optimizer-damages-pretrained-model](bugs/optimizer-damages-pretrained-model.md): The default optimizer erased pretrained values that devices hardly changed
 - [optimizer-kind-change-keeps-state](bugs/optimizer-kind-change-keeps-state.md): A change from `adaptive` to `whitened` kept the optimizer's state
 - [optimizer-state-exceeds-blob-limit](bugs/optimizer-state-exceeds-blob-limit.md): The backup of a model of narrow matrices could not be restored
 - [optimizer-state-exceeds-header-limit](bugs/optimizer-state-exceeds-header-limit.md): A model with very long tensor names was accepted, and blocked its first round
 - [other-cluster-key-counts-device-twice](bugs/other-cluster-key-counts-device-twice.md): An aggregator with another `cluster.key` let a device count twice
+- [other-metadata-hides-flagged-copy](bugs/other-metadata-hides-flagged-copy.md): Other metadata hides a copy of a flagged model
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
 - [partitioned-coordinator-retakes-leadership](bugs/partitioned-coordinator-retakes-leadership.md): A coordinator that reached no aggregator kept deposing a working leader
 - [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
@@ -360,6 +385,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's nodes read the TLS keys of their whole role
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
+- [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
 - [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
@@ -390,18 +416,22 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
 - [restore-prunes-gate-candidate](bugs/restore-prunes-gate-candidate.md): A restore pruned the candidate of a recent comparison
 - [restore-prunes-model-released-during-backup](bugs/restore-prunes-model-released-during-backup.md): A restored job pruned a model that was released during its backup
+- [restore-revives-stopped-arm](bugs/restore-revives-stopped-arm.md): A stopped arm was restored as paused
 - [restore-serves-copy-of-flagged-model](bugs/restore-serves-copy-of-flagged-model.md): A restore that withdrew a missing release served a copy of a flagged model
 - [restore-serves-flagged-release](bugs/restore-serves-flagged-release.md): A restore's `--serve-release` fell back to a flagged model
 - [restored-key-holder](bugs/restored-key-holder.md): Two key holders that were restored from copies released a second sum
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
 - [resume-after-restore-accepts-regression](bugs/resume-after-restore-accepts-regression.md): The `job resume` after a restore accepted a regression
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
+- [retire-ca-ignores-key-holders](bugs/retire-ca-ignores-key-holders.md): `certificate retire-ca` succeeded while key holders still used the old CA
 - [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
 - [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update got `invalid_ticket` once its ticket key was retired
 - [retry-accepts-regression](bugs/retry-accepts-regression.md): A retry of a blocked job accepts a regression
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
 - [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
 - [reverted-disk-keeps-its-vote](bugs/reverted-disk-keeps-its-vote.md): A disk that reverted under a running coordinator kept its vote
+- [risen-norms-isolate-unclipped-device](bugs/risen-norms-isolate-unclipped-device.md): After a sudden rise of norms, a rollback revealed the one unclipped device
+- [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejected every honest update
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
 - [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop
 - [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
@@ -414,6 +444,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
 - [second-restore-ignores-tombstone](bugs/second-restore-ignores-tombstone.md): A second restore reused version numbers that the cluster knew
+- [second-withdrawal-serves-withdrawn-tensors](bugs/second-withdrawal-serves-withdrawn-tensors.md): A second withdrawal serves the tensors that the first one withdrew
 - [secure-arm-captures-old-apps](bugs/secure-arm-captures-old-apps.md): Apps that cannot mask were routed to a secure job
 - [secure-average-first-round](bugs/secure-average-first-round.md): A secure job published nothing if its first updates were far below `clip_norm`
 - [secure-clip-norm-is-mispredicted](bugs/secure-clip-norm-is-mispredicted.md): A secure job with a fixed clip norm stalled after a lower rate, and clipped every update after a rollback
@@ -423,16 +454,25 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls dominated the norm
 - [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric had the weights of its updates
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
+- [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
+- [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
+- [signing-refusal-is-outvoted](bugs/signing-refusal-is-outvoted.md): A key holder's refusal after the dry run was outvoted
 - [single-large-update-blocks-job](bugs/single-large-update-blocks-job.md): One large update cost a secure job of plain averaging two sums
+- [single-reports-pause-healthy-job](bugs/single-reports-pause-healthy-job.md): Single reports of three different locales pause a healthy job
 - [skipped-release-blocks-job-deletion](bugs/skipped-release-blocks-job-deletion.md): A release that a withdrawal had skipped prevented the deletion of its model's job
 - [slow-commits-lengthen-check-in-period](bugs/slow-commits-lengthen-check-in-period.md): After a short pause, devices slept five times as long as the job could afford
 - [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
 - [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
+- [small-equal-tensors-are-merged](bugs/small-equal-tensors-are-merged.md): A secure job tied two layers that started equal and had small deltas
 - [sole-key-holder-path-retakes-leadership](bugs/sole-key-holder-path-retakes-leadership.md): The only coordinator with three key holders kept leading without aggregators
 - [source-job-fails-after-archive](bugs/source-job-fails-after-archive.md): No job could start from a version whose manifest was archived
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
+- [split-routes-count-as-not-targeted](bugs/split-routes-count-as-not-targeted.md): A gate refuses a better model if two routes together cover the entry job's arm
+- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms could cost a secure job of plain averaging two sums
+- [stable-locales-hide-shift](bugs/stable-locales-hide-shift.md): Constant locales hide a shift, which then pauses a healthy secure job
+- [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
 - [stricter-holder-blocks-rollback](bugs/stricter-holder-blocks-rollback.md): The manual omitted that one stricter key holder can block a job after a rollback
@@ -447,6 +487,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state could be read
 - [two-of-five-members-confirm-damage](bugs/two-of-five-members-confirm-damage.md): Two of five etcd members confirmed each other's damage
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
+- [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback
 - [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
 - [update-config-resets-non-finite-value](bugs/update-config-resets-non-finite-value.md): `update_config` with infinity or NaN reset the setting
@@ -463,6 +504,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [weight-drift-isolates-device](bugs/weight-drift-isolates-device.md): A small change of the dropout weights let a second sum isolate a device
 - [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
 - [withdrawal-forgets-passed-gate](bugs/withdrawal-forgets-passed-gate.md): Withdrawals forget that the full release passed a gate
+- [withdrawal-misses-flag](bugs/withdrawal-misses-flag.md): A withdrawal serves a flagged copy, or fails, if its search for flags fails
 - [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
 - [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt
