@@ -205,7 +205,7 @@ class JobCommands:
             if state == "stopped":
                 job = self.abandon_active_round(job, "an operator stopped the job")
                 job = structs.replace(job, pending_evaluations=())
-            elif job.is_finished and not (state == "running" and job.is_stop_revocable):
+            elif job.is_finished:
                 raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job_id!r} is {job.state}")
             if job.regression and job.regression.is_unseen and state != "stopped":
                 # The reply shows it, so the next resumption accepts it.
@@ -216,7 +216,7 @@ class JobCommands:
                 return job
             elif job.regression and state != "paused":
                 job = transitions.reset_guard(job, accepts_regression=state == "running")
-            return structs.replace(job, requested_state=state, is_stop_revocable=UNSET)
+            return structs.replace(job, requested_state=state)
 
         command = identify_command(key, "set_state", state)
         await self.commit_change(job_id, command, f"set to {state}", change)
