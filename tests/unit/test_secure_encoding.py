@@ -323,6 +323,22 @@ def test_private_scale_ignores_the_data_and_bounds_each_contribution():
         )
 
 
+@pytest.mark.parametrize("slice_count", [2, 4])
+@pytest.mark.parametrize("initial_format_version", [4, 5])
+def test_private_step_is_independent_of_the_slice_count(slice_count, initial_format_version):
+    steps = []
+    for value in 0, 0.01:
+        job = SecureJob({"slice_count": slice_count}, **PRIVATE, quorum=DEVICE_COUNT)
+        job.config = structs.replace(job.config, initial_format_version=initial_format_version)
+        job.set_latest(publication.create_initial_version("job", job.config, job.model))
+        steps.append(job.run_round(np.full((DEVICE_COUNT, VALUE_COUNT), value, np.float32)))
+    # Both rounds have the same noise.
+    step = steps[1] - steps[0]
+    # An upgraded job keeps the scale of its optimizer state.
+    divisor = slice_count if initial_format_version == 4 else 1
+    assert step.mean() == pytest.approx(0.01 * 2.5 / 4 / divisor, rel=0.01)
+
+
 def test_private_step_follows_the_mean():
     job = SecureJob(**PRIVATE, quorum=DEVICE_COUNT)
     deltas = job.draw_deltas(0.5)

@@ -100,12 +100,15 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     commits_refusals: bool
     # A selecting round has `quorum_wait_seconds`.
     stores_quorum_wait: bool
+    # A private secure sum is divided by one slice's part of the quorum.
+    scales_private_slices: bool
 
 
 _FORMAT_2_RULES = FormatRules(
     reports_absences=False,
     commits_refusals=False,
     stores_quorum_wait=False,
+    scales_private_slices=False,
     default_training={"proximal_mu": 0.1, "max_step_count": 4},
     decays_vectors=True,
     scales_by_row_count=False,
@@ -184,6 +187,7 @@ _FORMAT_5_RULES = structs.replace(
     reports_absences=True,
     commits_refusals=True,
     stores_quorum_wait=True,
+    scales_private_slices=True,
     bounds_adaptive_steps=True,
     fits_completion_interactions=True,
     max_direction_ratio=8,

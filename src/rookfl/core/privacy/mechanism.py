@@ -101,19 +101,22 @@ def release_sum(
     deviation = compute_standard_deviation(config, account.noise_multiplier, total.size)
     independent = sample_discrete_gaussian(noise_key, deviation, total.size)
     noise, buffer = correlate_noise(independent, state.noise_buffer)
+    # Each value sums one slice's devices. An upgraded job keeps the scale of its optimizer state.
+    is_scaled = config.initial_rules.scales_private_slices
+    slice_count = plan.secure.slice_count if plan.secure and is_scaled else 1
     # The realized weight depends on example counts, and the scale of the noise would reveal it.
-    denominator = config.quorum * get_max_weight(config) * plan.unit_scale
+    denominator = config.quorum * get_max_weight(config) * plan.unit_scale / slice_count
     relative_deviation = PERSISTENT_FRACTION * account.noise_multiplier / config.quorum
     noise_power = total.size * relative_deviation * relative_deviation
+    # Slices multiply the sampling variance by `slice_count`, and `noise_power` by its square.
+    count = dispatch.compute_effective_update_count([1] * config.quorum, slice_count * noise_power)
 
     arrays = buffer, participants.tags, participants.counts
     content = tensors.encode_tensors(dict(zip(STATE_TENSOR_NAMES, arrays, strict=True)))
     digest = tensors.compute_digest(content)
     return Release(
         mean_delta=(total + noise) / denominator,
-        effective_update_count=dispatch.compute_effective_update_count(
-            [1] * config.quorum, noise_power
-        ),
+        effective_update_count=count / slice_count,
         noise_deviation=deviation / denominator,
         account=structs.replace(charge_rounds(config.privacy, account, 1), state_digest=digest),
         blobs={digest: content},
