@@ -4,7 +4,7 @@ import pytest
 import torch
 from safetensors.numpy import load_file
 
-from rookfl.client.pytorch import create_result, load_module
+from rookfl.client.pytorch import create_result, get_roles, load_module, save_module
 from rookfl.tensors import encode_tensors, get_metadata
 
 TOKENS = torch.tensor([[1, 2, 3, 4]])
@@ -74,6 +74,47 @@ def test_frozen_half_of_an_adapter_is_stored(tmp_path):
         parameter.requires_grad = "lora_B" in name
     save_adapter(module, tmp_path / "model")
     assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+
+
+@pytest.mark.parametrize(
+    "suffix", ["weight.absmax", "weight.quant_state.bitsandbytes__nf4", "SCB", "weight_format"]
+)
+def test_quantization_state_of_the_base_is_omitted(tmp_path, suffix):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    def add_bitsandbytes_entry(layer, state, prefix, metadata):
+        state[prefix + suffix] = torch.rand(4)
+
+    module = create_module()
+    for layer in module.modules():
+        if isinstance(layer, torch.nn.Linear) and not layer.weight.requires_grad:
+            layer.register_state_dict_post_hook(add_bitsandbytes_entry)
+    save_adapter(module, tmp_path / "model")
+    assert len(load_file(tmp_path / "model")) == 2
+    assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+
+
+@pytest.mark.parametrize("method", ["VERA", "RANDLORA", "TINYLORA"])
+def test_constant_projections_are_stored_as_frozen(tmp_path, method):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    module = create_module(method, TARGETS | {"r": 4})
+    assert set(get_roles(module).values()) == {"trained", "frozen"}
+    # A device must use the stored values, and not those of its own generator.
+    for name, buffer in module.named_buffers():
+        if name.endswith(".default"):
+            buffer.normal_()
+    save_adapter(module, tmp_path / "model")
+    assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+    save_module(module, tmp_path / "module", include_frozen=False)
+    assert load_file(tmp_path / "module").keys() == load_file(tmp_path / "model").keys()
+
+
+def test_projection_that_training_updates_is_averaged():
+    from peft import VeloraConfig
+
+    roles = get_roles(create_module("LORA", TARGETS | {"velora_config": VeloraConfig()}))
+    assert [role for name, role in roles.items() if "velora_embed" in name] == ["averaged"]
 
 
 def test_unusable_adapter_is_refused(tmp_path):

@@ -1,5 +1,6 @@
 """Conversion between a PyTorch module and a job's tensors. `rookfl.client` does not import it."""
 
+import re
 import reprlib
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -23,6 +24,9 @@ _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataPa
 # attribute, so that a wrapper, the wrapped module and a copy all find it.
 _OPTIONS_ATTRIBUTE = "_rookfl_load_options"
 
+# The entries that bitsandbytes adds to `state_dict()`. The group is their layer's prefix.
+_QUANTIZATION_STATE_PATTERN = re.compile(r"(.*\.|)(?:weight\..+|SCB|weight_format)")
+
 _formatter = reprlib.Repr()
 _formatter.maxstring = 200
 
@@ -30,10 +34,12 @@ _formatter.maxstring = 200
 def get_roles(module: torch.nn.Module) -> Roles:
     """Return the role of each tensor of `module.state_dict()`."""
     roles: Roles = {}
-    for name, tensor in _get_state(module).items():
+    state, constant_ids = _get_state(module), _find_adapter_constants(module)
+    for name, tensor in state.items():
+        is_constant = id(tensor) in constant_ids or _is_frozen_quantization_state(name, state)
         if tensor.requires_grad:
             roles[name] = "trained"
-        elif isinstance(tensor, torch.nn.Parameter):
+        elif isinstance(tensor, torch.nn.Parameter) or is_constant:
             roles[name] = "frozen"
         else:
             roles[name] = infer_buffer_role(name, _convert_to_array(tensor))
@@ -61,7 +67,13 @@ def encode_module(
     """Return a safetensors file. `is_frozen_included(name)` selects among the frozen tensors."""
     state, roles = _get_state(module), get_roles(module)
     first_names = {id(tensor): name for name, tensor in reversed(state.items())}
-    names = [n for n in first_names.values() if roles[n] != "frozen" or is_frozen_included(n)]
+    # An adapter's constants can be random, so a device could not create them.
+    constant_ids = _find_adapter_constants(module)
+    names = [
+        name
+        for tensor_id, name in first_names.items()
+        if roles[name] != "frozen" or tensor_id in constant_ids or is_frozen_included(name)
+    ]
     arrays = {name: _convert_to_array(state[name]) for name in names}
     role_metadata = encode_roles({name: roles[name] for name in names})
     return encode_tensors(arrays, {"format": "pt", **role_metadata, **metadata})
@@ -209,6 +221,24 @@ def _get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:
         for name, value in module.state_dict(keep_vars=True).items()
         if isinstance(value, torch.Tensor) and not value.is_quantized
     }
+
+
+def _find_adapter_constants(module: torch.nn.Module) -> set[int]:
+    """Return the `id` of each of PEFT's buffers, except VeLoRA's, which training updates."""
+    return {
+        id(buffer)
+        for name, submodule in module.named_modules()
+        if type(submodule).__name__ == "BufferDict"
+        and type(submodule).__module__.startswith("peft.")
+        and not name.endswith("lora_velora_embed")
+        for buffer in submodule.buffers()
+    }
+
+
+def _is_frozen_quantization_state(name: str, state: Mapping[str, torch.Tensor]) -> bool:
+    match = _QUANTIZATION_STATE_PATTERN.fullmatch(name)
+    weight = state.get(f"{match[1]}weight") if match else None
+    return isinstance(weight, torch.nn.Parameter) and not weight.requires_grad
 
 
 def _list_quantized_names(module: torch.nn.Module) -> list[str]:
