@@ -142,7 +142,7 @@ groups:
           summary: "Job {{ $labels.job_id }} rejects the updates of an app version. `rookfl job status` shows why."
       - alert: RookflUpdatesRefused
         expr: |
-          sum by (code) (rate(rookfl_request_errors_total{code=~"non_finite_update|malformed_update|wrong_tensor_.*|invalid_encoding"}[15m]))
+          sum by (code) (rate(rookfl_request_errors_total{code=~"non_finite_update|malformed_update|wrong_tensor_.*|invalid_encoding|invalid_example_count"}[15m]))
           > 0.05 * scalar(sum(rate(rookfl_check_ins_total{status="assigned"}[15m])))
         for: 15m
         labels: {severity: warning}

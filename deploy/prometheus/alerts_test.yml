@@ -64,6 +64,17 @@ tests:
         exp_samples:
           - {labels: "{}", value: 22}
 
+  - name: an app release reports invalid example counts
+    interval: 1m
+    input_series:
+      - {series: 'rookfl_check_ins_total{status="assigned"}', values: 0+2000x60}
+      - {series: 'rookfl_request_errors_total{code="invalid_example_count"}', values: 0+500x60}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="RookflUpdatesRefused",alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {labels: "{}", value: 1}
+
   - name: an aggregator that is refused for its cluster.key never registers
     interval: 1m
     input_series:

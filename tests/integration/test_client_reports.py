@@ -221,7 +221,7 @@ def test_faulty_delta_is_refused_with_its_cause(run_cases):
     deltas = [BASE, noise, large, DELTA | {"scalar": np.float32("nan")}]
     results = run_cases([create_case(create_descriptor(outlier_rule=RULE), d) for d in deltas])
     expected = [{"code": "outlier_update", "cause": c} for c in ("weights", "density", "norm")]
-    assert results == [*expected, {"code": "non_finite_update"}]
+    assert results == [*expected, {"code": "non_finite_update", "cause": "non_finite_update"}]
 
 
 def test_unsafe_assignment_is_refused(run_cases):

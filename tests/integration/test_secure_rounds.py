@@ -33,6 +33,7 @@ from testkit.secure_jobs import (
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration.test_access import create_named_client
 from tests.integration.test_job_deletion import delete_job
+from tests.integration.test_monitoring import scrape_samples, sum_samples
 from tests.integration.test_regression_guard import get_text, run_rounds
 
 TWO_SLICES = SecureAggregationConfig(slice_count=2, bit_count=24)
@@ -248,6 +249,22 @@ async def test_only_the_app_version_that_set_the_limits_lifts_them(
     assert ended.outlier_counts == (OutlierCount(app_version, "density", 20),)
     _, ended = await run_round(app_version, noise)
     assert (ended.phase is Phase.PUBLISHED) == is_published
+
+
+async def test_non_finite_update_is_counted_once_per_ticket(create_job):
+    async def count_errors():
+        samples = await scrape_samples(job.cluster, job.transport, job.cluster.device_urls)
+        return sum_samples(samples, "rookfl_request_errors_total", code="non_finite_update")
+
+    job = await create_job(5, 2)
+    initial_count = await count_errors()
+    faulty, other, *_ = await job.open_round()
+    update = TrainingResult({"w": np.full(SIZE, np.nan)}, 1, True)
+    for _ in range(2):
+        result = await faulty.client.complete_assignment(faulty.assignment, lambda *_: update)
+        assert result.outcome is Outcome.DECLINED
+    await other.abort_update()
+    assert await count_errors() == initial_count + 1
 
 
 async def test_regression_guard_acts_on_the_masked_metrics(create_job):

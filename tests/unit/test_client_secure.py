@@ -155,7 +155,10 @@ def test_invalid_pins_are_an_error(holder_keys):
 
 @pytest.mark.parametrize(
     ("delta", "code", "cause"),
-    [(BASE * np.nan, "non_finite_update", None), (BASE, "outlier_update", "weights")],
+    [
+        (BASE * np.nan, "non_finite_update", "non_finite_update"),
+        (BASE, "outlier_update", "weights"),
+    ],
 )
 async def test_faulty_delta_is_aborted_with_only_its_cause(delta, code, cause):
     client, transport = create_client(CONTENT, Aborted())

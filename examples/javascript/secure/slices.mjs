@@ -125,8 +125,10 @@ function selectSlice(plan, { descriptor, slice_index: sliceIndex }, vector) {
 
 function measureDelta(delta, base, density) {
   const [square, baseSquare] = [computeProduct(delta, delta), computeProduct(base, base)];
-  if (!Number.isFinite(square))
-    throw new DeviceRefusal("non_finite_update", "the update holds NaN or infinity");
+  if (!Number.isFinite(square)) {
+    const code = "non_finite_update";
+    throw new DeviceRefusal(code, "the update holds NaN or infinity", code);
+  }
   const ratio = Math.sqrt(square / baseSquare);
   const containsBase =
     ratio > 1 - PROJECTION_TOLERANCE &&

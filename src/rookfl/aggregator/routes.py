@@ -239,7 +239,14 @@ class DeviceRoutes:
         text = _get_header(request, device.ABORT_CAUSE_HEADER, default="")
         cause = next((cause for cause in get_args(OutlierCause) if cause == text), None)
         app_version = _parse_app_version(request) if cause else UNKNOWN_APP_VERSION
-        return create_json_response(await self._updates.abort_update(ticket, cause, app_version))
+
+        def count_device_error() -> None:
+            # In a secure job, only the device can detect this error.
+            if text == ErrorCode.NON_FINITE_UPDATE:
+                self._counters.count_error(request.path, ErrorCode.NON_FINITE_UPDATE)
+
+        status = await self._updates.abort_update(ticket, cause, app_version, count_device_error)
+        return create_json_response(status)
 
     def _authenticate_device(self, request: Request) -> str:
         token = parse_bearer_token(request.headers.get("authorization", ""))

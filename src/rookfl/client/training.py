@@ -280,7 +280,7 @@ def create_delta_update(
         )
     except UnusableUpdateError as error:
         code = ErrorCode.OUTLIER_UPDATE if error.cause else ErrorCode.NON_FINITE_UPDATE
-        raise DeviceRefusalError(code, str(error), error.cause) from error
+        raise DeviceRefusalError(code, str(error), error.cause or code.value) from error
     except MaskingError as error:
         raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
     return Update(b"", example_count, words=words)

@@ -30,7 +30,7 @@ SERVER_TIMING_HEADER = "Server-Timing"
 UPLOAD_OFFSET_HEADER = "Rookfl-Upload-Offset"
 METRICS_HEADER = "Rookfl-Metrics"
 APP_VERSION_HEADER = "Rookfl-App-Version"
-# In an abort of a job with secure aggregation: the `OutlierCause` of the unsent delta.
+# In an abort of a secure job: the `OutlierCause` of the unsent delta, or `non_finite_update`.
 ABORT_CAUSE_HEADER = "Rookfl-Abort-Cause"
 APP_VERSION_PATTERN = r"[!-~]([ -~]{0,62}[!-~])?"
 HIGHEST_VERSION_PARAMETER = "highest_version"

@@ -59,7 +59,7 @@ _UPLOAD = [
     _describe_parameter(device.APP_VERSION_HEADER, "header", _APP_VERSION, is_required=False),
     _describe_parameter(device.UPLOAD_OFFSET_HEADER, "header", _COUNT, is_required=False),
 ]
-_CAUSE = _TEXT | {"enum": list(get_args(OutlierCause))}
+_CAUSE = _TEXT | {"enum": [*get_args(OutlierCause), ErrorCode.NON_FINITE_UPDATE.value]}
 _ABORT = [*_TICKET, _describe_parameter(device.ABORT_CAUSE_HEADER, "header", _CAUSE, False)]
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
 _RELEASE = [_describe_parameter(device.HIGHEST_RELEASE_PARAMETER, "query", _COUNT, False)]

@@ -206,10 +206,13 @@ class UpdateService:
         ticket: Ticket,
         cause: OutlierCause | None = None,
         app_version: str = UNKNOWN_APP_VERSION,
+        on_abort: Callable[[], None] = lambda: None,
     ) -> Receipt | Aborted:
+        """`on_abort` is not called if the ticket already has a report."""
         while isinstance(outcome := await self._resolve_ticket(ticket), Shard):
             self._close_transfer(outcome, ticket.pseudonym)
             outcome.add_abort(ticket, cause, app_version)
+            on_abort()
         return outcome
 
     async def _resolve_ticket(

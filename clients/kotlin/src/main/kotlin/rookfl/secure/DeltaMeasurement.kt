@@ -70,7 +70,9 @@ internal class DeltaMeasurement {
     /** The error's `abortCause` may be sent. Its message has values, and stays on the device. */
     fun checkOutlierRule(rule: JSONObject?) {
         if (!square.isFinite()) {
-            throw RookflException("non_finite_update", "the update holds NaN or infinity", false)
+            val code = "non_finite_update"
+            val message = "the update holds NaN or infinity"
+            throw RookflException(code, message, isRetryable = false, abortCause = code)
         }
         if (rule == null || rule.getString("relaxation") == "all") return
         val limits = rule.optJSONObject("limits")
