@@ -12,7 +12,7 @@ from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.quality.groups import create_dimensions
 from rookfl.core.quality.representation import Participation
 from rookfl.core.quality.scores import encode_scores, summarize_scores
-from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.quality import FleetEvaluation, FleetGroup
 from rookfl.core.records.releases import Gate
 
 CONFIG = JobConfig(metrics={"loss": (0, 5), "accuracy": (0, 1)})
@@ -108,3 +108,13 @@ def test_older_app_without_a_metric_and_a_few_invalid_values_pass(upgraded_count
 def test_older_apps_do_not_exempt_a_group_that_is_large_without_them(old_count):
     devices = create_devices(200) + create_devices(9, "sw", losses=(5.0, 2.0))
     assert get_failures(compare_models(devices + create_devices(old_count, "sw", "1", None)))
+
+
+@pytest.mark.parametrize(("upgraded_count", "is_refused"), [(0, False), (1, False), (9, True)])
+def test_undersampled_group_is_exempt_only_by_its_share_of_the_fleet(upgraded_count, is_refused):
+    devices = create_devices(387) + create_devices(upgraded_count, "es", losses=(5.0, 2.0))
+    evaluation = compare_models(devices + create_devices(13 - upgraded_count, "es", "1", None))
+    assert get_failures(evaluation) == ""
+    groups = [FleetGroup("locale=es", 0.25, 13)]
+    failures = get_failures(structs.replace(evaluation, underrepresented_groups=groups))
+    assert "on 9 devices with locale=es" in failures if is_refused else failures == ""

@@ -84,11 +84,12 @@ def list_gate_failures(gate: Gate, evaluation: FleetEvaluation, config: JobConfi
             failures += [f"{name} {cause}" for cause in causes]
         elif any(any(_check_means(gate, scores, s, min_size, len(metrics))) for s in (1, -1)):
             failures.append(f'{name} may have changed; set metric_goals.{name} to "min" or "max"')
+    shares = {group.name: group.fleet_share for group in evaluation.underrepresented_groups or ()}
     # Each other cause is more specific than that a group lacks a test.
     return failures or [
         f"{name} {cause}"
         for name, scores in metrics.items()
-        for cause in _check_coverage(scores, _list_signs(config, name), min_size, config)
+        for cause in _check_coverage(scores, _list_signs(config, name), min_size, config, shares)
     ]
 
 
@@ -171,7 +172,11 @@ def _list_signs(config: JobConfig, metric: str) -> list[int]:
 
 
 def _check_coverage(
-    scores: MetricScores, signs: list[int], min_size: float, config: JobConfig
+    scores: MetricScores,
+    signs: list[int],
+    min_size: float,
+    config: JobConfig,
+    fleet_shares: dict[str, float],
 ) -> Iterator[str]:
     """Describe each group with `min_size` invitations for which `_check_means` lacks evidence."""
     published = {ALL_DEVICES, *scores.list_groups()}
@@ -184,7 +189,8 @@ def _check_coverage(
             # An older app may lack the metric. `list_score_shortages` then requires another one.
             # The devices that have it still need a test if they alone are a large group.
             metric_share = report_count / (report_count + counts.absent_count)
-            if metric_share * counts.invited_count < max(1, min_size):
+            expected_count = fleet_shares.get(name, 0.0) * scores.counts[ALL_DEVICES].invited_count
+            if metric_share * max(counts.invited_count, expected_count) < max(1, min_size):
                 continue
         scope = "" if name == ALL_DEVICES else f" with {name}"
         tested_signs = {test.sign for test in scores.hidden_groups.get(name, ())}
