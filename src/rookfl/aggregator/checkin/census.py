@@ -112,7 +112,10 @@ class FleetCensus:
         return False
 
     def is_complete(self, job_id: str) -> bool:
-        return self._view.clock.get_time() >= self.completion_times.get(job_id, 0.0)
+        """Return whether this process has all check-ins that `get_fleet` reads for the job."""
+        job, now = self._view.snapshot.jobs.get(job_id), self._view.clock.get_time()
+        entry_id = job.targeting.entry_job if job and job.targeting else None
+        return all(now >= self.completion_times.get(key, 0.0) for key in (job_id, entry_id) if key)
 
     def merge_completion_times(self, times: Mapping[str, float]) -> None:
         """Call after merging all rows of the aggregator whose `completion_times` are `times`."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import OrderedDict
 from typing import NamedTuple
 
 from rookfl.storage.state.view import ClusterView
@@ -20,6 +21,13 @@ class _JobBacklog(NamedTuple):
     expiry_time: float
 
 
+class _RequiredChanges(NamedTuple):
+    # By job ID.
+    change_numbers: dict[str, int]
+    # On the event loop's clock.
+    deadline: float
+
+
 class CensusBacklog:
     def __init__(self, view: ClusterView) -> None:
         # Whether another aggregator is registered. Otherwise, any successor knows of the loss.
@@ -29,6 +37,8 @@ class CensusBacklog:
         self._view = view
         self._confirmed_count = 0
         self._jobs: dict[str, _JobBacklog] = {}
+        # By device ID, in the order of the deadlines.
+        self._required_changes: OrderedDict[str, _RequiredChanges] = OrderedDict()
         self._changed = Signal()
         view.events.listeners.append(lambda _: self._changed.notify())
 
@@ -54,15 +64,29 @@ class CensusBacklog:
         max_time, items = self._view.clock.get_time() - _MAX_LAG_SECONDS, self._jobs.items()
         return {job_id: item.expiry_time for job_id, item in items if item.start_time < max_time}
 
-    async def wait_for_confirmation(self, job_id: str) -> None:
-        """Return once a peer has the job's changes, or a heartbeat states that none has them."""
-        if (item := self._jobs.get(job_id)) is None:
+    def require_confirmation(self, job_id: str, device_id: str) -> None:
+        """Make the device's check-in, and each retry of it, wait for the last recorded change."""
+        if not self.is_enabled:
             return
+        required, now = self._required_changes, asyncio.get_running_loop().time()
+        while required and next(iter(required.values())).deadline <= now:
+            required.popitem(last=False)
+        previous = required.pop(device_id, None)
+        numbers = (previous.change_numbers if previous else {}) | {job_id: self.change_count}
+        required[device_id] = _RequiredChanges(numbers, now + _TIMEOUT_SECONDS)
         self.replication_requested.set()
+
+    async def wait_for_confirmation(self, device_id: str) -> None:
+        """Return once a peer has the device's changes, or a heartbeat states that none has them."""
+        required = self._required_changes.get(device_id)
+        if required is None or required.deadline <= asyncio.get_running_loop().time():
+            return
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
-                while self._confirmed_count < item.last_change_number:
-                    heartbeat = self._view.snapshot.heartbeats.get(self._view.node.name)
-                    if heartbeat and heartbeat.get_return_times(job_id).unreplicated:
-                        return
+            async with asyncio.timeout_at(required.deadline):
+                while any(self._is_pending(*item) for item in required.change_numbers.items()):
                     await self._changed.wait()
+
+    def _is_pending(self, job_id: str, change_number: int) -> bool:
+        heartbeat = self._view.snapshot.heartbeats.get(self._view.node.name)
+        is_reported = heartbeat and heartbeat.get_return_times(job_id).unreplicated
+        return self._confirmed_count < change_number and not is_reported

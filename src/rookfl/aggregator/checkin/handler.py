@@ -82,8 +82,11 @@ class CheckInService:
         with self.hold_limit:
             return await self.wait_for_reply(target)
 
-    async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
-        await self._record_check_in(entry_id, entry_id, device_id, request)
+    async def find_target(
+        self, entry_id: str, device_id: str, request: CheckIn, defers_wait: bool = False
+    ) -> Target:
+        """With `defers_wait`, the caller must await `census_backlog.wait_for_confirmation`."""
+        await self._record_check_in(entry_id, entry_id, device_id, request, defers_wait)
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
@@ -91,7 +94,7 @@ class CheckInService:
         if routed and await self.masking_support.is_outdated(routed, request):
             return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
         if routed:
-            await self._record_check_in(job_id, entry_id, device_id, request)
+            await self._record_check_in(job_id, entry_id, device_id, request, defers_wait)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -102,11 +105,13 @@ class CheckInService:
         return Target(entry_id, job_id, device_id, routed_request)
 
     async def _record_check_in(
-        self, job_id: str, entry_id: str, device_id: str, request: CheckIn
+        self, job_id: str, entry_id: str, device_id: str, request: CheckIn, defers_wait: bool
     ) -> None:
         """A device that has got a reply must count for a gate, also if this process crashes."""
         if self.census.record_check_in(job_id, entry_id, device_id, request):
-            await self.census_backlog.wait_for_confirmation(job_id)
+            self.census_backlog.require_confirmation(job_id, device_id)
+        if not defers_wait:
+            await self.census_backlog.wait_for_confirmation(device_id)
 
     def report_census_ranks(self, job_id: str) -> list[float]:
         return self.census.list_scaled_ranks(self._view.snapshot.get_job(job_id))

@@ -132,11 +132,15 @@ class CandidateCollector:
         reports = {instance: _CENSUS_DECODER.decode(reply) for instance, reply in replies.items()}
         if not any(report.is_complete for report in reports.values()):
             return None
+        # The census of a routed job includes check-ins at its entry job.
+        job = self._view.snapshot.jobs.get(self._job_id)
+        entry_id = job.targeting.entry_job if job and job.targeting else None
         for heartbeat in self._view.snapshot.heartbeats.values():
             stored = heartbeat.get_return_times(self._job_id)
-            times = [stored.uncounted, stored.lost]
+            entry_times = heartbeat.get_return_times(entry_id or self._job_id)
+            times = [stored.uncounted, stored.lost, entry_times.lost]
             if heartbeat.instance not in replies:
-                times += [stored.omitted, stored.unreplicated]
+                times += [stored.omitted, stored.unreplicated, entry_times.unreplicated]
             if self._view.clock.get_time() < max(times):
                 return None
         return merge_samples(report.devices for report in reports.values())
