@@ -294,8 +294,9 @@ async def test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job(
     ("metadata_size", "has_controls", "deleted_names"),
     [(0, False, ["upload"]), (16, True, ["upload"]), (16, False, ["extended", "upload"])],
 )
+@pytest.mark.parametrize("upload_metadata_size", [0, 16])
 async def test_extension_of_a_deleted_upload_gets_a_later_flag(
-    create_job, metadata_size, has_controls, deleted_names
+    create_job, metadata_size, has_controls, deleted_names, upload_metadata_size
 ):
     metadata, config = create_metadata(metadata_size), create_config(2, 2)
     job = await create_job_with_metadata(create_job, metadata, control_variates=has_controls)
@@ -303,7 +304,7 @@ async def test_extension_of_a_deleted_upload_gets_a_later_flag(
     for version in (1, 3):
         prefix = f"{job_id}-{version}"
         model = decode_tensors(remove_controls(await operator.get_model(job_id, version)))
-        content = encode_tensors(model, create_metadata(16))
+        content = encode_tensors(model, create_metadata(upload_metadata_size))
         await operator.create_job(f"{prefix}-upload", config, content)
         source = SourceConfig(f"{prefix}-upload", 0, old_vocabulary_size=1, new_vocabulary_size=2)
         await operator.create_job(f"{prefix}-extended", create_config(2, 2, source=source))
@@ -344,3 +345,17 @@ async def test_copy_of_a_pruned_model_with_control_variates_keeps_its_flag(creat
     await operator.prune_job(job.job_id, 4)
     with expect_bug(), pytest.raises(RefusalError, match="gate_failed"):
         await operator.release_version(copy_id, 0)
+
+
+async def test_extension_of_an_upload_keeps_its_flag_without_metadata(create_job):
+    job, config = await create_flagged_job(create_job), create_config(2, 2)
+    operator, job_id = job.operator, job.job_id
+    model = decode_tensors(await operator.get_model(job_id, 3))
+    await operator.create_job(f"{job_id}-a", config, encode_tensors(model, create_metadata(16)))
+    source = SourceConfig(f"{job_id}-a", 0, old_vocabulary_size=1, new_vocabulary_size=2)
+    await operator.create_job(f"{job_id}-b", create_config(2, 2, source=source))
+    await run_rounds(job, [9])
+    model = decode_tensors(await operator.get_model(f"{job_id}-b", 0))
+    await operator.create_job(f"{job_id}-c", config, encode_tensors(model))
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job_id}:3"):
+        await operator.release_version(f"{job_id}-c", 0)

@@ -361,3 +361,16 @@ def test_metric_labels_are_bounded_until_they_expire():
     labels = {metrics.assign_label(str(index), now=index) for index in range(1000)}
     assert labels == {*map(str, range(MAX_LABEL_COUNT)), "other"}
     assert metrics.assign_label("new", now=LABEL_EXPIRY_SECONDS) == "new"
+
+
+def test_rollback_to_a_young_version_with_a_high_number_accepts_honest_updates():
+    job = Job(np.zeros(VALUE_COUNT, np.float32), quorum=3)
+    for _ in range(20):
+        job.run_attempt(3 * [NOISE])
+    job.roll_back(job.initial)
+    job.run_attempt(3 * [NOISE])
+    young = job.latest
+    for _ in range(3):
+        job.run_attempt(3 * [NOISE])
+    job.roll_back(young)
+    assert [job.run_attempt(3 * [NOISE]) for _ in range(3)] == [{"weights": 3}, {}, {}]
