@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec import UNSET, structs
 
@@ -17,6 +18,7 @@ from rookfl.coordinator.releases.flags import (
     read_plain_file,
     read_tensor_digest,
 )
+from rookfl.coordinator.releases.restoration import read_searched_blob
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
@@ -54,6 +56,7 @@ class ReleaseCommands:
         self._replicator = replicator
         self._commands = commands
         self._fallbacks = FallbackSearch(view, replicator)
+        self._read_searched_blob = partial(read_searched_blob, replicator, may_omit_lost=False)
 
     async def release_version(
         self, job_id: str, key: str, request: NewRelease, operator: str
@@ -75,7 +78,7 @@ class ReleaseCommands:
         evaluation, flagged, recent = None, None, []
         if request.evaluation_id is None:
             await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
-            flagged = await self._find_flagged_original(model, self._replicator.read_blob)
+            flagged = await self._find_flagged_original(model, self._read_searched_blob)
         else:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
             if len(releases.list_served_releases(job.releases)) > 1:
@@ -104,7 +107,7 @@ class ReleaseCommands:
         await self._commit_history(job_id, command, f"released {subject}", change, operator)
 
     async def extend_rollout(self, job_id: str, key: str, request: Rollout) -> None:
-        flagged = await self._find_flagged_releases(job_id, self._replicator.read_blob)
+        flagged = await self._find_flagged_releases(job_id, self._read_searched_blob)
 
         def change(history: History) -> History:
             extended = releases.extend_rollout(history, request.release, request.percentage)

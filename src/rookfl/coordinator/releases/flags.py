@@ -6,7 +6,7 @@ possibly before the guard flags the original.
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 from msgspec import structs
@@ -23,7 +23,14 @@ from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.state.deleted_flags import DeletedFlag
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import VersionIndex
-from rookfl.tensors import Metadata, compute_digest, encode_tensors, get_metadata, view_tensors
+from rookfl.tensors import (
+    Metadata,
+    compute_digest,
+    encode_tensors,
+    get_metadata,
+    get_schema,
+    view_tensors,
+)
 from rookfl.tensors.control_variates import remove_controls, split_controls
 
 BlobReader = Callable[[BlobId], Awaitable[bytes]]
@@ -31,6 +38,10 @@ BlobReader = Callable[[BlobId], Awaitable[bytes]]
 
 class LostBlobError(UnavailableError):
     """If a `BlobReader` raises this, a search omits only the comparisons that need that blob."""
+
+
+class UnreachableBlobError(UnavailableError):
+    """A coordinator that does not answer may have the blob, so a search that needs it fails."""
 
 
 async def find_flagged_original(
@@ -72,15 +83,21 @@ async def find_flagged_original(
     }
     sizes = {plain_file.size} if plain_file else set()
     flagged_versions: dict[str, list[VersionRecord]] = {job_id: [] for job_id in others}
+    # By job ID. They matter only if the search finds no original.
+    errors: dict[str, UnavailableError] = {}
     for job_id, other in others.items():
-        with contextlib.suppress(LostBlobError):
+        with _defer_error(errors, job_id), contextlib.suppress(LostBlobError):
             flagged_versions[job_id] = await _read_flagged_versions(versions, other)
     variants: list[Metadata] = []
     if read_blob and job.retained.has_model(version):
         # A tool that saves the file again can change its metadata, and so its digest.
         variants = list_metadata_variants(deleted_flags)
         for job_id, records in flagged_versions.items():
-            variants += await _read_metadata(read_blob, others[job_id], records)
+            other, substitutes = others[job_id], list(others[job_id].recent_versions)
+            for number in {0, max(0, records[0].version - 1)} if records else ():
+                with contextlib.suppress(UnavailableError, RefusalError):
+                    substitutes.append(await versions.read_version(other, number))
+            variants += await _read_metadata(read_blob, other, records, substitutes, errors)
         if variants:
             content = await read_blob(job.create_blob_id(version, record.model_digest))
             for variant in await _describe_variants(content, [{}, *variants]):
@@ -94,7 +111,9 @@ async def find_flagged_original(
     for other in others.values():
         reader = read_blob
         for flagged in flagged_versions[other.job_id]:
-            flagged_file = await _find_plain_file(reader, other, flagged)
+            flagged_file = None
+            with _defer_error(errors, other.job_id):
+                flagged_file = await _find_plain_file(reader, other, flagged)
             if flagged_file and sizes and flagged_file.size not in sizes:
                 # All models of a job have one size, so no further one needs to be read.
                 reader = None
@@ -106,15 +125,57 @@ async def find_flagged_original(
                 return describe_version(other.job_id, flagged)
     # The job of a changed copy has its flag only through its own source.
     reader = read_blob if variants else None
-    copies = await _list_changed_copies(versions, others.values(), digests, reader)
+    copy_errors: dict[str, UnavailableError] = {}
+    copies = await _list_changed_copies(versions, others.values(), digests, reader, copy_errors)
+    copies += [others[job_id] for job_id in copy_errors]
     # Otherwise the copies would find each other, in every order.
     remaining = {job_id: other for job_id, other in others.items() if other not in copies}
     for other in copies:
-        if original := await find_flagged_original(
-            versions, remaining, deleted_flags, other, 0, read_blob=read_blob
-        ):
-            return original
-    return await find_deleted_original(versions, others, deleted_flags, digests)
+        with _defer_error(errors, other.job_id):
+            if original := await find_flagged_original(
+                versions, remaining, deleted_flags, other, 0, read_blob=read_blob
+            ):
+                if other.job_id in copy_errors:
+                    raise copy_errors[other.job_id]
+                return original
+    if original := await find_deleted_original(versions, others, deleted_flags, digests):
+        return original
+    for job_id, error in errors.items():
+        other, first = others[job_id], await versions.read_version(job, 0)
+        if other not in copies and _is_published_before(first, flagged_versions[job_id]):
+            continue
+        if not (sizes and read_blob and await _has_other_schema(versions, read_blob, job, other)):
+            raise error
+    return None
+
+
+@contextlib.contextmanager
+def _defer_error(errors: dict[str, UnavailableError], job_id: str) -> Iterator[None]:
+    try:
+        yield
+    except UnreachableBlobError as error:
+        errors[job_id] = error
+
+
+def _is_published_before(record: VersionRecord, others: Sequence[VersionRecord]) -> bool:
+    """Return False if `others` is empty or a publication time is unknown."""
+    first_time = min((other.published_unix_time or 0 for other in others), default=0)
+    return record.published_unix_time is not None and record.published_unix_time < first_time
+
+
+async def _has_other_schema(
+    versions: VersionIndex, read_blob: BlobReader, job: Job, other: Job
+) -> bool:
+    """All models of a job have one schema. Return False if that of either job is unreadable."""
+    schemas = []
+    for item in (job, other):
+        for version in (0, item.latest.version):
+            with contextlib.suppress(UnavailableError, RefusalError):
+                record = await versions.read_version(item, version)
+                content = await read_blob(item.create_blob_id(version, record.model_digest))
+                schemas.append(get_schema(split_controls(view_tensors(content))[0]))
+                break
+    return len(schemas) == 2 and schemas[0] != schemas[1]
 
 
 async def check_readable_flags(
@@ -145,10 +206,12 @@ async def _list_changed_copies(
     jobs: Iterable[Job],
     digests: Collection[object],
     read_blob: BlobReader | None,
+    errors: dict[str, UnavailableError],
 ) -> list[Job]:
     """Return the `jobs` whose version 0 differs from its source, and has one of `digests`.
 
     With `read_blob`, its digest without metadata and control variates counts too.
+    `errors` gets the jobs whose version 0 is unreachable.
     """
     copies: dict[str | None, Job] = {}
     for job in jobs:
@@ -158,7 +221,8 @@ async def _list_changed_copies(
                 digest = (await versions.read_version(job, 0)).model_digest
                 is_other_copy = digest not in {*digests, source.model_digest}
                 if is_other_copy and read_blob and job.retained.has_model(0):
-                    digest = await read_tensor_digest(read_blob, job.create_blob_id(0, digest))
+                    with _defer_error(errors, job.job_id):
+                        digest = await read_tensor_digest(read_blob, job.create_blob_id(0, digest))
                 if digest in digests:
                     copies[source.model_digest] = job
     return list(copies.values())
@@ -375,24 +439,36 @@ async def _describe_variants(content: bytes, variants: Iterable[Metadata]) -> li
 
 
 async def _read_metadata(
-    read_blob: BlobReader, job: Job, records: Sequence[VersionRecord]
+    read_blob: BlobReader,
+    job: Job,
+    records: Sequence[VersionRecord],
+    substitutes: Sequence[VersionRecord] = (),
+    errors: dict[str, UnavailableError] | None = None,
 ) -> list[Metadata]:
     """Return the metadata of `records`. A job only adds to it, so equal sizes imply equal metadata.
 
-    The latest version stands in for pruned and unreadable ones.
+    One of `substitutes` with the same size stands in for pruned and unreadable ones, or else the
+    latest version. `errors` gets the job if the models of one size are unreachable.
     """
     variants: list[Metadata] = []
     for size in sorted({record.model_size for record in records}):
         retained = [
-            r for r in records if r.model_size == size and job.retained.has_model(r.version)
+            r
+            for r in [*records, *substitutes]
+            if r.model_size == size and job.retained.has_model(r.version)
         ]
         metadata: Metadata = {}
+        size_errors: dict[str, UnavailableError] = {}
         for record in [*retained, job.latest]:
             # The lost models of one job must not block the releases of all others.
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(UnavailableError), _defer_error(size_errors, job.job_id):
                 blob_id = job.create_blob_id(record.version, record.model_digest)
                 metadata = get_metadata(await read_blob(blob_id))
+                if record.model_size == size:
+                    size_errors.clear()
                 break
+        if errors is not None:
+            errors.update(size_errors)
         variants.append(metadata)
     return variants
 

@@ -7,7 +7,11 @@ from functools import partial
 
 from msgspec import structs
 
-from rookfl.coordinator.releases.flags import LostBlobError, find_flagged_original
+from rookfl.coordinator.releases.flags import (
+    LostBlobError,
+    UnreachableBlobError,
+    find_flagged_original,
+)
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
@@ -56,10 +60,20 @@ async def read_blob_unless_lost(replicator: BlobReplicator, blob_id: BlobId) -> 
         raise
 
 
-async def read_searched_blob(replicator: BlobReplicator, blob_id: BlobId) -> bytes:
-    """The `BlobReader` with which a search for flags omits lost blobs."""
-    if (content := await read_blob_unless_lost(replicator, blob_id)) is None:
-        raise LostBlobError(f"no coordinator has the blob {blob_id.digest}")
+async def read_searched_blob(
+    replicator: BlobReplicator, blob_id: BlobId, may_omit_lost: bool = True
+) -> bytes:
+    """The `BlobReader` with which a search for flags tells lost blobs from unreachable ones."""
+    try:
+        content = await read_blob_unless_lost(replicator, blob_id)
+    except UnavailableError as error:
+        message = (
+            f"the blob {blob_id.digest} of job {blob_id.job_id!r} is on no reachable coordinator"
+        )
+        raise UnreachableBlobError(message, str(error)) from error
+    if content is None:
+        error_type = LostBlobError if may_omit_lost else UnavailableError
+        raise error_type(f"no coordinator has the blob {blob_id.digest}")
     return content
 
 
