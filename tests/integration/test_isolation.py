@@ -131,6 +131,10 @@ async def test_undecodable_job_is_not_taken_for_absent(create_job, cluster, tmp_
     await operator.release_version(trial_id, 0)
     staged = await create_job(1, 1)
     await operator.release_version(staged.job_id, 0, percentage=1)
+    served = await create_job(1, 1)
+    await check_job_publishes(served)
+    await operator.release_version(served.job_id, 0)
+    await operator.release_version(served.job_id, 1, percentage=20)
     await back_up_job(operator, saved.job_id, tmp_path)
     await operator.stop_job(saved.job_id)
     await operator.delete_job(saved.job_id)
@@ -158,6 +162,9 @@ async def test_undecodable_job_is_not_taken_for_absent(create_job, cluster, tmp_
             await operator.release_version(trial_id, 1, percentage=1)
             await operator.extend_rollout(trial_id, 2, 100)
             await assert_refused(operator.withdraw_release(trial_id, 2))
+            # The fallback of a staged release is served already.
+            await operator.withdraw_release(served.job_id, 2)
+            assert (await operator.get_job(served.job_id)).releases[-1].model.version == 0
             await operator.stop_job(staged.job_id)
             await assert_refused(operator.delete_job(staged.job_id))
         finally:

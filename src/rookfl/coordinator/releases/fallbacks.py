@@ -44,7 +44,9 @@ class FallbackSearch:
             model = releases.withdraw_release(history, number, 0, flagged, absent_models)[-1].model
             if model is None or model not in ungated:
                 break
-            await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
+            # A blocked job must not keep devices from the model that the others are served.
+            if model != releases.list_served_releases(history)[0].model:
+                await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
             if not await self._is_flagged(model, deadline):
                 break
             flagged.add(model.digest)
