@@ -241,6 +241,33 @@ async def test_holder_without_a_new_enrollment_key_counts_as_down_and_is_named(
             assert (await client.fetch_status(3)).problem is None
 
 
+async def test_holder_that_removed_an_enrollment_key_is_not_overruled(tmp_path, monkeypatch):
+    # The result must not depend on which holder answers last.
+    monkeypatch.setattr(client_module, "_FOURTH_REGISTRATION_SECONDS", WAIT_TIMEOUT_SECONDS)
+    cluster = HolderCluster.create(tmp_path, use_key_holders=True, holder_policy=POLICY)
+    config, key_path = cluster.read_node_config("aggregator-0"), tmp_path / "leaked.key"
+    (kept_key,), leaked_key = config.enrollment_keys, ensure_signing_key(key_path)
+    config.enrollment_keys.append(leaked_key)
+    paths = [tmp_path / name / "node.toml" for name in cluster.key_holder_names]
+    for path in paths:
+        path.write_text(path.read_text().replace(f'"{kept_key}"', f'"{kept_key}", "{leaked_key}"'))
+    with cluster:
+        async with open_key_holder_client(config) as client:
+            holders = Harness(cluster, client)
+            for path in paths[:2]:
+                path.write_text(path.read_text().replace(f', "{leaked_key}"', ""))
+            await holders.restart_holders(0)
+            descriptor = await holders.open_attempt()
+            reports = holders.create_reports(descriptor)
+            await holders.register_reports(descriptor, reports)
+            report = create_device_report(descriptor, key_path.read_text(), "leaked")
+            with pytest.raises(RefusalError, match="key holder 0 refused"):
+                await holders.register_reports(descriptor, [report])
+            assert f"has removed {leaked_key}" in (await client.fetch_status(0)).problem
+            await holders.restart_holders(1)
+            await holders.check_unmasking(descriptor, reports)
+
+
 async def test_invalid_token_is_not_blamed_on_a_missing_enrollment_key(holders, tmp_path):
     descriptor, key_path = await holders.open_attempt(), tmp_path / "new.key"
     caller_keys = [ensure_signing_key(key_path)]

@@ -1,4 +1,4 @@
-"""A key holder's only durable state: the lists that it has endorsed for each base version."""
+"""A key holder's only durable state: its endorsed lists by base version, and its past keys."""
 
 import contextlib
 import secrets
@@ -91,6 +91,16 @@ class EndorsementCounts:
                 raise UnavailableError(_DAMAGE_MESSAGE)
             if shutil.disk_usage(self._path).free < _MIN_FREE_BYTES:
                 raise UnavailableError("the disk of data_directory is full")
+
+    def record_enrollment_keys(self, keys: list[str]) -> set[bytes]:
+        """Store `keys`, and return the UTF-8 encoding of each other key that was ever stored."""
+        current_keys = {key.encode() for key in keys}
+        with self._open_transaction() as database:
+            database.execute("CREATE TABLE IF NOT EXISTS enrollment_keys (key BLOB)")
+            stored_keys = {key for (key,) in database.execute("SELECT key FROM enrollment_keys")}
+            for key in current_keys - stored_keys:
+                database.execute("INSERT INTO enrollment_keys VALUES (?)", (key,))
+        return stored_keys - current_keys
 
     def read_count(self, attempt: Attempt) -> int:
         with self._open_transaction() as database:

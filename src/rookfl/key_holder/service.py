@@ -45,6 +45,7 @@ class KeyHolder:
         self.report_counts = Counter(accepted=0, refused=0)
         self._signing_key = signing_key
         self._counts = counts
+        self._removed_enrollment_keys = counts.record_enrollment_keys(config.enrollment_keys)
         self._lock = threading.Lock()
         # Both describe the reports since the last accepted one.
         self._refused_device_ids: set[str] = set()
@@ -150,15 +151,25 @@ class KeyHolder:
         except MaskingError as error:
             if isinstance(error, InvalidTokenError):
                 missing_key = error.find_enrollment_key(unknown_keys)
-            result = messages.RegistrationResult(b"", str(error), missing_key is not None)
+            # A removal must not be overruled: the attempt would then survive no holder's restart.
+            lacks_key = missing_key is not None and not self._is_key_removed(missing_key)
+            result = messages.RegistrationResult(b"", str(error), lacks_key)
         with self._lock:
             self._missing_enrollment_key = missing_key or self._missing_enrollment_key
             self.report_counts["refused" if result.refusal else "accepted"] += 1
             self._update_problem(report.device_id, result.refusal)
         return result
 
+    def _is_key_removed(self, enrollment_key: str) -> bool:
+        return enrollment_key.encode() in self._removed_enrollment_keys
+
     def _describe_problem(self) -> str | None:
         if key := self._missing_enrollment_key:
+            if self._is_key_removed(key):
+                return (
+                    f"{self.config.name} has removed {key} from enrollment_keys, but an aggregator "
+                    "still accepts its tokens; remove it there too, or add it to this holder again"
+                )
             cause = f"it started without {key} in enrollment_keys"
             return f"{self.config.name} refuses valid device tokens: {cause}"
         return self._problem

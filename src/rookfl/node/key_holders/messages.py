@@ -51,6 +51,7 @@ class RegistrationResult(Struct, frozen=True, array_like=True):
     residual: bytes
     refusal: str = ""
     # The token is valid under one of the caller's `enrollment_keys`, so the device is not at fault.
+    # It is False for a key that the holder has removed.
     lacks_enrollment_key: bool = False
 
 

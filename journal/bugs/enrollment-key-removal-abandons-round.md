@@ -1,0 +1,15 @@
+# Removing an enrollment key from one holder at a time abandoned a round
+
+Status: fixed
+
+An independent tester (a model) removed a key from two holders, a round apart, while the aggregators and one device still had it. A round with 10 receipts and quorum 8 was abandoned.
+
+**Cause.** The fix of `stale-key-holder-refuses-new-tokens` also overruled a holder that had removed a key. That holder refused the whole list, so the next restart left two endorsers.
+
+**Fix.** A holder stores the keys with which it starts. If it has removed one, the aggregator obeys its refusal, only that device gets `malformed_update`, and the holder's status names the remedy.
+
+**Rejected.** The order of the keys is no evidence: the tester removed the last one.
+
+**Cost and limits.** The holder's database has one more table. A holder is still overruled for a key that it had only under release 0.5.0, or before it lost its database.
+
+**Test.** `test_holder_that_removed_an_enrollment_key_is_not_overruled` in `tests/integration/test_key_holders.py`.
