@@ -18,6 +18,6 @@ After a shift of over 3 points, it compares with only the last round, so that th
 | The same, while the locales shift by up to 3 points per round | 179 | 176 |
 
 **Limits.** This test misses harm to hardly more devices than have just shifted, which gives about the same sums as the shift.
-The test of the mean has [its own discount](locale-shift-raises-secure-mean.md).
+The test of the mean is unchanged: it [pauses for a shift](locale-shift-raises-secure-mean.md) that raises the trimmed mean by a quarter, because a discount there would hide harm to the whole fleet.
 
 **Tests.** `tests/unit/test_guard_secure.py`.

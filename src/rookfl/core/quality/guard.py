@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from msgspec import UNSET, Struct, UnsetType, structs
+from msgspec import Struct, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import get_locale
@@ -34,13 +34,6 @@ from rookfl.core.quality.histograms import (
     compute_trimmed_mean,
     identify_units,
 )
-from rookfl.core.quality.mix_history import (
-    MixHistory,
-    SecureRound,
-    advance_history,
-    bound_increases,
-)
-from rookfl.core.quality.pool_shifts import PoolMix, encode_counts, is_shifted, reweight_buckets
 from rookfl.core.quality.tails import Distribution, TailHistory, advance_tail_shares, compare_tails
 from rookfl.core.records.evaluation import (
     POOLED_STRATUM,
@@ -68,7 +61,6 @@ _MAX_CHANCE_FRACTION = 0.1
 _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
 _MAX_SERIES_COUNT = 8
-_REFERENCES_PER_POOL_MIX = 8
 # Of the name of an attribute value's test over all locales.
 _POOLED_SUFFIX = "|pooled"
 # A pool's mean only confirms another test, and its error includes the differences between units.
@@ -158,12 +150,8 @@ class MetricTrend(Struct, frozen=True):
     unit_members: UnitMembers = msgspec.field(default_factory=dict, name="unit_records")
     # Of a secure job, whose histograms have no locales: those of the rounds in `tail_shares`.
     locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
-    # Of a secure job: the mixes of locales at which its levels were measured.
-    mix_history: MixHistory | UnsetType = UNSET
     # By the checksum of each test that was worse in the last round: the length of its series.
     series_lengths: dict[str, int] = msgspec.field(default_factory=dict)
-    # By group that pools small locales, the most recently measured first.
-    pool_mixes: dict[str, PoolMix] = msgspec.field(default_factory=dict)
 
 
 def advance_trends(
@@ -188,13 +176,9 @@ def advance_trends(
             fraction = compute_trimmed_mean(config, sign, histograms[name].values()).fraction
             current = _Measurement(version, minimum + fraction * (maximum - minimum))
             trend = advanced.get(name, MetricTrend(definition, {}, current, current))
-            arguments = name, means, histogram, units, current, locale_counts
-            previous = trend
-            trend, found = _advance_trend(config, previous, *arguments)
-            if found and (restarted := _restart_shifted_pools(config, previous, means)):
-                restarted, _ = _advance_trend(config, restarted, *arguments)
-                if not restarted.worse_round_count:
-                    trend, found = restarted, None
+            trend, found = _advance_trend(
+                config, trend, name, means, histogram, units, current, locale_counts
+            )
             members = measured_members if trend.last_steady == current else members
             advanced[name] = structs.replace(trend, unit_members=members)
             regressions += filter(None, [found])
@@ -244,7 +228,9 @@ def _advance_trend(
 ) -> tuple[MetricTrend, Regression | None]:
     """Return the next trend, and the regression if the worsening is sustained."""
     sign, minimum, maximum = trend.definition
-    offset = _compute_offset(config, trend)
+    offset = _OFFSETS[sign]
+    if sign < 0 and has_wide_sums(config):
+        offset *= min(1, _MAX_OFFSET_RANGE / (maximum - minimum))
     reference_count = _TOTAL_REFERENCE_COUNT // len(config.metric_signs)
     reference_count = min(max(reference_count, _MIN_REFERENCE_COUNT), _MAX_REFERENCE_COUNT)
     known = _find_references(trend, metric, means)
@@ -287,20 +273,6 @@ def _advance_trend(
             references[key] = _advance_reference(known[key], level, variance)
         else:
             references[key] = _create_reference(level, variance, overall.total_increase)
-    mix_history = trend.mix_history
-    if locale_counts and list(means) == [POOLED_STRATUM]:
-
-        def compute_level(best_fraction: float) -> tuple[float, float]:
-            mean = compute_trimmed_mean(config, sign, histogram.values(), best_fraction)
-            return _compute_level(sign, offset, mean)
-
-        overall, mix_history = _discount_shift(
-            mix_history or None,
-            SecureRound(locale_counts, compute_level),
-            overall,
-            known.get(POOLED_STRATUM),
-            references[POOLED_STRATUM],
-        )
     pool_changes = {}
     for key, pool in pools.items():
         state = known[key].pool_state if key in known else b""
@@ -341,8 +313,6 @@ def _advance_trend(
     references |= {key: item for key, item in trend.references.items() if key not in references}
     locale_shares = locale_mix.advance_locale_shares(trend.locale_shares, locale_counts, tail_rate)
     series_lengths = _advance_series(trend, worse_groups, small_pools)
-    mixes = _advance_pool_mixes(trend, means, references)
-    mixes = dict(list(mixes.items())[: reference_count // _REFERENCES_PER_POOL_MIX])
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
@@ -352,9 +322,7 @@ def _advance_trend(
         max(series_lengths.values(), default=0),
         trend.unit_members,
         trend.locale_shares if worse_groups else locale_shares,
-        trend.mix_history if worse_groups else mix_history,
         series_lengths,
-        trend.pool_mixes if worse_groups or locale_counts else mixes,
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
@@ -386,44 +354,6 @@ def _advance_trend(
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
 
 
-def _compute_offset(config: JobConfig, trend: MetricTrend) -> float:
-    sign, minimum, maximum = trend.definition
-    if sign < 0 and has_wide_sums(config):
-        return _OFFSETS[sign] * min(1, _MAX_OFFSET_RANGE / (maximum - minimum))
-    return _OFFSETS[sign]
-
-
-def _advance_pool_mixes(
-    trend: MetricTrend, means: Mapping[str, TrimmedMean], references: Mapping[str, _Reference]
-) -> dict[str, PoolMix]:
-    mixes = {}
-    for key, mean in means.items():
-        if mean.pooled_histogram:
-            old, new = trend.references.get(key), references[key]
-            if old and old.best_level <= new.best_level and key in trend.pool_mixes:
-                mixes[key] = trend.pool_mixes[key]
-            else:
-                mixes[key] = PoolMix(encode_counts(mean.pooled_histogram), new.last_level)
-    return mixes | {key: item for key, item in trend.pool_mixes.items() if key not in mixes}
-
-
-def _restart_shifted_pools(
-    config: JobConfig, trend: MetricTrend, means: Mapping[str, TrimmedMean]
-) -> MetricTrend | None:
-    """Return `trend` without the references of the pools that only a shift has worsened, if any."""
-    sign, offset = trend.definition[0], _compute_offset(config, trend)
-    worst_value, references = (sign < 0) << get_fraction_bits(config), dict(trend.references)
-    for key, best in trend.pool_mixes.items():
-        histogram = means[key].pooled_histogram if key in means else None
-        if histogram and is_shifted(best.mix, encode_counts(histogram)):
-            buckets = reweight_buckets(histogram, best.mix, worst_value)
-            level, _ = _compute_level(sign, offset, compute_trimmed_mean(config, sign, buckets))
-            shift_increase = _compute_level(sign, offset, means[key])[0] - level
-            if level - best.level < _OVERALL_LIMITS.recent_increase < shift_increase:
-                references.pop(key, None)
-    return structs.replace(trend, references=references) if references != trend.references else None
-
-
 def _count_worse_reports(reports: Distribution, reference: _Reference, limits: _Limits) -> int:
     max_level = min(
         reference.recent_level + limits.recent_increase,
@@ -449,29 +379,6 @@ def _advance_series(
 
 def _hash_group(group: str | None) -> str:
     return f"{zlib.crc32((group or '').encode()):x}"
-
-
-def _discount_shift(
-    history: MixHistory | None,
-    current: SecureRound,
-    change: _Change,
-    old: _Reference | None,
-    new: _Reference,
-) -> tuple[_Change, MixHistory]:
-    """Return a secure job's `change` without what a shift explains, and its next `history`."""
-    rate = _WORSENING_RATE if change.recent_increase > 0 else _IMPROVEMENT_RATE
-    if history is None or old is None:
-        return change, advance_history(None, current, new.recent_level, rate, new.best_level)
-    best_level = new.last_level + _compute_noise(change.variance)
-    if new.best_level < old.best_level:
-        best_level = min(best_level, new.best_level)
-    recent_increase, total_increase, variance = bound_increases(history, current)
-    change = change._replace(
-        recent_increase=min(change.recent_increase, recent_increase),
-        total_increase=min(change.total_increase, total_increase),
-        variance=min(change.variance, variance),
-    )
-    return change, advance_history(history, current, new.recent_level, rate, best_level)
 
 
 def _list_tested_groups(

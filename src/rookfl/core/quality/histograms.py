@@ -59,8 +59,6 @@ class TrimmedMean(NamedTuple):
     device_count: int
     # Those that the mean omits are included.
     buckets: Sequence[MetricSum]
-    # Of a group that pools locales: its part of the round's histogram.
-    pooled_histogram: Histogram | None = None
 
 
 class PoolMeans(NamedTuple):
@@ -246,19 +244,16 @@ def compute_group_means(
     ]
     partitions = [{key: get_group(key) for key in sorted(histogram)} for get_group in namers]
     while True:
-        groups, remaining = defaultdict[str, dict[str, MetricSum]](dict), dict(histogram)
+        groups, remaining = defaultdict[str, list[MetricSum]](list), dict(histogram)
         for names in partitions:
             # Only the last pool can have fewer than `min_size` devices.
             size = config.min_metric_group_size if names is partitions[-1] else min_size
             for name, part in _list_large_groups(remaining, names.__getitem__, size).items():
-                groups[name] |= {key: remaining.pop(key) for key in part}
+                groups[name] += [remaining.pop(key) for key in part]
         if len(groups) <= max_group_count or min_size > _count_devices(histogram):
             break
         min_size *= 2
-    means = {name: compute_trimmed_mean(config, sign, p.values()) for name, p in groups.items()}
-    for name, part in groups.items():
-        if get_locale(name) == POOLED_STRATUM:
-            means[name] = means[name]._replace(pooled_histogram=part)
+    means = {name: compute_trimmed_mean(config, sign, part) for name, part in groups.items()}
     return _select_largest(means, max_group_count)
 
 
@@ -356,15 +351,11 @@ def _is_covered(config: JobConfig, histogram: Histogram, groups: Iterable[Histog
     return sum(sizes) >= _MIN_COVERED_SHARE * _count_devices(histogram)
 
 
-def compute_trimmed_mean(
-    config: JobConfig, sign: int, buckets: Iterable[MetricSum], best_fraction: float = 1.0
-) -> TrimmedMean:
-    """Only the `best_fraction` of the weight counts, and the mean trims that."""
+def compute_trimmed_mean(config: JobConfig, sign: int, buckets: Iterable[MetricSum]) -> TrimmedMean:
     buckets = list(buckets)
     ordered = sorted((b for b in buckets if b.weight), key=lambda b: -sign * b.total / b.weight)
     total_weight = sum(bucket.weight for bucket in ordered)
-    retained_share = _RETAINED_SHARE * best_fraction
-    retained_weight = retained_share * total_weight
+    retained_weight = _RETAINED_SHARE * total_weight
     remaining_share, mean, mean_square, cutoff = 1.0, 0.0, 0.0, 0.0
     for bucket in ordered:
         share = min(remaining_share, bucket.weight / retained_weight)
@@ -380,8 +371,8 @@ def compute_trimmed_mean(
     # Unequal weights are worth fewer devices.
     effective_count = 1 / max(square_sum / total_weight**2, 1 / device_count)
     # The second term is the sampling error of the cutoff, as in the Winsorized variance.
-    spread = mean_square - mean**2 + (1 - retained_share) * (cutoff - mean) ** 2
-    variance = spread / (retained_share * effective_count)
+    spread = mean_square - mean**2 + (1 - _RETAINED_SHARE) * (cutoff - mean) ** 2
+    variance = spread / (_RETAINED_SHARE * effective_count)
     return TrimmedMean(mean, math.sqrt(variance), device_count, ordered)
 
 
