@@ -47,3 +47,14 @@ def test_worse_rounds_of_different_small_locales_form_no_series():
     assert find_regression(map(create_round, [None] * 5 + ["de", "fr", "sw"] * 2)) is None
     regression = find_regression(map(create_round, [None] * 5 + ["de", "sw", "sw", "sw"]))
     assert (regression.locale.split()[0], regression.version) == ("sw", 8)
+
+
+@pytest.mark.parametrize("report_counts", [(9, 20), (20, 9)])
+def test_locale_near_the_minimum_group_size_keeps_its_series(report_counts):
+    def create_round(version):
+        count = report_counts[version % 2]
+        return [("de", 5 if version >= 4 else 1)] * count + [("en", 1)] * (100 - count)
+
+    regression = find_regression(map(create_round, range(12)))
+    assert regression is not None
+    assert (regression.last_good_version, regression.version) == (3, 6)

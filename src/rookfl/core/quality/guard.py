@@ -150,7 +150,7 @@ class MetricTrend(Struct, frozen=True):
     unit_members: UnitMembers = msgspec.field(default_factory=dict, name="unit_records")
     # Of a secure job, whose histograms have no locales: those of the rounds in `tail_shares`.
     locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
-    # By the checksum of each test that was worse in the last round: the length of its series.
+    # By the checksum of each group that was worse in the last round: the length of its series.
     series_lengths: dict[str, int] = msgspec.field(default_factory=dict)
 
 
@@ -347,7 +347,7 @@ def _advance_trend(
         minimum + fraction * (maximum - minimum)
         for fraction in (math.exp(-sign * good_level) - offset, worse_fraction)
     )
-    name = worse_group.removesuffix(_POOLED_SUFFIX).removeprefix(LOCALE_PREFIX)
+    name = _get_group_name(worse_group)
     if key in pools and counts[key] < config.min_metric_group_size:
         # The group's own values would reveal those of a few devices.
         return trend, structs.replace(regression, locale=name + _SMALL_GROUP_SUFFIX)
@@ -373,12 +373,18 @@ def _advance_series(
     for group in worse_groups:
         key = _hash_group(group)
         own_length = trend.series_lengths.get(key, 0)
-        lengths[key] = 1 + (own_length if group in small_pools else trend.worse_round_count)
+        length = 1 + (own_length if group in small_pools else trend.worse_round_count)
+        lengths[key] = max(lengths[key], length)
     return dict(lengths.most_common(_MAX_SERIES_COUNT))
 
 
+def _get_group_name(test_name: str) -> str:
+    """Return one name for all tests of the same devices, whose number decides which tests run."""
+    return test_name.removesuffix(_POOLED_SUFFIX).removeprefix(LOCALE_PREFIX)
+
+
 def _hash_group(group: str | None) -> str:
-    return f"{zlib.crc32((group or '').encode()):x}"
+    return f"{zlib.crc32(_get_group_name(group or '').encode()):x}"
 
 
 def _list_tested_groups(
