@@ -1,13 +1,13 @@
-# Widely spread norms could cost a secure job of plain averaging two sums
+# Widely spread norms can cost a secure job of plain averaging two sums
 
-Status: fixed
+Status: open
 
 This remained of [a find](median-retry-blocks-new-job.md) of an independent tester (a model). With `max_example_count = 10000`, 5 examples per device and log-normal norms,
 the retry often clipped an update and failed. A small fleet then [waited for a rollback](secure-job-needs-rollback.md). No wrong version was published.
 
 The retry's clip norm also set its scale, so it had to exceed every norm and still resolve their mean in 32 bits. Five rules for that one value each failed in at least 4 of 48 jobs.
 
-A retry's clip norm is now 32 times the norm that its scale allows at the largest weights. Lighter devices can use that range. The listed weights and the histogram of norms
+It is fixed in part. A retry's clip norm is now 32 times the norm that its scale allows at the largest weights. Lighter devices can use that range. The listed weights and the histogram of norms
 show afterwards whether an update can have been shortened or the sum can have overflowed, and such a round is abandoned like one that clipped. Key holders count such a scale as a clip norm.
 
 These are the failures among 48 simulated jobs, with 100 devices and then 75:
@@ -21,3 +21,4 @@ The range of 32 bits is still finite, as the sigma of 3 shows. A job with `contr
 Later rounds [keep that range while they need it](large-device-fails-every-round-after-retry.md). Others are unchanged, so widely spread norms still cost single sums.
 
 The tests are `test_retry_tolerates_a_norm_far_above_those_of_the_first_sum` and `test_retry_publishes_the_exact_mean_or_measures_its_norms`.
+`test_retry_tolerates_extremely_spread_norms` shows what remains.

@@ -350,6 +350,13 @@ def test_retry_tolerates_a_norm_far_above_those_of_the_first_sum(seed):
     assert find_retry_error(seed, 1.5) is None
 
 
+@mark_known_bug("spread-norms-fail-secure-retry")
+def test_retry_tolerates_extremely_spread_norms():
+    errors = [error for seed in range(8) if (error := find_retry_error(seed, 3))]
+    with expect_bug():
+        assert errors == []
+
+
 @pytest.mark.parametrize("example_count", [1, 5, 400, 10_000])
 @pytest.mark.parametrize("large_count", [1, 100])
 @pytest.mark.parametrize("factor", [20, 200, 1500, 50_000])
