@@ -5,6 +5,7 @@ import pytest
 
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.records.manifest import ExactValues
+from rookfl.core.secure.tail import NORM_BINS
 from rookfl.key_holder.contribution_rules import decode_contribution_rule
 from testkit.masking import create_parameters
 
@@ -33,3 +34,18 @@ def test_list_repeats_only_if_no_update_can_change(is_normalized, changes, expec
     for rule, earlier in (first, second), (second, first):
         size = rule.bound_difference_size(earlier, {}, [1] * 100)
         assert HolderPolicy().can_hide_update(size) is expected
+
+
+@pytest.mark.parametrize("is_normalized", [False, True])
+def test_spread_norms_allow_another_clip_norm_only_in_a_normalized_round(is_normalized):
+    norm_counts = dict.fromkeys(range(20, 40), 5)
+    clip_norm = float(NORM_BINS.get_lower_bound(40))
+    earlier, rule = (
+        decode_contribution_rule(msgspec.json.encode(create_parameters(100, **item)).decode())
+        for item in (
+            {"clip_norm": clip_norm, "is_normalized": False},
+            {"clip_norm": clip_norm / 2, "is_normalized": is_normalized},
+        )
+    )
+    size = rule.bound_difference_size(earlier, norm_counts, [1] * 100)
+    assert HolderPolicy(min_effective_size=4).can_hide_update(size) is is_normalized
