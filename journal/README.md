@@ -161,6 +161,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [damaged-node-record-without-checksum-is-read](bugs/damaged-node-record-without-checksum-is-read.md): With two coordinators, a damaged node record without a checksum is read
+- [damaged-schema-leaves-key-holder-ready](bugs/damaged-schema-leaves-key-holder-ready.md): A key holder with a damaged SQLite schema shows as ready
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
@@ -168,19 +169,25 @@ One entry per design decision. An entry names modules and figures as they were w
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
-- [locale-shift-hides-harm-in-secure-job](bugs/locale-shift-hides-harm-in-secure-job.md): A secure job's guard misses harm to some devices that begins with a shift
+- [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
+- [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page lets a restore serve a copy of a flagged extension
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
+- [non-utf8-old-state-stops-two-coordinators](bugs/non-utf8-old-state-stops-two-coordinators.md): A member state of 0.5.0 that is not UTF-8 stops a cluster of two
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [replaced-small-locales-pause-job](bugs/replaced-small-locales-pause-job.md): Small locales that replace others can pause a healthy job
+- [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
 - [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
+- [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
+- [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
+- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
+- [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
@@ -203,6 +210,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
+- [blocked-job-prevents-withdrawal](bugs/blocked-job-prevents-withdrawal.md): An unrelated blocked job prevented the withdrawal of a staged release
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [busy-leader-is-deposed](bugs/busy-leader-is-deposed.md): A busy leader was deposed, and then each successor
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
@@ -236,9 +244,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [cyclic-restore-serves-lost-model](bugs/cyclic-restore-serves-lost-model.md): With mutual releases, a restore kept a release whose model could not be restored
 - [damaged-count-leaves-key-holder-ready](bugs/damaged-count-leaves-key-holder-ready.md): A key holder with a damaged count reported readiness, but could take part in no round
 - [damaged-counter-stops-healthy-member](bugs/damaged-counter-stops-healthy-member.md): Damage on one coordinator's disk stopped a healthy coordinator, and with it the cluster
+- [damaged-list-page-leaves-key-holder-ready](bugs/damaged-list-page-leaves-key-holder-ready.md): A key holder with a damaged page of `lists` reported readiness, but endorsed nothing
 - [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log made `backup salvage` save nothing
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit served old state until it was outvoted
 - [damaged-member-state-never-recovers](bugs/damaged-member-state-never-recovers.md): After one flipped bit in `etcd/state.json`, a coordinator never recovered by itself
+- [damaged-old-state-stops-two-coordinators](bugs/damaged-old-state-stops-two-coordinators.md): One harmless flipped bit in the `state.json` of 0.5.0 stopped a cluster of two at its upgrade
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
 - [damaged-progress-hides-missing-versions](bugs/damaged-progress-hides-missing-versions.md): After one flipped bit in a job's `progress` file, a coordinator was ready without the versions that it had missed
 - [damaged-record-without-checksum-is-read](bugs/damaged-record-without-checksum-is-read.md): With two coordinators, a job's damaged record without a checksum was read
@@ -261,6 +271,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
 - [early-restore-stops-private-job](bugs/early-restore-stops-private-job.md): A restore before the aggregators' start stopped a private job for good
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
+- [enrollment-key-removal-abandons-round](bugs/enrollment-key-removal-abandons-round.md): Removing an enrollment key from one holder at a time abandoned a round
 - [entry-arm-skews-evaluation](bugs/entry-arm-skews-evaluation.md): An evaluation has a wrong mean if its entry job trains only an arm
 - [etcd-leadership-moves-to-failed-leader](bugs/etcd-leadership-moves-to-failed-leader.md): etcd's new leader tried to hand over to the coordinator that had just failed
 - [etcd-outage-costs-shards](bugs/etcd-outage-costs-shards.md): A healthy aggregator gave up its shards after a short outage of etcd
@@ -289,6 +300,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [four-members-lose-job-while-one-is-down](bugs/four-members-lose-job-while-one-is-down.md): With two equally damaged etcd members of four, one crash hid a job
 - [frozen-copy-makes-tied-weight-drift](bugs/frozen-copy-makes-tied-weight-drift.md): A tied embedding drifted if only its output layer was frozen
 - [frozen-disk-stalls-all-jobs](bugs/frozen-disk-stalls-all-jobs.md): A hung disk on the leader stopped all publishing
+- [gate-exempts-undersampled-group-from-metric](bugs/gate-exempts-undersampled-group-from-metric.md): A gate exempts a large, undersampled group from a metric
 - [gate-ignores-staged-release](bugs/gate-ignores-staged-release.md): A gate ignores the staged release that it replaces
 - [gate-loses-candidate-to-retention](bugs/gate-loses-candidate-to-retention.md): Retention deleted a gate's candidate before its release
 - [gate-omits-part-of-fleet](bugs/gate-omits-part-of-fleet.md): A gate passes although no evaluation can invite a part of the fleet
@@ -339,8 +351,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
 - [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
 - [locale-hash-collision-pauses-job](bugs/locale-hash-collision-pauses-job.md): A shift between two locales with one hash pauses a healthy job
+- [locale-near-group-size-resets-series](bugs/locale-near-group-size-resets-series.md): A locale's round with under 10 reports restarts its series of worse rounds
+- [locale-shift-hides-harm-in-secure-job](bugs/locale-shift-hides-harm-in-secure-job.md): A secure job's guard misses harm to some devices that begins with a shift
 - [locale-shift-pauses-secure-job](bugs/locale-shift-pauses-secure-job.md): A shift between locales pauses a healthy secure job
-- [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
 - [lost-page-of-other-job-prevents-restore](bugs/lost-page-of-other-job-prevents-restore.md): A lost page of one job's version records prevented the restore of another job
@@ -386,11 +399,13 @@ One entry per design decision. An entry names modules and figures as they were w
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's nodes read the TLS keys of their whole role
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base
+- [private-secure-slices-shorten-mean](bugs/private-secure-slices-shorten-mean.md): A private secure job published a fraction of the mean delta
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
 - [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
 - [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
 - [python-uses-truncated-prefetch](bugs/python-uses-truncated-prefetch.md): The Python SDK used a truncated prefetch as verified
+- [qlora-adapter-contains-base-state](bugs/qlora-adapter-contains-base-state.md): An adapter on a quantized base contained the base's quantization state
 - [rare-rows-are-taken-for-decay](bugs/rare-rows-are-taken-for-decay.md): The gradients of rare words were taken for weight decay, and Adam's L2 penalty was not
 - [readded-node-keeps-retired-certificate](bugs/readded-node-keeps-retired-certificate.md): A node that was added again after a CA's rotation kept its retired certificate
 - [rebuilt-records-stop-periodic-backup](bugs/rebuilt-records-stop-periodic-backup.md): After the restore of rebuilt version records, the periodic backup refused the job
@@ -401,12 +416,14 @@ One entry per design decision. An entry names modules and figures as they were w
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
 - [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
 - [removal-trusts-unverified-blobs](bugs/removal-trusts-unverified-blobs.md): `node remove` removed the last intact copy of a version
+- [removed-aggregator-delays-check-ins](bugs/removed-aggregator-delays-check-ins.md): Check-ins stall 20 minutes after the removal of the other aggregator
 - [renewal-fails-with-key-holders](bugs/renewal-fails-with-key-holders.md): `certificate renew` failed in a local cluster with key holders
 - [repaired-plugin-is-not-loaded](bugs/repaired-plugin-is-not-loaded.md): A repaired plugin was not loaded
 - [repeated-archive-copies-nothing](bugs/repeated-archive-copies-nothing.md): `job archive` into a second directory succeeded and copied nothing
 - [repeated-command-changes-recreated-job](bugs/repeated-command-changes-recreated-job.md): A retried command took effect again, in a later job with the same ID or after 4,096 others
 - [repeated-source-job-creation-fails](bugs/repeated-source-job-creation-fails.md): Repeating the creation of a `[source]` job failed after an update and the source's deletion
 - [replaced-gradient-multiplies-proximal-term](bugs/replaced-gradient-multiplies-proximal-term.md): The proximal term was multiplied if `backward` replaced a gradient
+- [resaved-extension-of-upload-loses-flag](bugs/resaved-extension-of-upload-loses-flag.md): An upload's extension loses its flag if it is saved without metadata
 - [restart-hides-sleeping-devices-from-gate](bugs/restart-hides-sleeping-devices-from-gate.md): An aggregator's restart hides sleeping devices from a gate
 - [restore-commits-lost-uploads](bugs/restore-commits-lost-uploads.md): A restore succeeded although its uploads were lost meanwhile
 - [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`
@@ -426,13 +443,16 @@ One entry per design decision. An entry names modules and figures as they were w
 - [retire-ca-ignores-key-holders](bugs/retire-ca-ignores-key-holders.md): `certificate retire-ca` succeeded while key holders still used the old CA
 - [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
 - [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update got `invalid_ticket` once its ticket key was retired
+- [retried-check-in-skips-census-confirmation](bugs/retried-check-in-skips-census-confirmation.md): A retried check-in is answered before its census entry has a copy
 - [retry-accepts-regression](bugs/retry-accepts-regression.md): A retry of a blocked job accepts a regression
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
 - [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
 - [reverted-disk-keeps-its-vote](bugs/reverted-disk-keeps-its-vote.md): A disk that reverted under a running coordinator kept its vote
 - [risen-norms-isolate-unclipped-device](bugs/risen-norms-isolate-unclipped-device.md): After a sudden rise of norms, a rollback revealed the one unclipped device
+- [rollback-after-upgrade-raises-private-rate](bugs/rollback-after-upgrade-raises-private-rate.md): After the upgrade, a rollback gave the full rate to a private job that had had `fine_tune = true`
 - [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejected every honest update
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
+- [routed-gate-ignores-lost-entry-census](bugs/routed-gate-ignores-lost-entry-census.md): A new routed job's gate ignores that its entry job's census is lost
 - [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop
 - [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
 - [salvage-omits-job-silently](bugs/salvage-omits-job-silently.md): `backup salvage` omitted a job with a damaged key, and exited with 0
@@ -453,11 +473,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-job-needs-rollback](bugs/secure-job-needs-rollback.md): A small fleet's secure job waited for a rollback after a lost sum
 - [secure-job-rejects-devices-with-controls](bugs/secure-job-rejects-devices-with-controls.md): In a secure job with a tiny local rate, controls dominated the norm
 - [secure-metrics-use-training-weights](bugs/secure-metrics-use-training-weights.md): A secure job's mean metric had the weights of its updates
+- [secure-non-finite-updates-raise-no-alert](bugs/secure-non-finite-updates-raise-no-alert.md): NaN updates raised no alert in a secure job
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
-- [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [signing-refusal-is-outvoted](bugs/signing-refusal-is-outvoted.md): A key holder's refusal after the dry run was outvoted
 - [single-large-update-blocks-job](bugs/single-large-update-blocks-job.md): One large update cost a secure job of plain averaging two sums
 - [single-reports-pause-healthy-job](bugs/single-reports-pause-healthy-job.md): Single reports of three different locales pause a healthy job
@@ -470,9 +490,9 @@ One entry per design decision. An entry names modules and figures as they were w
 - [source-job-fails-after-archive](bugs/source-job-fails-after-archive.md): No job could start from a version whose manifest was archived
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
 - [split-routes-count-as-not-targeted](bugs/split-routes-count-as-not-targeted.md): A gate refuses a better model if two routes together cover the entry job's arm
-- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms could cost a secure job of plain averaging two sums
 - [stable-locales-hide-shift](bugs/stable-locales-hide-shift.md): Constant locales hide a shift, which then pauses a healthy secure job
 - [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
+- [stopped-peer-fails-multi-job-check-in](bugs/stopped-peer-fails-multi-job-check-in.md): A check-in with many jobs times out while the other aggregator is stopped
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
 - [stricter-holder-blocks-rollback](bugs/stricter-holder-blocks-rollback.md): The manual omitted that one stricter key holder can block a job after a rollback
@@ -483,10 +503,13 @@ One entry per design decision. An entry names modules and figures as they were w
 - [trainer-reads-secure-sum](bugs/trainer-reads-secure-sum.md): A trainer computed one device's metric in a secure job
 - [trainer-verify-fails-private-versions](bugs/trainer-verify-fails-private-versions.md): `verify` by a trainer reported a private job's intact versions as failed
 - [training-thread-retains-model](bugs/training-thread-retains-model.md): The training thread sometimes kept a fourth copy of the model
+- [truncated-leader-database-prevents-rejoin](bugs/truncated-leader-database-prevents-rejoin.md): No coordinator could rejoin while etcd's leader had a truncated database
 - [truncated-update-is-not-aborted](bugs/truncated-update-is-not-aborted.md): A truncated update of 0.5.0 did not abort its assignment
 - [two-members-cannot-outvote-damage](bugs/two-members-cannot-outvote-damage.md): With two coordinators, a damaged key or record of the state could be read
 - [two-of-five-members-confirm-damage](bugs/two-of-five-members-confirm-damage.md): Two of five etcd members confirmed each other's damage
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
+- [undone-rollback-raises-private-rate](bugs/undone-rollback-raises-private-rate.md): An undone rollback to version 0 gave an unfrozen pretrained tensor the full rate
+- [unrelated-lost-model-blocks-withdrawal](bugs/unrelated-lost-model-blocks-withdrawal.md): An unrelated job's lost model prevents a withdrawal while a coordinator is down
 - [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback
 - [unusable-devices-poll-constantly](bugs/unusable-devices-poll-constantly.md): Devices that no job could use checked in every 0.27 s
@@ -505,6 +528,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
 - [withdrawal-forgets-passed-gate](bugs/withdrawal-forgets-passed-gate.md): Withdrawals forget that the full release passed a gate
 - [withdrawal-misses-flag](bugs/withdrawal-misses-flag.md): A withdrawal serves a flagged copy, or fails, if its search for flags fails
+- [withdrawal-serves-copy-of-unreachable-model](bugs/withdrawal-serves-copy-of-unreachable-model.md): A withdrawal serves a copy of a flagged model that is unreachable
 - [withdrawal-serves-same-bytes-with-controls](bugs/withdrawal-serves-same-bytes-with-controls.md): A withdrawal serves the withdrawn bytes if one copy has control variates
 - [wrapped-module-uploads-zero-delta](bugs/wrapped-module-uploads-zero-delta.md): `create_result` uploaded zeros for the renamed tensors of a wrapped module
 - [wrong-wall-clock-drops-webhook-events](bugs/wrong-wall-clock-drops-webhook-events.md): A wrong wall clock dropped webhook events without an attempt

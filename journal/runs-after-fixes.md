@@ -19,6 +19,14 @@ These runs had six cores of their own. None lost an update. [Runs on busy cores]
 | Seeds 9513, 9514, 9515, 9519 and 9523, 600 s | 3067630 to bcc9157 | 0 |
 | `damaged_disks.toml` and `replaced_disks.toml`, with `--backups` | 6f90d41, 4cec61b | 0 |
 | Seed 9517, 600 s | 4cec61b | 5, because [the guard paused a healthy job](bugs/tiny-locale-pauses-healthy-job.md) |
+| Seed 9517 again, after that fix | 1fa8604 | 0 |
+| Seeds 9525 to 9528, 600 s | 28076d3 to f554246 | 0 |
+| Seed 9529, 600 s | 8050e28 | 1, a gap of 44.3 s from [outdated writes](bugs/leader-queues-outdated-writes.md) |
+| Seed 9529 again, after that fix | 3e6d5ed | 0 |
+| `key_holders.toml`, both disk scripts with `--backups`, `impaired.toml`, `rolling_restart.toml` | 0d517b1, d80aec4 | 0 |
+| Seed 9415, 300 s, with a load average of about 130 on the machine | d80aec4 | 1, [a gap of 50.3 s](bugs/fault-test-stalls-on-busy-cores.md) |
+| Seeds 9416, 9418, 9421 and 9424, 300 s | 68496cd to cf8f103 | 0 |
+| Seed 9415 again, without a fix of that gap | 5898847 | 0 |
 
 **The reference was wrong in the first runs of seeds 9418, 9424, 9500 and 9505.** It kept the optimizer's state across a change between `whitened` and `adaptive`, as 0.5.0 did against its
 own manual, and so reported P1. With that one rule corrected, the recorded histories pass. An independent tester (a model) found the correction as strict as before.
@@ -27,10 +35,16 @@ Three further runs, on two or three busy cores, failed for lack of progress: `ke
 one of three runs of `short.toml` (P18 and P13, also after such a restart), and seed 7101 (P18, and then a timeout).
 Later, so did four more runs of `short.toml`, and one of a disk script on two cores.
 
-Seeds 9525 to 9529, and a full-size history, have not run on format 5.
+A full-size history has not run on format 5.
 
 The runs before 303316e had [weaker checks](bugs/fault-test-checks-were-weakened.md) of secure jobs.
 No run changes tensor roles or starts untrained.
+
+## Generated cases
+
+`benchmarks.generality --seed 8821 --rounds 180 --arms '' --omit-link-class` ran once at 28076d3. Of its 65 cases, 62 ended within 2.1 points of training on their pooled text.
+The misses are [`scale-1-lstm`](bugs/small-random-weights-never-learn.md) with 51.8, [`pretrained-3-transformer`](bugs/step-bounds-slow-fine-tuning.md) with 3.99, and [`tiers-0-lstm`](bugs/deep-model-misses-accuracy-limit.md) with 3.32.
+Two further cases were 3.1 and 3.2 points behind centralized training. A second run was stopped after 12 cases, when the change that it measured was undone.
 
 ## Populations
 

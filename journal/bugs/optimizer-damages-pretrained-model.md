@@ -36,4 +36,3 @@ Each of its steps must also equal that of the independent reference.
 Single paired runs of `benchmarks.generality --seed 4409` against 0.5.0, at round 60, with the new weights and before the last refinement of the decay test:
 four cases from random parameters changed by −0.65 to +0.38 points, and five trained ones by −0.34 to +0.09. `pretrained-2-transformer` lost 1.8 on the final rules.
 A bound of 30 instead of 10 reduced that to 0.5, but was not checked for safety. `tiers-0-lstm` of seed 8821 is 0.3 lower at round 180, so it still misses its limit.
-The bounds also [stalled models of small random weights](small-random-weights-never-learn.md) and [slowed fine-tuning](step-bounds-slow-fine-tuning.md), which needed further rules.

@@ -1,12 +1,12 @@
-# A pretrained model learned too slowly with a low rate on the devices
+# A pretrained model learns too slowly with a low rate on the devices
 
-Status: fixed
+Status: open
 
 The generality benchmark found this regression of [the step bounds](optimizer-damages-pretrained-model.md). With seed 8821, `pretrained-3-transformer` was 4 points behind centralized training after 180 rounds.
 
 **Cause.** The bound was a fixed multiple of the mean delta, which is proportional to the devices' rate. It held the optimizer's rate near 0.1, where a paired run without it reached 0.48.
 
-**Fix.** A value's amplification may also be 3 times that of the whole model in the previous step. So the rate control sets the size of a step, and the bound keeps its values in proportion.
+**Attempt, in 3d11467.** A value's amplification may also be 3 times that of the whole model in the previous step. So the rate control sets the size of a step, and the bound keeps its values in proportion.
 A value with a fitted weight decay, or a delta under 3 times its tensor's decay, keeps the fixed bound.
 
 | Accuracy, one run each | Round 30 | Round 60 | Round 180 |
@@ -18,11 +18,11 @@ A value with a fitted weight decay, or a delta under 3 times its tensor's decay,
 
 Centralized training reaches 53.4.
 
-**Failed attempts.** A ratio of 6 let noise change a pretrained layer by 6.8%, where its test allows 5%. Keeping the fixed bound in the whole of a decayed table made a tagger's
-output layer learn in place of its embeddings, and its accuracy on unused words fell to 18%. It was 54% with the fixed bound, and is now 75%.
+**Variants.** A ratio of 6 let noise change a pretrained layer by 6.8%, where its test allows 5%. Keeping the fixed bound in the whole of a decayed table made a tagger's
+output layer learn in place of its embeddings, and its accuracy on unused words fell to 18%. It was 54% with the fixed bound, and 75% with the attempt.
 Keeping it only for fitted values amplified the part of Adam's L2 penalty that the fit misses.
 
-**Cost.** Such a job is still slower than in 0.5.0 during its first rounds. A decay that no fit finds can be amplified more while the model takes large steps.
+**Why it was undone.** An independent tester (a model) gave a pretrained logistic regression an L1 penalty, which should shrink unused weights by 0.1% in 50 rounds.
+They kept 6.6% of their norm, and the accuracy on their words fell from 100% to 52%. No decay is fitted for vectors, and the bound could triple in each round.
 
-**Tests.** `test_low_rate_on_devices_does_not_stall_a_pretrained_job` in `tests/unit/test_untrained_start.py`, and `test_decay_of_unused_rows_does_not_slow_the_used_ones` in `tests/unit/test_step_bounds.py`.
-The tests that a pretrained job has the bounds had asserted this slowness. They now assert that values which devices hardly change move under 3% as far as the others: 0.5% with the bounds, and 94% without.
+**Test.** `test_low_rate_on_devices_does_not_stall_a_pretrained_job` in `tests/unit/test_untrained_start.py`. `test_pretrained_job_has_the_bounds` asserts this slowness, so a fix needs another, equally strict test of the bounds.

@@ -152,20 +152,7 @@ class _AdaptiveReference:
         coherence = mean_norm / max(norm, mean_norm)
         count = max(count, (count - 1) / (1 - coherence**2 + 1e-6))
         has_bounds, amplification = self._format_version >= 5, 10 * min(count, 1e12) ** 0.5
-        epsilon = 0.003 * norm / mean.size**0.5
-        stalled = {
-            name: _compute_rms(d) < min(epsilon, 0.1 * _compute_rms(tensors[name]) / amplification)
-            for name, d in deltas.items()
-            if d.shape[1] > 1 and d.any()
-        }
-        is_stalled = has_bounds and sum(stalled.values()) > len(stalled) / 2
-        self.state["is_untrained"] = self._is_untrained(tensors, is_stalled)
-        exempt = self._previous.get("exempt", ())
-        if self._step_number == 1 and all(stalled.values()):
-            exempt = tuple(name for name in stalled if not _is_trained(tensors[name]))
-        self.state["exempt"] = exempt
-        base_amplification = amplification
-        amplification = max(amplification, 3 * self._previous.get("amplification", 0))
+        self.state["is_untrained"] = self._is_untrained(tensors)
         is_bounded = has_bounds and not self.state["is_untrained"]
         copies = [tensors] if coarse_copy is None else [tensors, _split_tall(shapes, coarse_copy)]
         device_decays = {}
@@ -189,14 +176,13 @@ class _AdaptiveReference:
                 scale = 0.85 * max(rms, 0.12) ** 0.5 * share**0.375
             width_factor = min(1, 32 / delta.shape[1]) ** 0.5
             scale = max(scale * width_factor, _compute_rms(delta))
-            has_limits = is_bounded and name not in exempt
-            max_rms = amplification * _compute_rms(delta) if has_limits else math.inf
+            max_rms = amplification * _compute_rms(delta) if is_bounded else math.inf
             scale = min(scale, 3 * rms + max_rms)
             powers = np.sum(delta**2, axis=1)
             if self._format_version >= 4 and powers.any():
                 row_factor = np.clip(128 * np.sum((powers / powers.sum()) ** 2), 0.09, 1) ** 0.5
                 scale, width_factor = scale * row_factor, width_factor * row_factor
-            whitened, activities = self._whiten(name, delta, epsilon)
+            whitened, activities = self._whiten(name, delta, 0.003 * norm / mean.size**0.5)
             steps[name][:] = scale * self._add_momentum(name, whitened, count)
             previous_rms = self._previous.get("rate", [0])[0] * _compute_rms(steps[name])
             gains[name] = min(gains[name], max(1, max_rms / (previous_rms + 1e-100)))
@@ -214,20 +200,15 @@ class _AdaptiveReference:
         max_norm = amplification * np.linalg.norm(mean) if is_bounded else math.inf
         bounded_rate = max_norm / (np.linalg.norm(step) + 1e-100)
         rate = self._advance_rate(agreement, count, safe_rate, max_rate, bounded_rate)
-        if is_bounded:
-            self._store("amplification", rate * np.linalg.norm(step) / mean_norm)
         decay = min(1, config.weight_decay * rate**2)
         weight = max(6 / (5 + self._step_number), 0.08)
         late_fraction = 0.85 if self._format_version >= 4 else 0.65
         fraction = np.interp(self._step_number, [30, 50], [0.65, late_fraction])
         for name, matrix in steps.items():
             limits = math.inf
-            if is_bounded and name not in exempt:
+            if is_bounded:
                 squares, amplified = tensors[name] ** 2, amplification * np.abs(deltas[name])
                 if (is_decayed := device_decays[name] != 0).any():
-                    decay_rms = _compute_rms(device_decays[name][is_decayed])
-                    is_fixed = is_decayed | (np.abs(deltas[name]) < 3 * decay_rms)
-                    amplified[is_fixed] = base_amplification * np.abs(deltas[name][is_fixed])
                     amounts = np.abs(device_decays[name][is_decayed])
                     amounts = np.maximum(amounts, _compute_rms(amounts))
                     bounds = 3000 * deltas[name][is_decayed] ** 2 / amounts
@@ -245,10 +226,10 @@ class _AdaptiveReference:
             matrix[:] = (1 - fraction) * change + fraction * weight * distance + device_decays[name]
         return step
 
-    def _is_untrained(self, tensors, is_stalled):
+    def _is_untrained(self, tensors):
         if self._previous.get("is_untrained"):
             return True
-        if self._step_number > 1 or not (is_stalled or self._is_chance_level()):
+        if self._step_number > 1 or not self._is_chance_level():
             return False
         return self._format_version < 5 or not any(map(_is_trained, tensors.values()))
 

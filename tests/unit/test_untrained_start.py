@@ -10,12 +10,12 @@ from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.core.versions.verification import verify_version
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.builders import publish_updates
 from tests.unit.test_optimizer_safety import get_model
 
 DEVICE_COUNT, SHAPE = 40, (100, 16)
 CHANCE_METRICS, TRAINED_METRICS = {"accuracy": 0.002, "loss": 6.2}, {"accuracy": 0.3, "loss": 3.0}
-RATE_FACTORS = np.where(np.indices(SHAPE).sum(0) % 7 == 0, 1e-3, 1)
 HISTORIES = [
     ["rollback"],
     ["rollback", "rollback"],
@@ -26,10 +26,9 @@ HISTORIES = [
 
 
 class RegressionJob:
-    """Devices move the model toward a target at a low rate, times `rate_factors` per value."""
+    """Devices move the model toward a target, at a rate so low that the bounds limit each step."""
 
-    def __init__(self, format_version, rate_factors=1):
-        self._rates = 5e-5 * np.ravel(rate_factors)
+    def __init__(self, format_version):
         self._generator = np.random.default_rng(0)
         start, self._target = self._generator.normal(0, 0.3, (2, *SHAPE))
         self._config = downgrade_config(JobConfig(cohort_size=DEVICE_COUNT), format_version)
@@ -42,7 +41,7 @@ class RegressionJob:
         summaries = {key: MetricSummary(mean, DEVICE_COUNT, {}) for key, mean in metrics.items()}
         for _ in range(round_count):
             targets = self._generator.normal(self._target, 0.1, (DEVICE_COUNT, *SHAPE))
-            updates = [(self._rates * delta.ravel(), 8) for delta in targets - self.get_table()]
+            updates = [(5e-5 * delta.ravel(), 8) for delta in targets - self.get_table()]
             parent = self._latest
             self._latest = publish_updates(parent, updates, self._config, summaries)
         blobs = parent.blobs | self._latest.blobs
@@ -67,13 +66,6 @@ class RegressionJob:
         self.train_rounds(30, TRAINED_METRICS)
         return np.std(self.get_table() - self._target) / error
 
-    def measure_change_ratio(self):
-        """Return the change in 30 rounds of the values with low `RATE_FACTORS` over the others'."""
-        table = self.get_table()
-        self.train_rounds(30, TRAINED_METRICS)
-        change = self.get_table() - table
-        return np.std(change[RATE_FACTORS < 1]) / np.std(change[RATE_FACTORS == 1])
-
 
 @pytest.mark.parametrize("events", HISTORIES, ids="-".join)
 def test_job_that_started_untrained_keeps_learning(events):
@@ -87,11 +79,11 @@ def test_job_that_started_untrained_keeps_learning(events):
 @pytest.mark.parametrize("round_count", [0, 3])
 @pytest.mark.parametrize("events", HISTORIES, ids="-".join)
 def test_pretrained_job_has_the_bounds(events, round_count):
-    job = RegressionJob(4 if "upgrade" in events else 5, RATE_FACTORS)
+    job = RegressionJob(4 if "upgrade" in events else 5)
     if round_count:
         job.train_rounds(round_count, TRAINED_METRICS)
     job.apply_events(events)
-    assert job.measure_change_ratio() < 0.03
+    assert job.measure_error_ratio() > 0.8
 
 
 @pytest.mark.parametrize("has_rollback", [False, True])
@@ -122,17 +114,16 @@ def test_only_a_new_trained_tensor_ends_the_exemption(has_rollback, frozen_tenso
 
 
 def test_pretrained_job_of_format_3_has_the_bounds_after_two_upgrades():
-    job = RegressionJob(3, RATE_FACTORS)
+    job = RegressionJob(3)
     job.train_rounds(2, TRAINED_METRICS)
     job.apply_events(["upgrade", "downgrade"])
     job.train_rounds(1, TRAINED_METRICS)
     job.apply_events(["upgrade"])
-    assert job.measure_change_ratio() < 0.03
+    assert job.measure_error_ratio() > 0.8
 
 
-def test_values_that_devices_hardly_change_move_without_the_bounds():
-    assert RegressionJob(4, RATE_FACTORS).measure_change_ratio() > 0.1
-
-
+@mark_known_bug("step-bounds-slow-fine-tuning")
 def test_low_rate_on_devices_does_not_stall_a_pretrained_job():
-    assert RegressionJob(5).measure_error_ratio() < 0.7
+    error_ratio = RegressionJob(5).measure_error_ratio()
+    with expect_bug():
+        assert error_ratio < 0.7

@@ -112,16 +112,11 @@ class _StepComputation:
         self._row_count = sum(len(delta) for delta in self._deltas.values() if delta.shape[1] > 1)
         self._update_count, self._update_norm = _describe_updates(inputs)
         self.next_state: Tensors = {}
-        self._base_amplification = step_bounds.compute_max_amplification(
-            min(self._update_count, _MAX_UPDATE_COUNT)
-        )
-        (model_amplification,) = map(float, inputs.state.get("amplification", (0,)))
-        self._max_amplification = max(
-            self._base_amplification, step_bounds.MODEL_AMPLIFICATION_RATIO * model_amplification
-        )
         self._is_untrained = self._detect_untrained_start()
         self._is_bounded = rules.bounds_adaptive_steps and not self._is_untrained
-        self._bounded_tensors = self._select_bounded_tensors()
+        self._max_amplification = step_bounds.compute_max_amplification(
+            min(self._update_count, _MAX_UPDATE_COUNT)
+        )
         # The parts of the mean delta that are applied as they are.
         self._device_decays: dict[str, Matrix] = {}
         if rules.bounds_adaptive_steps:
@@ -150,9 +145,6 @@ class _StepComputation:
             self._config, self._rules, rate_state, inputs, measurements
         )
         self.next_state["rate"] = np.array(rate_state, np.float32)
-        if self._is_bounded:
-            ratio = measurements.step_norm / (_compute_norm(inputs.mean_delta) + TINY)
-            self.next_state["amplification"] = np.array([rate_state.rate * ratio], np.float32)
 
         step = np.empty_like(inputs.mean_delta)
         for name, matrix in self._split_matrices(step).items():
@@ -164,47 +156,12 @@ class _StepComputation:
     def _detect_untrained_start(self) -> bool:
         if self._inputs.get_moment("is_untrained").any():
             return True
-        if self._inputs.step_number > 1:
-            return False
-        stalled = self._find_stalled_matrices() if self._rules.bounds_adaptive_steps else {}
-        is_stalled = 2 * sum(stalled.values()) > len(stalled)
-        if not (is_stalled or rate_control.is_chance_level(self._inputs.metrics)):
+        if self._inputs.step_number > 1 or not rate_control.is_chance_level(self._inputs.metrics):
             return False
         # A pretrained model with a new output layer is at chance level too.
         return not self._rules.bounds_adaptive_steps or not any(
             whitening.has_correlated_columns(self._copy_parameters(name)) for name in self._deltas
         )
-
-    def _select_bounded_tensors(self) -> set[str]:
-        """New layers of small weights can stall all matrices, and then only they are exempt."""
-        if not self._is_bounded:
-            return set()
-        exempt = [name for name in self._deltas if f"exempt/{name}" in self._inputs.state]
-        stalled = self._find_stalled_matrices() if self._inputs.step_number == 1 else {}
-        if stalled and all(stalled.values()):
-            exempt = [
-                name
-                for name in stalled
-                if not whitening.has_correlated_columns(self._copy_parameters(name))
-            ]
-        self.next_state |= {f"exempt/{name}": np.ones(1, np.float32) for name in exempt}
-        return self._deltas.keys() - exempt
-
-    def _find_stalled_matrices(self) -> dict[str, bool]:
-        """Return for each matrix that devices changed whether the step bounds would stall it.
-
-        A deep model of small random weights is near a saddle point, where only its biases learn.
-        """
-        stalled = {}
-        for name, delta in self._deltas.items():
-            if delta.shape[1] > 1 and (delta_rms := _compute_rms(delta)):
-                min_step = step_bounds.MIN_RELATIVE_STEP * _compute_rms(self._inputs.model[name])
-                min_rms = min(self._compute_update_epsilon(), min_step / self._base_amplification)
-                stalled[name] = delta_rms < min_rms
-        return stalled
-
-    def _compute_update_epsilon(self) -> float:
-        return _UPDATE_EPSILON * self._update_norm / math.sqrt(self._inputs.mean_delta.size)
 
     def _separate_device_decays(self, download_encoding: str, upload_encoding: str) -> None:
         """Weight decay is all that changes an unused row, and normalized it would erase the row."""
@@ -281,12 +238,12 @@ class _StepComputation:
             parameters = self._copy_parameters(name)
             rms = min(rms, step_bounds.compute_max_parameter_rms(delta, parameters))
         scale = _compute_scale(rms, delta, self._row_count)
-        if name in self._bounded_tensors:
+        if self._is_bounded:
             sizes = _compute_rms(delta), rms
             scale = min(scale, step_bounds.compute_max_scale(*sizes, self._max_amplification))
-            # A gain that grew while the bounds held the step would overshoot without them.
-            step_norm = previous_rate * scale * row_factor * _compute_norm(values)
-            gain = min(gain, max(1.0, self._compute_max_norm(delta) / (step_norm + TINY)))
+        # A gain that grew while the bounds held the step would overshoot once they no longer do.
+        step_norm = previous_rate * scale * row_factor * _compute_norm(values)
+        gain = min(gain, max(1.0, self._compute_max_norm(delta) / (step_norm + TINY)))
         scale = gain * scale * row_factor
         self.next_state[f"gain/{name}"] = np.array([gain, scale, momentum_slope], np.float32)
         # Small steps could not restore what the full weight decay removes.
@@ -300,7 +257,7 @@ class _StepComputation:
         """Return the whitened delta, and per row how far it is above the epsilons, from 0 to 1."""
         delta, second = self._deltas[name], powers.copy()
         self._update_average("second", name, second, _ROW_POWER_DECAY)
-        epsilon = self._compute_update_epsilon()
+        epsilon = _UPDATE_EPSILON * self._update_norm / math.sqrt(self._inputs.mean_delta.size)
         tensor_epsilon = _TENSOR_EPSILON * _compute_rms(np.sqrt(second))
         divisors = second + (epsilon * epsilon + tensor_epsilon * tensor_epsilon + TINY)
         values = delta / np.sqrt(divisors)
@@ -347,14 +304,11 @@ class _StepComputation:
         decay = self._config.weight_decay * rate * rate
         decays = min(decay, 1.0) * direction.decay_factors
         parameters = self._copy_parameters(name)
-        if name in self._bounded_tensors:
+        if self._is_bounded:
             amplification: float | Matrix = self._max_amplification
             if name in self._device_decays:
                 amplification = step_bounds.limit_remainder_amplification(
-                    delta,
-                    self._device_decays[name],
-                    self._base_amplification,
-                    self._max_amplification,
+                    delta, self._device_decays[name], self._max_amplification
                 )
             limits = step_bounds.compute_step_limits(
                 delta, parameters, amplification, rate * direction.gain
@@ -363,7 +317,7 @@ class _StepComputation:
         elif self._rules.bounds_adaptive_steps:
             parameters *= step_bounds.compute_activities(delta)
         whitening.combine_rows(step, size, parameters, -decays)
-        if name in self._bounded_tensors:
+        if self._is_bounded:
             np.clip(step, -limits, limits, out=step)
         weight = _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + self._inputs.step_number)
         progress = (self._inputs.step_number - _FIRST_LATE_STEP) / (

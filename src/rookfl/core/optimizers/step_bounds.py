@@ -13,13 +13,8 @@ from rookfl.core.optimizers.preconditioner import TINY
 from rookfl.core.optimizers.whitening import Matrix, compute_row_powers, compute_squared_norm
 from rookfl.system.jit import lazy_numba as numba
 
-# A value's step may be this many times the largest change that a typical device can have made.
+# A value's step is at most this many times the largest change that a typical device can have made.
 _MAX_DEVICE_STEP_RATIO = 10.0
-# Its amplification may also be this multiple of the whole model's in the previous step. The rate
-# control sets that by evidence, so a low rate on the devices does not limit it.
-MODEL_AMPLIFICATION_RATIO = 3.0
-# A matrix is stalled if its bounded step is under this fraction of its parameters.
-MIN_RELATIVE_STEP = 0.1
 # At rate 1, a step may also be this many times the RMS of the value's row and of its column.
 _MAX_RELATIVE_STEP = 3.0
 # Above the first, a tensor's RMS is limited to this multiple of its RMS weighted by squared deltas.
@@ -172,20 +167,17 @@ def compute_max_scale(delta_rms: float, parameter_rms: float, max_amplification:
 
 
 def limit_remainder_amplification(
-    remainder: Matrix, decay: Matrix, base_amplification: float, max_amplification: float
+    remainder: Matrix, decay: Matrix, max_amplification: float
 ) -> Matrix:
     """Return each value's largest amplification, where `remainder` is its delta less `decay`.
 
     A remainder far below its decay may be the fit's error, which no number of devices averages out.
-    Only a value without a fitted decay may exceed `base_amplification`.
     """
     # A value near 0 has a small decay, but the same rounding error as the others.
     rms = math.sqrt(compute_squared_norm(decay.ravel()) / np.count_nonzero(decay))
     ratios = np.abs(remainder) / np.maximum(np.abs(decay), rms + TINY)
-    limits = np.minimum(base_amplification, _MAX_REMAINDER_AMPLIFICATION * ratios)
-    # A delta of the decay's size may be a decay that the fit has missed.
-    unfitted_limits = np.where(ratios < _NOISY_DECAY_RATIO, base_amplification, max_amplification)
-    return np.where(decay != 0, limits, unfitted_limits)
+    limits = np.minimum(max_amplification, _MAX_REMAINDER_AMPLIFICATION * ratios)
+    return np.where(decay != 0, limits, max_amplification)
 
 
 def compute_step_limits(
