@@ -9,6 +9,7 @@ from rookfl.core.masking.descriptor import Attempt
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.key_holder.endorsement_counts import DATABASE_FILE, ComparedList, EndorsementCounts
 from rookfl.protocol.errors import UnavailableError
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 
 @pytest.mark.parametrize("count", [2**60, -5, "x"])
@@ -55,3 +56,19 @@ def test_temporary_error_is_not_remembered_as_damage(tmp_path):
         endorse_list(counts, 1)
     moved_directory.rename(directory)
     counts.check_health()
+
+
+@mark_known_bug("damaged-schema-leaves-key-holder-ready")
+def test_damaged_column_name_fails_the_health_check(tmp_path):
+    path = tmp_path / DATABASE_FILE
+    counts = EndorsementCounts(path, HolderPolicy())
+    endorse_list(counts, 1)
+    path.write_bytes(path.read_bytes().replace(b"weights", b"veights"))
+    with pytest.raises(UnavailableError):
+        endorse_list(counts, 2)
+    is_healthy = False
+    with contextlib.suppress(UnavailableError):
+        counts.check_health()
+        is_healthy = True
+    with expect_bug():
+        assert not is_healthy

@@ -17,6 +17,7 @@ from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState, re
 from rookfl.etcd_supervisor.process import ExitCause, classify_output_line
 from rookfl.etcd_supervisor.rollback_detection import Witness
 from rookfl.system.errors import ClusterError
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 NAME = "coordinator-0"
 
@@ -169,3 +170,13 @@ def test_damaged_key_of_release_0_5_0_keeps_the_counters(tmp_path, key):
     fields["is_bootstrap_requested"] = False
     path.write_text(json.dumps(fields).replace(key, key.capitalize()))
     assert directory.read_state() == MemberState(**fields)
+
+
+@mark_known_bug("non-utf8-old-state-stops-two-coordinators")
+def test_non_utf8_key_of_release_0_5_0_keeps_the_counters(tmp_path):
+    directory, path = write_state_file(tmp_path)
+    fields = {"format_version": 1, "counter": 21, "witnessed": STATE.witnessed}
+    path.write_bytes(json.dumps(fields).encode().replace(b"format", b"\xe6ormat"))
+    state = directory.read_state()
+    with expect_bug():
+        assert state == MemberState(**fields)
