@@ -223,25 +223,42 @@ def test_no_schedule_puts_a_device_into_two_endorsed_lists():
     assert repeat_count > 20
 
 
-async def test_persistent_device_resumes_with_the_same_bytes(tmp_path):
+def create_persistent_device(directory, transport, holder_keys=PINS):
     async def get_token(is_refresh):
         return "token"
 
-    def create_device(transport):
-        secure = open_secure_device(tmp_path, holder_keys=PINS)
-        return PersistentDevice(["http://a"], "job", get_token, tmp_path, transport, secure=secure)
+    secure = open_secure_device(directory, holder_keys=holder_keys)
+    return PersistentDevice(["http://a"], "job", get_token, directory, transport, secure=secure)
 
-    first = ScriptedTransport(ASSIGNMENT, CONTENT, *itertools.repeat(LOST, 100))
-    task = asyncio.create_task(create_device(first).run_round(add_constant))
-    while not first.list_update_ids():
+
+async def interrupt_upload(directory, holder_keys=PINS):
+    transport = ScriptedTransport(ASSIGNMENT, CONTENT, *itertools.repeat(LOST, 100))
+    device = create_persistent_device(directory, transport, holder_keys)
+    task = asyncio.create_task(device.run_round(add_constant))
+    while not transport.list_update_ids():
         assert not task.done()
         await asyncio.sleep(0.01)
     task.cancel()
     await asyncio.wait([task])
+    return transport
 
+
+@pytest.mark.parametrize("earlier_keys", [PINS, None])
+async def test_stored_report_is_withdrawn_if_its_holder_is_not_pinned(tmp_path, earlier_keys):
+    (update_id,) = (await interrupt_upload(tmp_path, earlier_keys)).list_update_ids()
+    transport = ScriptedTransport(Missing(50, update_id, 0), RECEIPT)
+    device = create_persistent_device(tmp_path, transport, [*PINS[:3], bytes(32).hex()])
+    result = (await device.run_round(fail_training)).round_result
+    assert not transport.list_update_ids()
+    assert result.outcome is Outcome.REFUSED
+    assert "of key holder 3 is not pinned" in str(result.error)
+
+
+async def test_persistent_device_resumes_with_the_same_bytes(tmp_path):
+    first = await interrupt_upload(tmp_path)
     (update_id,) = first.list_update_ids()
     second = ScriptedTransport(Missing(50, update_id, 1000), RECEIPT)
-    result = await create_device(second).run_round(fail_training)
+    result = await create_persistent_device(tmp_path, second).run_round(fail_training)
     assert result.round_result.receipt.update_id == update_id
     body = first.requests[2].body
     assert second.requests[-1].body == body[1000:]

@@ -224,8 +224,8 @@ class _Session(AsyncDeviceClient):
         if not self.other_jobs.is_named(assignment.entry_job_id):
             message = f"other_jobs no longer names job {assignment.entry_job_id!r}"
             raise DeviceRefusalError(ErrorCode.UPDATE_ABORTED, message)
-        if self._secure and not assignment.secure:
-            self._secure.check_plain_upload(assignment)
+        if self._secure:
+            self._secure.check_stored_update(assignment)
 
     def _read_stored_update(self, record: StoredUpdate) -> Update:
         try:

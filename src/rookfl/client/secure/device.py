@@ -58,6 +58,16 @@ class SecureDevice:
             message = f"holder_keys is set, and job {assignment.job_id!r} has no secure aggregation"
             raise DeviceRefusalError(UNSAFE_ASSIGNMENT, message)
 
+    def check_stored_update(self, assignment: Assignment) -> None:
+        """Check only the pinned keys, which may have changed since `check_assignment`."""
+        if assignment.secure is None:
+            self.check_plain_upload(assignment)
+            return
+        try:
+            assignment.secure.descriptor.verify_keys(self._pinned_keys)
+        except MaskingError as error:
+            raise DeviceRefusalError(UNSAFE_ASSIGNMENT, str(error)) from error
+
     def mask_update(self, assignment: Assignment, update: Update, token: str) -> Update:
         """Return the report of `update.words`. Every retry must send these bytes."""
         secure, words = assignment.secure, update.words
