@@ -6,7 +6,8 @@ import random
 import pytest
 
 from rookfl.aggregator.checkin import census
-from rookfl.core.config import TargetingConfig
+from rookfl.core.config import JobConfig, TargetingConfig
+from rookfl.core.quality.census import list_underrepresented_groups, merge_samples
 from rookfl.core.quality.gate import list_missing_groups
 from rookfl.core.records.releases import Gate
 from rookfl.protocol.device import CheckIn
@@ -135,6 +136,40 @@ def test_gate_finds_no_missing_group_with_a_random_route_of_another_experiment(a
         add_devices(fleet, 800, "en")
         await asyncio.sleep(3)
         assert list_missing_groups(Gate(), await run_evaluation(fleet)) == []
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize(
+    ("offline_count", "routed_count", "other_count"),
+    [(300, 700, 7000), (900, 2100, 12_000), (900, 2100, 0), (0, 300, 7000)],
+)
+def test_census_of_a_new_route_counts_devices_that_have_not_returned(
+    offline_count, routed_count, other_count
+):
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        check_ins = fleet.environment.get_hosts("aggregator")[0].service.check_ins
+
+        async def record_devices(locale, count):
+            request = CheckIn(locale, can_evaluate=True, routed_round_ids={})
+            for index in range(count):
+                await check_ins.find_target(ENTRY_ID, f"{locale}/{index}", request, True)
+
+        await record_devices("en-US", other_count)
+        await record_devices("es-MX", offline_count)
+        targeting = TargetingConfig(ENTRY_ID, locales=("es",))
+        await fleet.create_job(OTHER_ID, 4, quorum=2, targeting=targeting)
+        await asyncio.sleep(1)
+        await record_devices("es-ES", routed_count)
+        sample = merge_samples([await check_ins.report_census(OTHER_ID)])
+        members = [item.profile for item in sample if "es-es" in item.profile.stratum.lower()]
+        groups = list_underrepresented_groups(JobConfig(), OTHER_ID, members, sample)
+        share = sum(group.fleet_share for group in groups if group.name.lower() == "locale=es-mx")
+        # The standard deviation is at most 0.033.
+        assert share == pytest.approx(offline_count / (offline_count + routed_count), abs=0.14)
+        assert len(groups) == bool(offline_count)
+        assert len(sample) >= min(routed_count, census.CENSUS_SAMPLE_SIZE)
 
     run_scoring_fleet(check_fleet)
 

@@ -26,7 +26,7 @@ MIN_EPOCH_SECONDS = 1200.0
 # intervals, so the copy expires when one of the device's last check-in would.
 _REFRESH_SECONDS = 60.0
 _RANK_SIZE = 6
-_MIN_TARGETED_COUNT = CENSUS_SAMPLE_SIZE // 4
+_RANK_COUNT = 1 << 8 * _RANK_SIZE
 _REQUEST_DECODER = msgspec.msgpack.Decoder(CheckIn)
 
 
@@ -148,11 +148,14 @@ class FleetCensus:
         if time >= epochs[0].start_time and all(item.checked_in_at < time for item in known):
             epochs[time >= current.start_time].add_entry(row.rank, row.entry)
 
-    def get_fleet(self, job: Job) -> dict[int, CensusEntry]:
-        """Like `get_entries`, but with the devices that their next check-in routes to `job`."""
+    def get_fleet(self, job: Job) -> dict[int, tuple[CensusEntry, float]]:
+        """Like `get_entries`, but with the devices that their next check-in routes to `job`.
+
+        Only the entry job has sampled those, so their weight compensates for its lower rate.
+        """
         entries, targeting = self.get_entries(job), job.targeting
         if not (targeting and (entry := self._view.snapshot.jobs.get(targeting.entry_job or ""))):
-            return entries
+            return {rank: (item, 1.0) for rank, item in entries.items()}
         shared = self.get_entries(entry)
         targeted = {
             rank: item
@@ -160,20 +163,18 @@ class FleetCensus:
             if item.request.routed_round_ids is not None
             and matches_check_in(targeting, item.device_id, item.request)
         }
-        if len(shared) == CENSUS_SAMPLE_SIZE and len(targeted) >= _MIN_TARGETED_COUNT:
-            # Higher ranks are known only for the devices that have been routed already.
-            max_rank = max(shared)
-            entries = {rank: item for rank, item in entries.items() if rank <= max_rank}
-        return entries | targeted
+        fleet = _truncate_sample(entries | targeted)
+        weight = max(1.0, _compute_sampling_rate(fleet) / _compute_sampling_rate(shared))
+        return {rank: (item, 1.0 if rank in entries else weight) for rank, item in fleet.items()}
 
     def get_entries(self, job: Job) -> dict[int, CensusEntry]:
         """Return the sampled devices by rank."""
         epochs = self._rotate_epochs(job, self._view.clock.get_time())
         entries = {rank: entry for epoch in epochs for rank, entry in epoch.entries.items()}
-        return {rank: entries[rank] for rank in sorted(entries)[:CENSUS_SAMPLE_SIZE]}
+        return _truncate_sample(entries)
 
     def list_scaled_ranks(self, job: Job) -> list[float]:
-        return [rank / 2 ** (8 * _RANK_SIZE) for rank in self.get_entries(job)]
+        return [rank / _RANK_COUNT for rank in self.get_entries(job)]
 
     def _rotate_epochs(self, job: Job, now: float) -> list[_Epoch]:
         epochs = self._epochs.get(job.job_id, [])
@@ -206,6 +207,14 @@ class FleetCensus:
         if job is None or (before and before.salt != job.salt):
             self._epochs.pop(job_id, None)
             self.completion_times.pop(job_id, None)
+
+
+def _truncate_sample(entries: Mapping[int, CensusEntry]) -> dict[int, CensusEntry]:
+    return {rank: entries[rank] for rank in sorted(entries)[:CENSUS_SAMPLE_SIZE]}
+
+
+def _compute_sampling_rate(sample: Mapping[int, CensusEntry]) -> float:
+    return max(sample) / _RANK_COUNT if len(sample) == CENSUS_SAMPLE_SIZE else 1.0
 
 
 def _compute_epoch_seconds(job: Job, jobs: Iterable[Job]) -> float:

@@ -120,7 +120,7 @@ class CheckInService:
         """Describe the job's sampled devices, by rank, under the current settings and routes."""
         job, devices = await self._view.get_job(job_id), {}
         routed_jobs = self._list_routed_jobs(job_id)
-        for rank, item in self.census.get_fleet(job).items():
+        for rank, (item, weight) in self.census.get_fleet(job).items():
             (time, entry_id, device_id, _), request = item, item.request
             routed = self._view.snapshot.jobs.get(
                 self._router.route_check_in(job_id, device_id, request)[0], job
@@ -146,7 +146,7 @@ class CheckInService:
             is_ascii = not job.config.rules.has_distinct_strata
             stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
             profile = Candidate(stratum, False, request.app_version, routed.job_id)
-            devices[rank] = census.SampledDevice(time, profile, cause)
+            devices[rank] = census.SampledDevice(time, profile, cause, weight)
         return devices
 
     def _list_routed_jobs(self, entry_id: str) -> list[Job]:

@@ -3,7 +3,7 @@
 The sample does not depend on slots, routing or the selection, so it shows what any of them omits.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 import msgspec
@@ -28,6 +28,8 @@ class SampledDevice(Struct, frozen=True, array_like=True):
     checked_in_at: float
     profile: Candidate
     omission_cause: str | None = None
+    # Proportional to the inverse of its sampling rate.
+    weight: float = 1.0
 
 
 class CensusReport(Struct, frozen=True):
@@ -56,21 +58,25 @@ def list_underrepresented_groups(
     The routed jobs `arm_job_ids` take random devices of `job_id`, and form one group with it.
     """
     groups = []
+    total_weight = sum(device.weight for device in sample)
     if causes := [device.omission_cause for device in sample if device.omission_cause]:
         name = format_group(OMITTED_DIMENSION, ",".join(sorted(set(causes))))
-        groups.append(FleetGroup(name, len(causes) / len(sample), 0))
+        omitted_weight = sum(device.weight for device in sample if device.omission_cause)
+        groups.append(FleetGroup(name, omitted_weight / total_weight, 0))
     invited_columns = create_columns(config, job_id, members)
     profiles = [device.profile for device in sample]
     for dimension, column in create_columns(config, job_id, profiles).items() if sample else ():
-        invited_counts, fleet_counts = Counter(invited_columns[dimension]), Counter(column)
-        for counts in (invited_counts, fleet_counts) if dimension == JOB_DIMENSION else ():
-            counts[job_id] += sum(counts.pop(arm_job_id, 0) for arm_job_id in arm_job_ids)
-        for value, count in sorted(fleet_counts.items()):
-            if invited_counts[value] * len(sample) < count * len(members):
+        aliases = dict.fromkeys(arm_job_ids if dimension == JOB_DIMENSION else (), job_id)
+        invited_counts = Counter(aliases.get(value, value) for value in invited_columns[dimension])
+        fleet_weights = defaultdict(list)
+        for value, device in zip(column, sample, strict=True):
+            fleet_weights[aliases.get(value, value)].append(device.weight)
+        for value, weights in sorted(fleet_weights.items()):
+            if invited_counts[value] * total_weight < sum(weights) * len(members):
                 # The name of a small group could identify a device.
-                is_listed = count >= config.min_metric_group_size
+                is_listed = len(weights) >= config.min_metric_group_size
                 name = format_group(dimension, value if is_listed else POOLED_STRATUM)
-                groups.append(FleetGroup(name, count / len(sample), invited_counts[value]))
+                groups.append(FleetGroup(name, sum(weights) / total_weight, invited_counts[value]))
     groups.sort(key=lambda group: group.invited_count / len(members) - group.fleet_share)
     return groups[:_MAX_GROUP_COUNT]
 
