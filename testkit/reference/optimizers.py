@@ -152,6 +152,10 @@ class _AdaptiveReference:
         coherence = mean_norm / max(norm, mean_norm)
         count = max(count, (count - 1) / (1 - coherence**2 + 1e-6))
         has_bounds, amplification = self._format_version >= 5, 10 * min(count, 1e12) ** 0.5
+        exempt = self._previous.get("exempt", ())
+        if has_bounds and self._step_number == 1:
+            exempt = self._list_untrained_tensors(tensors, deltas)
+        self.state["exempt"] = exempt
         self.state["is_untrained"] = self._is_untrained(tensors)
         is_bounded = has_bounds and not self.state["is_untrained"]
         copies = [tensors] if coarse_copy is None else [tensors, _split_tall(shapes, coarse_copy)]
@@ -176,7 +180,8 @@ class _AdaptiveReference:
                 scale = 0.85 * max(rms, 0.12) ** 0.5 * share**0.375
             width_factor = min(1, 32 / delta.shape[1]) ** 0.5
             scale = max(scale * width_factor, _compute_rms(delta))
-            max_rms = amplification * _compute_rms(delta) if is_bounded else math.inf
+            has_limits = is_bounded and name not in exempt
+            max_rms = amplification * _compute_rms(delta) if has_limits else math.inf
             scale = min(scale, 3 * rms + max_rms)
             powers = np.sum(delta**2, axis=1)
             if self._format_version >= 4 and powers.any():
@@ -206,7 +211,7 @@ class _AdaptiveReference:
         fraction = np.interp(self._step_number, [30, 50], [0.65, late_fraction])
         for name, matrix in steps.items():
             limits = math.inf
-            if is_bounded:
+            if is_bounded and name not in exempt:
                 squares, amplified = tensors[name] ** 2, amplification * np.abs(deltas[name])
                 if (is_decayed := device_decays[name] != 0).any():
                     amounts = np.abs(device_decays[name][is_decayed])
@@ -226,8 +231,32 @@ class _AdaptiveReference:
             matrix[:] = (1 - fraction) * change + fraction * weight * distance + device_decays[name]
         return step
 
+    def _list_untrained_tensors(self, tensors, deltas):
+        """Return the small random matrices and the constant vectors of a stalled model."""
+        widths = {name: delta.shape[1] for name, delta in deltas.items() if delta.shape[1] > 1}
+        sizes = {name: _compute_rms(tensor) for name, tensor in tensors.items()}
+        changes = {name: _compute_rms(delta) for name, delta in deltas.items()}
+        vectors = [name for name in deltas if name not in widths]
+        bias = max(vectors, key=changes.get, default=None)
+        stalled = [name for name in widths if changes[name] < 0.03 * changes.get(bias, 0)]
+        small = [name for name in stalled if sizes[name] < 0.2 / widths[name] ** 0.5]
+        small = [name for name in small if not _is_trained(tensors[name])]
+        if len(stalled) <= len(widths) / 2 or sum(widths[name] >= 8 for name in small) < 2:
+            return ()
+        limit, class_count = 2 * max(map(sizes.get, small)), max(2, tensors[bias].size)
+        is_trained = sizes[bias] > min(limit, 10 * changes[bias])
+        if "accuracy" in self._metrics:
+            is_trained = self._metrics["accuracy"] > 1 / class_count + 0.1
+        loss_bits = 1.4427 * self._metrics.get("loss", math.inf)
+        if is_trained or loss_bits < 0.9 * math.floor(math.log2(class_count)):
+            return ()
+        errors = {name: min(sizes[name], _compute_rms(tensors[name] - 1)) for name in vectors}
+        return (*small, *(name for name in vectors if errors[name] <= limit))
+
     def _is_untrained(self, tensors):
         if self._previous.get("is_untrained"):
+            return True
+        if self._step_number == 1 and len(self.state["exempt"]) == len(tensors):
             return True
         if self._step_number > 1 or not self._is_chance_level():
             return False

@@ -119,6 +119,55 @@ def test_converged_classifier_of_unscaled_features_keeps_its_accuracy(units):
     assert min(accuracies) > compute_accuracy(model) - 0.01
 
 
+@pytest.mark.parametrize("metrics", [None, {"accuracy": 0.9}, {"loss": 0.3}], ids=str)
+@pytest.mark.parametrize(("matrix_count", "class_count"), [(1, 4), (3, 4), (3, 10)])
+def test_trained_small_matrices_keep_their_bounds_at_a_low_rate(matrix_count, class_count, metrics):
+    """They are uncorrelated, and their deltas are far below those of the bias."""
+    shape, unit = (matrix_count, class_count, 16), 3000
+    centers = np.random.default_rng(0).normal(0, 0.7 / matrix_count**0.5, shape)
+    model = {f"weight{index}": np.float32(item / unit) for index, item in enumerate(centers)}
+    names, centers = list(model), np.hstack(centers)
+    model["bias"] = np.float32(-(centers**2).sum(1) / 2)
+
+    def compute_logits(model, generator, example_count):
+        labels = generator.integers(class_count, size=example_count)
+        features = unit * generator.normal(centers[labels])
+        return labels, features, features @ np.hstack([model[n] for n in names]).T + model["bias"]
+
+    def compute_delta(model, generator):
+        labels, features, logits = compute_logits(model, generator, 32)
+        probabilities = np.exp(logits - np.logaddexp.reduce(logits, 1, keepdims=True))
+        errors = 0.01 * (np.eye(class_count)[labels] - probabilities) / len(labels)
+        deltas = np.hsplit(errors.T @ features / unit**2, matrix_count)
+        return dict(zip(names, deltas, strict=True)) | {"bias": errors.sum(0)}
+
+    def compute_accuracy(model):
+        labels, _, logits = compute_logits(model, np.random.default_rng(2), 5000)
+        return np.mean(logits.argmax(1) == labels)
+
+    accuracies = map(compute_accuracy, train_rounds(model, compute_delta, 15, metrics))
+    assert min(accuracies) > compute_accuracy(model) - 0.01
+
+
+@pytest.mark.parametrize("upload_encoding", ["float32", "int8"])
+def test_amplification_of_an_l1_penalty_does_not_compound(upload_encoding):
+    """No decay is fitted for this penalty, which alone removes 0.1% of an unused weight."""
+    generator, used_count = np.random.default_rng(0), 100
+    start = np.float32(generator.normal(size=400))
+
+    def compute_delta(model, generator):
+        features = generator.random((32, used_count)) < 0.05
+        labels = features @ start[:used_count] > 0
+        errors = labels - 1 / (1 + np.exp(-(features @ model["weight"][:used_count])))
+        delta = -2.5e-5 * np.sign(model["weight"])
+        delta[:used_count] += 0.01 * errors @ features / len(labels)
+        return {"weight": delta}
+
+    last = train_rounds({"weight": start}, compute_delta, 50, upload_encoding=upload_encoding)[-1]
+    before, after = start[used_count:], last["weight"][used_count:]
+    assert np.linalg.norm(after - before) < 0.15 * np.linalg.norm(before)
+
+
 def test_random_model_without_a_correct_guess_counts_as_untrained():
     generator = np.random.default_rng(0)
     model = {"head": np.float32(generator.normal(0, 0.1, (100, 16)))}
@@ -131,8 +180,7 @@ def test_random_model_without_a_correct_guess_counts_as_untrained():
     assert np.std(last["head"] - target) < 0.7
 
 
-@mark_known_bug("small-random-weights-never-learn")
-@pytest.mark.parametrize("deviation", [0.003, 0.01])
+@pytest.mark.parametrize("deviation", [0.003, 0.01, 0.02, 0.04])
 @pytest.mark.parametrize("has_pretrained_layer", [False, True])
 def test_deep_model_of_small_random_weights_learns_without_metrics(deviation, has_pretrained_layer):
     generator = np.random.default_rng(0)
@@ -161,8 +209,7 @@ def test_deep_model_of_small_random_weights_learns_without_metrics(deviation, ha
 
     last = train_rounds(model, compute_delta, 40)[-1]
     labels, _, logits = compute_activations(last, generator, 2000)
-    with expect_bug():
-        assert np.mean(logits.argmax(1) == labels) > 0.9
+    assert np.mean(logits.argmax(1) == labels) > 0.9
 
 
 def test_new_output_layer_does_not_expose_a_pretrained_one_to_large_steps():

@@ -20,6 +20,7 @@ from rookfl.core.optimizers import (
     preconditioner,
     rate_control,
     rounded_decay,
+    small_initialization,
     step_bounds,
     whitening,
 )
@@ -112,6 +113,7 @@ class _StepComputation:
         self._row_count = sum(len(delta) for delta in self._deltas.values() if delta.shape[1] > 1)
         self._update_count, self._update_norm = _describe_updates(inputs)
         self.next_state: Tensors = {}
+        self._exempt_tensors = self._find_exempt_tensors()
         self._is_untrained = self._detect_untrained_start()
         self._is_bounded = rules.bounds_adaptive_steps and not self._is_untrained
         self._max_amplification = step_bounds.compute_max_amplification(
@@ -153,10 +155,30 @@ class _StepComputation:
                 matrix += self._device_decays[name]
         return step
 
+    def _find_exempt_tensors(self) -> set[str]:
+        """Return the tensors that have no step bounds even if the others are pretrained."""
+        inputs = self._inputs
+        if not self._rules.bounds_adaptive_steps:
+            return set()
+        if inputs.step_number > 1:
+            return {name for name in self._deltas if any(inputs.state.get(f"gain/{name}", ())[3:])}
+        parameters = {
+            name: whitening.view_as_tall_matrix(inputs.model[name], inputs.model[name].shape)
+            for name in self._deltas
+        }
+        return small_initialization.find_untrained_tensors(parameters, self._deltas, inputs.metrics)
+
+    def _has_bounds(self, name: str) -> bool:
+        return self._is_bounded and name not in self._exempt_tensors
+
     def _detect_untrained_start(self) -> bool:
         if self._inputs.get_moment("is_untrained").any():
             return True
-        if self._inputs.step_number > 1 or not rate_control.is_chance_level(self._inputs.metrics):
+        if self._inputs.step_number > 1:
+            return False
+        if self._exempt_tensors and self._exempt_tensors == self._deltas.keys():
+            return True
+        if not rate_control.is_chance_level(self._inputs.metrics):
             return False
         # A pretrained model with a new output layer is at chance level too.
         return not self._rules.bounds_adaptive_steps or not any(
@@ -208,7 +230,7 @@ class _StepComputation:
         gains, before, after = {}, {}, {}
         for name, delta in self._deltas.items():
             gains[name], scale, slope = map(
-                float, self._inputs.state.get(f"gain/{name}", (1, 0, 0))
+                float, self._inputs.state.get(f"gain/{name}", (1, 0, 0))[:3]
             )
             next_slope = compute_inner_product(delta, self._get_state("first", name, delta))
             before[name], after[name] = scale * slope + TINY, scale * next_slope
@@ -233,19 +255,21 @@ class _StepComputation:
         momentum_slope = compute_inner_product(delta, self.next_state[f"first/{name}"])
         momentum_slope = max(momentum_slope, _MIN_SLOPE_FRACTION * slope)
         row_factor = _compute_row_factor(powers) if self._rules.scales_by_row_count else 1.0
-        rms = _compute_rms(self._inputs.model[name])
+        rms = whitening.compute_rms(self._inputs.model[name])
         if self._rules.bounds_adaptive_steps and rms > step_bounds.MAX_ORDINARY_RMS:
             parameters = self._copy_parameters(name)
             rms = min(rms, step_bounds.compute_max_parameter_rms(delta, parameters))
         scale = _compute_scale(rms, delta, self._row_count)
-        if self._is_bounded:
-            sizes = _compute_rms(delta), rms
+        if self._has_bounds(name):
+            sizes = whitening.compute_rms(delta), rms
             scale = min(scale, step_bounds.compute_max_scale(*sizes, self._max_amplification))
-        # A gain that grew while the bounds held the step would overshoot once they no longer do.
-        step_norm = previous_rate * scale * row_factor * _compute_norm(values)
-        gain = min(gain, max(1.0, self._compute_max_norm(delta) / (step_norm + TINY)))
+            # A gain that grew while the bounds held the step would overshoot without them.
+            step_norm = previous_rate * scale * row_factor * _compute_norm(values)
+            gain = min(gain, max(1.0, self._compute_max_norm(delta) / (step_norm + TINY)))
         scale = gain * scale * row_factor
-        self.next_state[f"gain/{name}"] = np.array([gain, scale, momentum_slope], np.float32)
+        # A fourth value marks an exempt tensor. A key of its own would enlarge the state's header.
+        gain_state = [gain, scale, momentum_slope] + [1.0] * (name in self._exempt_tensors)
+        self.next_state[f"gain/{name}"] = np.array(gain_state, np.float32)
         # Small steps could not restore what the full weight decay removes.
         decay = min(1.0, gain * gain) * _compute_width_factor(delta) * row_factor
         # A normalization's gain must stay near 1 (journal/fewer-rounds.md).
@@ -258,7 +282,7 @@ class _StepComputation:
         delta, second = self._deltas[name], powers.copy()
         self._update_average("second", name, second, _ROW_POWER_DECAY)
         epsilon = _UPDATE_EPSILON * self._update_norm / math.sqrt(self._inputs.mean_delta.size)
-        tensor_epsilon = _TENSOR_EPSILON * _compute_rms(np.sqrt(second))
+        tensor_epsilon = _TENSOR_EPSILON * whitening.compute_rms(np.sqrt(second))
         divisors = second + (epsilon * epsilon + tensor_epsilon * tensor_epsilon + TINY)
         values = delta / np.sqrt(divisors)
         if delta.shape[1] > 1:
@@ -304,7 +328,7 @@ class _StepComputation:
         decay = self._config.weight_decay * rate * rate
         decays = min(decay, 1.0) * direction.decay_factors
         parameters = self._copy_parameters(name)
-        if self._is_bounded:
+        if self._has_bounds(name):
             amplification: float | Matrix = self._max_amplification
             if name in self._device_decays:
                 amplification = step_bounds.limit_remainder_amplification(
@@ -317,7 +341,7 @@ class _StepComputation:
         elif self._rules.bounds_adaptive_steps:
             parameters *= step_bounds.compute_activities(delta)
         whitening.combine_rows(step, size, parameters, -decays)
-        if self._is_bounded:
+        if self._has_bounds(name):
             np.clip(step, -limits, limits, out=step)
         weight = _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + self._inputs.step_number)
         progress = (self._inputs.step_number - _FIRST_LATE_STEP) / (
@@ -376,7 +400,7 @@ def _compute_scale(parameter_rms: float, delta: Matrix, total_row_count: int) ->
         # With a step proportional to the RMS itself, a tensor could grow exponentially.
         rms = max(parameter_rms, _MIN_MATRIX_RMS)
         scale = _MATRIX_SCALE * math.sqrt(rms * root_share * math.sqrt(root_share))
-    return max(scale * _compute_width_factor(delta), _compute_rms(delta))
+    return max(scale * _compute_width_factor(delta), whitening.compute_rms(delta))
 
 
 def _compute_width_factor(delta: Matrix) -> float:
@@ -390,10 +414,6 @@ def _compute_row_factor(powers: Matrix) -> float:
     # The inverse of the effective number of rows.
     concentration = whitening.compute_squared_norm(powers.ravel() / total)
     return max(_MIN_ROW_FACTOR, math.sqrt(min(1.0, _REFERENCE_ROW_COUNT * concentration or 1.0)))
-
-
-def _compute_rms(values: NDArray[Any]) -> float:
-    return _compute_norm(values) / math.sqrt(values.size)
 
 
 def _compute_norm(values: NDArray[Any]) -> float:

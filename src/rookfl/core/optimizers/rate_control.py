@@ -29,6 +29,9 @@ _MAX_CHANCE_LEVEL_BITS = 3
 # The cross-entropy of a guess whose accuracy is `_LOW_ACCURACY`.
 _MIN_CHANCE_LEVEL_LOSS = 3.9
 _BITS_PER_NAT = 1.4427
+# Beyond these, the reported metrics are better than those of a uniform guess.
+_MAX_ACCURACY_EXCESS = 0.1
+_MIN_LOSS_FRACTION = 0.9
 
 _OVERSHOOT = 0.7
 _MAX_INCREASE_FACTOR = 16.0
@@ -159,6 +162,13 @@ def is_chance_level(metrics: Mapping[str, float]) -> bool:
         return False
     # `frexp` rounds the logarithm up, and unlike `log2` it is exact on every machine.
     return abs(math.frexp(accuracy)[1] - 0.5 + _BITS_PER_NAT * loss) < _MAX_CHANCE_LEVEL_BITS
+
+
+def exceeds_chance_level(metrics: Mapping[str, float], class_count: int) -> bool:
+    # `bit_length` rounds the logarithm down, and unlike `log2` it is exact on every machine.
+    min_loss = _MIN_LOSS_FRACTION * (class_count.bit_length() - 1) / _BITS_PER_NAT
+    max_accuracy = 1 / class_count + _MAX_ACCURACY_EXCESS
+    return metrics.get("accuracy", 0.0) > max_accuracy or metrics.get("loss", math.inf) < min_loss
 
 
 def _record_metrics(state: RateState, inputs: StepInput) -> RateState:

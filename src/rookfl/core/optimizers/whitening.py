@@ -34,6 +34,10 @@ def compute_squared_norm(values: NDArray[Any]) -> float:
     return total
 
 
+def compute_rms(values: NDArray[Any]) -> float:
+    return math.sqrt(compute_squared_norm(values.ravel())) / math.sqrt(values.size)
+
+
 @numba.njit(nogil=True, cache=True)
 def mix_average(
     values: Matrix,
