@@ -49,3 +49,15 @@ def test_spread_norms_allow_another_clip_norm_only_in_a_normalized_round(is_norm
     )
     size = rule.bound_difference_size(earlier, norm_counts, [1] * 100)
     assert HolderPolicy(min_effective_size=4).can_hide_update(size) is is_normalized
+
+
+@pytest.mark.parametrize("factor_flags", [(True, True), (True, False), (False, True)])
+@pytest.mark.parametrize(("max_loss", "expected"), [(100.0, True), (10.0, False)])
+def test_metric_factors_allow_no_other_metric_range(factor_flags, max_loss, expected):
+    plans = (
+        create_parameters(100, has_metric_factors=flag, metric_ranges={"loss": (0.0, maximum)})
+        for flag, maximum in zip(factor_flags, (100.0, max_loss), strict=True)
+    )
+    earlier, rule = (decode_contribution_rule(msgspec.json.encode(plan).decode()) for plan in plans)
+    size = rule.bound_difference_size(earlier, {}, [1] * 100)
+    assert HolderPolicy().can_hide_update(size) is expected

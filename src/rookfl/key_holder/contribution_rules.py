@@ -27,7 +27,7 @@ class ContributionRule(Struct, frozen=True, array_like=True):
     clip_norm: float = 0.0
     # Of the fields that determine a delta before it is clipped or normalized.
     delta_digest: bytes = b""
-    # Of the metrics' ranges. It is empty if devices randomize the weights of their metrics.
+    # Of the metrics' ranges. The jitter of `metric_factors` does not hide a large value.
     metric_digest: bytes = b""
 
     def bound_difference_size(
@@ -87,7 +87,7 @@ def decode_contribution_rule(plan: str) -> ContributionRule:
         bool(parameters.exact),
         0.0 if parameters.is_normalized or parameters.is_private else parameters.clip_norm,
         _hash_fields(parameters.training, scales, parameters.frozen_tensors),
-        b"" if parameters.has_metric_factors else _hash_fields(parameters.metric_ranges),
+        _hash_fields(parameters.metric_ranges),
     )
 
 
