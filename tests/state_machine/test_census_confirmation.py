@@ -1,6 +1,7 @@
 """How long a check-in waits for a copy of the census, and which gates a loss affects."""
 
 import asyncio
+import random
 
 import pytest
 
@@ -9,6 +10,7 @@ from rookfl.coordinator.leader.candidates import CandidateCollector
 from rookfl.core.config import TargetingConfig
 from rookfl.protocol.device import CheckIn
 from rookfl.storage.state import records
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.state_machine.test_census_limits import SHORT_EPOCH_SECONDS, check_in_spanish_devices
 from tests.state_machine.test_evaluation_cohorts import ENTRY_ID, OTHER_ID, SPANISH_TARGETING
 from tests.state_machine.test_evaluation_restarts import (
@@ -16,6 +18,7 @@ from tests.state_machine.test_evaluation_restarts import (
     restart_aggregators,
     run_scoring_fleet,
 )
+from tests.state_machine.test_evaluation_verdicts import GateOperator
 
 # A job with it rejects an English device without a hold.
 TARGETING = TargetingConfig(locales=("es",))
@@ -63,6 +66,44 @@ def test_new_routed_job_has_no_census_while_that_of_its_entry_job_is_lost(fault,
         assert await gather_census(fleet, OTHER_ID) is None
         await asyncio.sleep(SHORT_EPOCH_SECONDS)
         assert await gather_census(fleet, OTHER_ID) == []
+
+    run_scoring_fleet(check_fleet)
+
+
+def gather_census_of_recreated_job(fault):
+    samples = []
+
+    async def check_fleet(fleet):
+        await lose_entry_census(fleet, fault)
+        assert await gather_census(fleet, ENTRY_ID) is None
+        operator = GateOperator(fleet.environment, random.Random(0))
+        await operator.run_command("commands", "set_state", ENTRY_ID, "stopped")
+        await operator.run_command("retention", "delete_job", ENTRY_ID)
+        await fleet.create_job(ENTRY_ID, 20)
+        assert (await operator.service.view.read_job(ENTRY_ID)).generation == 1
+        samples.append(await gather_census(fleet, ENTRY_ID))
+
+    run_scoring_fleet(check_fleet)
+    return samples[0]
+
+
+def test_recreated_job_ignores_the_lost_census_of_the_deleted_job():
+    assert gather_census_of_recreated_job("restart_one") == []
+
+
+@mark_known_bug("stopped-aggregator-blocks-gate-of-recreated-job")
+def test_recreated_job_ignores_the_heartbeat_of_an_aggregator_that_stopped_earlier():
+    sample = gather_census_of_recreated_job("crash_one")
+    with expect_bug():
+        assert sample == []
+
+
+def test_restored_job_keeps_the_loss_of_its_census():
+    async def check_fleet(fleet):
+        await lose_entry_census(fleet, "restart_one")
+        assert await gather_census(fleet, ENTRY_ID) is None
+        await GateOperator(fleet.environment, random.Random(0)).restore_job()
+        assert await gather_census(fleet, ENTRY_ID) is None
 
     run_scoring_fleet(check_fleet)
 

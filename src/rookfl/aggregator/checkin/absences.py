@@ -44,6 +44,8 @@ class AbsenceTracker:
         self._omitted_times: dict[str, float] = {}
         self._uncounted_times: dict[str, float] = {}
         self._lost_times: dict[str, float] = {}
+        # The keys of `_lost_times` that had no job in the last snapshot.
+        self._deleted_job_ids: set[str] = set()
         view.events.job_listeners.append(self._update_job)
         view.events.listeners.append(self._update_heartbeat)
 
@@ -99,6 +101,7 @@ class AbsenceTracker:
                 inherited = row._replace(uncounted=row.omitted, unreplicated=0.0, lost=lost_time)
                 for times, time in zip(columns, inherited, strict=True):
                     _extend_time(times, job_id, time)
+        self._discard_obsolete_losses(snapshot)
         expired_time = max(0.0, self._view.clock.get_time() - _EXPIRY_SECONDS)
         for times in columns:
             for job_id in [key for key, time in times.items() if time <= expired_time]:
@@ -111,6 +114,17 @@ class AbsenceTracker:
         if unlisted := [rows.pop(job_id) for job_id in job_ids[_MAX_LISTED_JOB_COUNT:]]:
             rows[""] = ReturnTimes(*map(max, zip(*unlisted, strict=True)))
         self._view.status.return_times = rows
+
+    def _discard_obsolete_losses(self, snapshot: Snapshot) -> None:
+        """A new job with a deleted job's ID has lost no census entries, but a restored job has."""
+        for job_id in self._deleted_job_ids:
+            if (job := snapshot.jobs.get(job_id)) and job.generation and not job.lineage_digest:
+                self._lost_times.pop(job_id, None)
+        self._deleted_job_ids = {
+            job_id
+            for job_id in self._lost_times
+            if job_id not in snapshot.jobs and job_id not in snapshot.unreadable_jobs
+        }
 
     def _assume_longest_delays(self, jobs: Iterable[Job], sent_at: float) -> None:
         """A heartbeat omits the delays that the settings bound. Only a later change reads them."""

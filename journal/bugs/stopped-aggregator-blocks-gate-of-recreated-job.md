@@ -1,0 +1,13 @@
+# An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
+
+Status: open
+
+A developer (a model) found this remainder of [a fix](recreated-job-inherits-lost-census.md). An aggregator is cut off from the others and then fails, and the job is deleted and created again before it returns.
+The new job's gates refuse until the deleted job's census entries expire, after about 20 minutes or more. No model is released wrongly.
+
+**Cause.** A heartbeat lists unreplicated and lost entries by job ID, without the job's generation.
+
+**Attempts.** The fix in the aggregator needs a snapshot without the job. The leader cannot compare times instead, because a job's record has no creation time.
+A generation per job in the heartbeat should fix it, and was not tried.
+
+**Test.** `test_recreated_job_ignores_the_heartbeat_of_an_aggregator_that_stopped_earlier` in `tests/state_machine/test_census_confirmation.py`.
