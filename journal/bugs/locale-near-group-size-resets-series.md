@@ -6,8 +6,6 @@ An independent tester (a model) gave a locale 9 and 20 of 100 reports in alterna
 
 **Cause.** A small pool [continues only its own series](single-reports-pause-healthy-job.md), which was stored by the name of its test. With 20 reports, the locale's tests have other names.
 
-**Fix.** All tests of the same devices share one series.
-
-**Limits.** This does not cover an app version. At unit level, a fivefold loss of one with 9 of 100 reports, in every round or in turn with 11 or 20, raises no alarm before or after the fix.
+**Fix.** All tests of the same devices share one series. An app version needed [another fix](guard-skips-app-version-below-group-size.md).
 
 **Test.** `test_locale_near_the_minimum_group_size_keeps_its_series` in `tests/unit/test_guard_small_groups.py`.

@@ -21,6 +21,17 @@ The last two columns are the final accuracy of a 32,000-parameter bigram model a
 | Doubling, else 8% more | 1.89 | 29.68 | 50.1 | 50.2 |
 
 Every rule that meets the limits costs the noisy job 2 to 20 points at the end of its budget, and a crash alone can cause that restart. The small model recovers as its rate decays.
-"Doubling, else constant" came closest: with a fifth of the noise or less, it lost at most 0.1 points. Keeping the optimizer's moments across a rollback was not tried.
+"Doubling, else constant" came closest: with a fifth of the noise or less, it lost at most 0.1 points.
+
+Keeping the optimizer's moments across the rollback also misses the second limit, as the job does without a rollback (one run each):
+
+| Kept state | Dip | Round 100 |
+|---|---|---|
+| First moment | 0.30 | 29.68 |
+| Second moment and Gram matrices | 2.09 | 30.60 |
+| All | 0.96 | 30.37 |
+| No rollback | 0.96 | 30.37 |
+
+The moments depend only on noised releases, so they cost no privacy. But they would carry the discarded rounds' steps into the restored model.
 
 **Test.** `test_only_a_rollback_to_version_0_resumes_the_large_steps` in `tests/unit/test_private_optimizer.py`, an expected failure with its limits unchanged.

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.test_guard import find_regression
 
 
@@ -58,3 +59,38 @@ def test_locale_near_the_minimum_group_size_keeps_its_series(report_counts):
     regression = find_regression(map(create_round, range(12)))
     assert regression is not None
     assert (regression.last_good_version, regression.version) == (3, 6)
+
+
+def draw_app_version_rounds(report_counts, locale_count=1, sigma=0):
+    """App version 1.0 has a fivefold loss from version 4 on."""
+    generator = random.Random(0)
+    for version in range(12):
+        count = report_counts[version % 2]
+        reports = [(5 if version >= 4 else 1, "1.0")] * count + [(1, "2.0")] * (100 - count)
+        yield [
+            (f"l{index % locale_count}", loss * generator.lognormvariate(0, sigma), 1, app_version)
+            for index, (loss, app_version) in enumerate(reports)
+        ]
+
+
+@pytest.mark.parametrize("locale_count", [1, 3])
+@pytest.mark.parametrize("report_counts", [(4, 4), (9, 9), (9, 11), (11, 9), (9, 20), (20, 9)])
+def test_harm_to_an_app_version_below_the_minimum_group_size_is_found(report_counts, locale_count):
+    regression = find_regression(draw_app_version_rounds(report_counts, locale_count))
+    assert regression is not None
+    assert (regression.last_good_version, regression.version) == (3, 6)
+    if report_counts[0] < 10:
+        # The mean of fewer than `min_metric_group_size` devices is not shown.
+        assert regression.value < 2
+
+
+@mark_known_bug("guard-misses-small-noisy-group")
+def test_harm_to_a_small_noisy_app_version_is_found():
+    regression = find_regression(draw_app_version_rounds((9, 9), sigma=1))
+    with expect_bug():
+        assert regression is not None
+
+
+def test_one_false_report_of_a_small_app_version_is_no_regression():
+    reports = [("en", 1, 1, "2.0")] * 25 + [("en", 1, 1, "1.0")]
+    assert find_regression([*reports, ("en", x, 1, "1.0")] for x in [1] * 5 + [50] * 5) is None

@@ -405,7 +405,7 @@ def _list_spread_versions(
 ) -> dict[str, dict[str, MetricSum]]:
     """Return the app versions that lack a mean in `group_means` for many of their locales."""
     min_size, versions = config.min_metric_group_size, {}
-    for version, part in _list_large_groups(histogram, _get_app_version, min_size).items():
+    for version, part in _list_large_groups(histogram, _get_app_version, 1).items():
         locales = _list_large_groups(part, get_locale, min_size)
         covered = (
             item for key, item in locales.items() if _format_group(key, version) in group_means
