@@ -17,7 +17,6 @@ from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState, re
 from rookfl.etcd_supervisor.process import ExitCause, classify_output_line
 from rookfl.etcd_supervisor.rollback_detection import Witness
 from rookfl.system.errors import ClusterError
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 NAME = "coordinator-0"
 
@@ -172,11 +171,20 @@ def test_damaged_key_of_release_0_5_0_keeps_the_counters(tmp_path, key):
     assert directory.read_state() == MemberState(**fields)
 
 
-@mark_known_bug("non-utf8-old-state-stops-two-coordinators")
-def test_non_utf8_key_of_release_0_5_0_keeps_the_counters(tmp_path):
+@pytest.mark.parametrize("key", ["format_version", "is_bootstrap_requested", "coordinator-1"])
+def test_non_utf8_key_of_release_0_5_0_keeps_the_counters(tmp_path, key):
     directory, path = write_state_file(tmp_path)
     fields = {"format_version": 1, "counter": 21, "witnessed": STATE.witnessed}
-    path.write_bytes(json.dumps(fields).encode().replace(b"format", b"\xe6ormat"))
-    state = directory.read_state()
-    with expect_bug():
-        assert state == MemberState(**fields)
+    fields["is_bootstrap_requested"] = False
+    content = bytearray(json.dumps(fields).encode())
+    content[content.index(key.encode())] ^= 0x80
+    path.write_bytes(content)
+    if key in STATE.witnessed:
+        fields["witnessed"] = {NAME: 20, "\ufffd" + key[1:]: 23}
+    assert directory.read_state() == MemberState(**fields)
+
+
+def test_no_value_of_a_non_utf8_state_with_a_checksum_is_used(tmp_path):
+    directory, path = write_state_file(tmp_path)
+    path.write_bytes(path.read_bytes().replace(b"checksum", b"\xe3hecksum").replace(b"23}", b"63}"))
+    assert directory.read_state() == MemberState()

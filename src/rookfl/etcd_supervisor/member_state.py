@@ -104,6 +104,8 @@ class MemberDirectory:
         if corrected := json_checksums.correct_bit_error(content):
             _logger.warning("correcting a flipped bit in %s", self._state_file)
             return corrected
+        # A key that is not UTF-8 is treated like any other damaged key.
+        content = content.decode(errors="replace").encode()
         # Release 0.5.0 stores no checksum. With more fields, an unknown key may be "checksum".
         with contextlib.suppress(ValueError):
             fields = msgspec.json.decode(content, type=dict[str, msgspec.Raw])
