@@ -6,7 +6,7 @@ An independent tester (a model) flipped one bit in `endorsements.sqlite`. `rookf
 
 **Cause.** The health check read one row of `counts`, and a failed endorsement was not remembered.
 
-**Fix.** Once SQLite reports corruption or a stored row cannot be decoded, the holder is not ready until its restart, and names the remedy. Temporary errors are not remembered.
+**Fix.** Once SQLite reports corruption or a stored row cannot be decoded, the holder is not ready, [also after a restart](damaged-schema-leaves-key-holder-ready.md), and names the remedy. Temporary errors are not remembered.
 
 **Cost.** Damage shows at the first request that reads it, and not before. The holder is then unready for all jobs.
 

@@ -1,9 +1,15 @@
-# A key holder with a damaged SQLite schema shows as ready
+# A key holder with a damaged SQLite schema showed as ready
 
-Status: open
+Status: fixed
 
 An independent tester (a model) flipped a bit in a column's name. The holder stayed ready but endorsed nothing, so stopping another holder stalled the job.
 
-**Cause.** That damage gives `SQLITE_ERROR`, which the holder does not count as damage. No fix has been tried.
+**Cause.** That damage gives `SQLITE_ERROR`, which the holder did not count as damage. A restart also forgot any damage, as a developer (a model) confirmed.
+Random bit flips showed a third case: a damaged header makes the database read-only.
 
-**Test.** `test_damaged_column_name_fails_the_health_check` in `tests/unit/test_damaged_endorsement_count.py`.
+**Fix.** `SQLITE_ERROR`, text that is not UTF-8 and a value of the wrong type count as damage, and the health check attempts an empty write.
+Damage creates `endorsements.damaged`. A start that finds this file verifies the database and every list, and deletes the file only if they are intact.
+
+**Cost.** Such a start reads the whole database. Damage still shows only at the first request that reads it.
+
+**Test.** `tests/unit/test_damaged_endorsement_count.py`.

@@ -9,7 +9,6 @@ from rookfl.core.masking.descriptor import Attempt
 from rookfl.core.masking.policy import HolderPolicy
 from rookfl.key_holder.endorsement_counts import DATABASE_FILE, ComparedList, EndorsementCounts
 from rookfl.protocol.errors import UnavailableError
-from testkit.known_bugs import expect_bug, mark_known_bug
 
 
 @pytest.mark.parametrize("count", [2**60, -5, "x"])
@@ -28,6 +27,14 @@ def endorse_list(counts, round_id):
     assert counts.increment_count(attempt, counts.read_count(attempt), compared)
 
 
+def assert_damage_is_reported(counts, path):
+    """Check `counts`, and the instances after two restarts."""
+    for _ in range(3):
+        with pytest.raises(UnavailableError, match="is damaged; move it aside"):
+            counts.check_health()
+        counts = EndorsementCounts(path, HolderPolicy())
+
+
 @pytest.mark.parametrize("name", ["lists", "lists_by_base", "weights"])
 def test_damage_that_fails_an_endorsement_fails_the_health_check(tmp_path, name):
     path = tmp_path / DATABASE_FILE
@@ -44,8 +51,7 @@ def test_damage_that_fails_an_endorsement_fails_the_health_check(tmp_path, name)
         path.write_bytes(content)
     with pytest.raises(UnavailableError):
         endorse_list(counts, 2)
-    with pytest.raises(UnavailableError, match="is damaged; move it aside"):
-        counts.check_health()
+    assert_damage_is_reported(counts, path)
 
 
 def test_temporary_error_is_not_remembered_as_damage(tmp_path):
@@ -58,17 +64,46 @@ def test_temporary_error_is_not_remembered_as_damage(tmp_path):
     counts.check_health()
 
 
-@mark_known_bug("damaged-schema-leaves-key-holder-ready")
-def test_damaged_column_name_fails_the_health_check(tmp_path):
+@pytest.mark.parametrize(
+    "column", [b"weights", b"rule", b"norm_counts", b"descriptor_digest BLOB)"]
+)
+def test_damaged_column_name_fails_the_health_check(tmp_path, column):
     path = tmp_path / DATABASE_FILE
     counts = EndorsementCounts(path, HolderPolicy())
     endorse_list(counts, 1)
-    path.write_bytes(path.read_bytes().replace(b"weights", b"veights"))
+    path.write_bytes(path.read_bytes().replace(column, b"v" + column[1:]))
     with pytest.raises(UnavailableError):
         endorse_list(counts, 2)
-    is_healthy = False
-    with contextlib.suppress(UnavailableError):
+    assert_damage_is_reported(counts, path)
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_restart_with_an_intact_database_passes_the_health_check(tmp_path, is_moved):
+    path = tmp_path / DATABASE_FILE
+    counts = EndorsementCounts(path, HolderPolicy())
+    endorse_list(counts, 1)
+    counts.store_norm_counts(b"", {3: 200})
+    content = path.read_bytes()
+    path.write_bytes(content.replace(b"weights", b"veights"))
+    with pytest.raises(UnavailableError, match="is damaged"):
+        endorse_list(counts, 2)
+    if is_moved:
+        path.rename(tmp_path / "moved")
+    else:
+        path.write_bytes(content)
+    counts = EndorsementCounts(path, HolderPolicy())
+    counts.check_health()
+    endorse_list(counts, 2)
+    assert not path.with_suffix(".damaged").exists()
+
+
+def test_read_only_database_fails_the_health_check(tmp_path):
+    path, write_version_offset = tmp_path / DATABASE_FILE, 18
+    counts = EndorsementCounts(path, HolderPolicy())
+    content = bytearray(path.read_bytes())
+    counts.check_health()
+    assert path.read_bytes() == content
+    content[write_version_offset] ^= 4
+    path.write_bytes(content)
+    with pytest.raises(UnavailableError, match="readonly"):
         counts.check_health()
-        is_healthy = True
-    with expect_bug():
-        assert not is_healthy

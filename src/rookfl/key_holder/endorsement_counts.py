@@ -31,6 +31,13 @@ _RETAINED_LIST_COUNT = 10_000
 _COMBINED_LIST_COUNT = 8
 _DEVICE_TAG_SIZE = 4
 _INTEGER_MAP_DECODER = msgspec.msgpack.Decoder(dict[int, int])
+# All statements are constant, so only a changed schema makes one fail with `SQLITE_ERROR`.
+_DAMAGE_ERROR_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR
+_SELECT_LISTS = (
+    "SELECT weights, rule, norm_counts FROM lists LEFT JOIN histograms "
+    "USING (descriptor_digest) WHERE base_digest = ? ORDER BY lists.rowid"
+)
+_INSERT_LIST = "INSERT INTO lists VALUES (?, ?, ?, ?)"
 
 
 class ComparedList(NamedTuple):
@@ -53,6 +60,7 @@ class EndorsementCounts:
         self._path = path
         self._policy = policy
         self._is_damaged = False
+        self._damage_marker = path.with_suffix(".damaged")
         with self._open_transaction() as database:
             database.execute(
                 "CREATE TABLE IF NOT EXISTS counts (key BLOB PRIMARY KEY, count INTEGER NOT NULL)"
@@ -81,6 +89,8 @@ class EndorsementCounts:
                 "SELECT ?, IFNULL(MAX(count), 0) + ? FROM counts",
                 (_INITIAL_COUNT_KEY, _COUNT_INCREMENT + secrets.randbelow(_COUNT_INCREMENT)),
             )
+        if self._damage_marker.exists():
+            self._verify_database()
 
     def check_health(self) -> None:
         """Raise `UnavailableError` if the next `increment_count` would probably fail."""
@@ -89,6 +99,8 @@ class EndorsementCounts:
             rows = database.execute(query, (_INITIAL_COUNT_KEY, _MAX_COUNT)).fetchall()
             if self._is_damaged or not rows:
                 raise UnavailableError(_DAMAGE_MESSAGE)
+            # This changes no page, but fails if a damaged header has made the database read-only.
+            database.execute("DELETE FROM counts WHERE 0")
             if shutil.disk_usage(self._path).free < _MIN_FREE_BYTES:
                 raise UnavailableError("the disk of data_directory is full")
 
@@ -125,9 +137,7 @@ class EndorsementCounts:
             for digest in _list_digests(attempt, compared):
                 tagged_weights = self._check_earlier_lists(database, digest, compared)
                 row = digest, *map(msgspec.msgpack.encode, (tagged_weights, compared.rule))
-                database.execute(
-                    "INSERT INTO lists VALUES (?, ?, ?, ?)", (*row, compared.descriptor_digest)
-                )
+                database.execute(_INSERT_LIST, (*row, compared.descriptor_digest))
             database.execute(
                 "DELETE FROM lists WHERE rowid <= last_insert_rowid() - ?", (_RETAINED_LIST_COUNT,)
             )
@@ -146,6 +156,20 @@ class EndorsementCounts:
                 (_RETAINED_LIST_COUNT,),
             )
 
+    def _verify_database(self) -> None:
+        """Keep reporting the damage that an earlier process found, unless every list is intact."""
+        self._is_damaged = True
+        with contextlib.suppress(UnavailableError), self._open_transaction() as database:
+            if database.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+                return
+            database.execute(f"EXPLAIN {_INSERT_LIST}", 4 * [None]).fetchall()
+            # The empty digest runs the query even if there is no list.
+            for (digest,) in {("",), *database.execute("SELECT base_digest FROM lists")}:
+                for row in database.execute(_SELECT_LISTS, (digest,)):
+                    _decode_list(*row)
+            self._damage_marker.unlink()
+            self._is_damaged = False
+
     def _check_earlier_lists(
         self, database: sqlite3.Connection, digest: str, compared: ComparedList
     ) -> dict[int, int]:
@@ -153,18 +177,12 @@ class EndorsementCounts:
 
         A rollback or another job can have the same model, so only its digest selects the lists.
         """
-        query = (
-            "SELECT weights, rule, norm_counts FROM lists LEFT JOIN histograms "
-            "USING (descriptor_digest) WHERE base_digest = ? ORDER BY lists.rowid"
-        )
         policy, weights = self._policy, _tag_devices(digest, compared.weights)
         recent: deque[tuple[dict[int, int], bool]] = deque(maxlen=_COMBINED_LIST_COUNT)
-        for content, encoded_rule, encoded_counts in database.execute(query, (digest,)):
-            earlier_weights = _INTEGER_MAP_DECODER.decode(content)
+        for row in database.execute(_SELECT_LISTS, (digest,)):
+            earlier_weights, rule, counts = _decode_list(*row)
             if violation := policy.find_overlap_violation(earlier_weights, weights):
                 raise MaskingError(violation)
-            rule = msgspec.msgpack.decode(encoded_rule, type=ContributionRule)
-            counts = _INTEGER_MAP_DECODER.decode(encoded_counts) if encoded_counts else {}
             size = compared.rule.bound_difference_size(rule, counts, earlier_weights.values())
             is_repeatable = policy.can_hide_update(size)
             if not is_repeatable and (
@@ -191,12 +209,14 @@ class EndorsementCounts:
                 database.execute("BEGIN IMMEDIATE")
                 yield database
                 database.execute("COMMIT")
-        except (OSError, sqlite3.Error, msgspec.DecodeError) as error:
+        except (OSError, sqlite3.Error, msgspec.DecodeError, UnicodeDecodeError) as error:
             # The low byte of an extended result code is the primary one.
-            is_corrupt = getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_CORRUPT
-            if is_corrupt or isinstance(error, msgspec.DecodeError):
+            is_corrupt = getattr(error, "sqlite_errorcode", 0) & 0xFF in _DAMAGE_ERROR_CODES
+            if is_corrupt or isinstance(error, msgspec.DecodeError | UnicodeDecodeError):
                 # `check_health` runs too often to read every page itself.
                 self._is_damaged = True
+                with contextlib.suppress(OSError):
+                    self._damage_marker.touch()
                 raise UnavailableError(f"{_DAMAGE_MESSAGE} ({error})") from error
             raise UnavailableError(f"cannot use {DATABASE_FILE}: {error}") from error
 
@@ -207,6 +227,19 @@ def _select_count(database: sqlite3.Connection, attempt: Attempt) -> int:
         "SELECT MAX(count) FROM counts WHERE key IN (?, ?)", keys
     ).fetchone()
     return int(count)
+
+
+def _decode_list(
+    weights: bytes, rule: bytes, norm_counts: bytes | None
+) -> tuple[dict[int, int], ContributionRule, dict[int, int]]:
+    try:
+        return (
+            _INTEGER_MAP_DECODER.decode(weights),
+            msgspec.msgpack.decode(rule, type=ContributionRule),
+            _INTEGER_MAP_DECODER.decode(norm_counts) if norm_counts else {},
+        )
+    except TypeError as error:
+        raise msgspec.DecodeError(f"a stored value is not a BLOB: {error}") from error
 
 
 def _compute_key(attempt: Attempt) -> bytes:
