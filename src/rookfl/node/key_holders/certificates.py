@@ -1,11 +1,13 @@
 """The CAs that a node trusts for key holders, and the certificate that a holder serves."""
 
 import asyncio
+import contextlib
 import ssl
 from urllib.parse import urlsplit
 
 from cryptography import x509
 
+from rookfl.auth.certificates import read_authorities
 from rookfl.node.config import KeyHolderAddress, NodeConfig
 from rookfl.protocol.administration import CertificateStatus, NodeCredentials
 
@@ -26,15 +28,36 @@ async def fetch_holder_credentials(config: NodeConfig) -> dict[str, NodeCredenti
         [*config.key_holders],
     )
     timeout_seconds = config.node_timeout_seconds
-    replies = await asyncio.gather(
-        *(_fetch_credentials(address, context, timeout_seconds) for address in addresses)
-    )
+    authorities: dict[str, str] = {}
+    if config.peer_tls and addresses:
+        authorities = await asyncio.to_thread(read_authorities, config.peer_tls.ca_file)
+
+    async def fetch_with_root_issuer(address: KeyHolderAddress) -> NodeCredentials | None:
+        """Replace an intermediate CA as the issuer by the cluster's CA that verifies the chain."""
+        credentials = None
+        with contextlib.suppress(ssl.SSLCertVerificationError):
+            credentials = await _fetch_credentials(address, context, timeout_seconds)
+        status = credentials.certificate if credentials else None
+        if status is None or status.issuer in authorities:
+            return credentials
+        # Python 3.11 has no public access to the verified chain, so each CA needs a handshake.
+        for name, certificate in authorities.items():
+            root_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+            root_context.load_verify_locations(cadata=certificate)
+            with contextlib.suppress(ssl.SSLCertVerificationError):
+                if await _fetch_credentials(address, root_context, timeout_seconds) is None:
+                    return None
+                return NodeCredentials({}, CertificateStatus(name, [], status.expires_at))
+        return credentials
+
+    replies = await asyncio.gather(*map(fetch_with_root_issuer, addresses))
     return {address.name: reply for address, reply in zip(addresses, replies, strict=True)}
 
 
 async def _fetch_credentials(
     address: KeyHolderAddress, context: ssl.SSLContext, timeout_seconds: float
 ) -> NodeCredentials | None:
+    """Raise `ssl.SSLCertVerificationError`, and return None after any other failure."""
     url = urlsplit(address.url)
     if url.scheme != "https":
         return NodeCredentials({}, None)
@@ -42,6 +65,8 @@ async def _fetch_credentials(
         # A pooled connection would show the certificate from before a renewal.
         async with asyncio.timeout(timeout_seconds):
             _, writer = await asyncio.open_connection(url.hostname, url.port or 443, ssl=context)
+    except ssl.SSLCertVerificationError:
+        raise
     except OSError:
         return None
     content = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
