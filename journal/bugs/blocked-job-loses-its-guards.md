@@ -15,10 +15,7 @@ and `job delete` deleted the job whose model it served.
 - a gate with an evaluation of 0.5.0, which depends on the secure routes.
 
 **Cost and limits.** These commands wait until the record is readable, or the cluster is restored. Training, stops, rollbacks, releases of trained models, gates, prunes and other new jobs
-go on, because one job must not block the others. Three cases therefore still take the job for absent:
+go on, because one job must not block the others. A prune keeps version 0 meanwhile, because the links that replace that model need the metadata of every job.
+[Two cases](unreadable-job-loses-its-route-and-source.md) still take the job for absent.
 
-- Its arm's devices train its entry job meanwhile.
-- A new job can take the ID of a job that is not restored yet, and whose model the blocked job has released.
-- A prune of a source's version 0 stores no link for the blocked job's metadata, as if that job's models were lost.
-
-**Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/test_isolation.py`.
+**Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/test_isolation.py`, and `test_prune_keeps_version_0_while_a_job_is_unreadable` in `tests/integration/test_unreadable_jobs.py`.

@@ -59,12 +59,17 @@ class RetentionCommands:
         self._commit_change = commands.commit_change
 
     async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
+        snapshot = await self._view.read()
+        jobs = snapshot.jobs
+
         def change(job: Job) -> Job:
             _check_before_version(job, before_version)
-            retained = prune_models(job.retained, before_version, get_protected_versions(job))
-            return job.replace_retained(retained)
+            exempt_versions = get_protected_versions(job)
+            if snapshot.unreadable_jobs:
+                # The variant links that replace version 0 need the record of every job.
+                exempt_versions.add(0)
+            return job.replace_retained(prune_models(job.retained, before_version, exempt_versions))
 
-        jobs = (await self._view.read()).jobs
         if job_id in jobs and 0 not in get_protected_versions(jobs[job_id]):
             await self._store_variant_links(jobs, jobs[job_id])
         command = identify_command(key, "prune", before_version)
