@@ -7,9 +7,11 @@ An independent tester (a model) removed a key from two holders, a round apart, w
 **Cause.** The fix of `stale-key-holder-refuses-new-tokens` also overruled a holder that had removed a key. That holder refused the whole list, so the next restart left two endorsers.
 
 **Fix.** A holder stores the keys with which it starts. If it has removed one, the aggregator obeys its refusal, only that device gets `malformed_update`, and the holder's status names the remedy.
+A second tester showed that 8 such refusals in a row marked the holder as failed, so that it was overruled again. They no longer count.
 
 **Rejected.** The order of the keys is no evidence: the tester removed the last one.
 
-**Cost and limits.** The holder's database has one more table. A holder is still overruled for a key that it had only under release 0.5.0, or before it lost its database.
+**Cost and limits.** The holder's database has one more table. One holder that removes a key by mistake, or falsely says so, excludes all of that key's devices until it is corrected or stopped.
+[Two cases](removed-enrollment-key-is-overruled.md) remain.
 
-**Test.** `test_holder_that_removed_an_enrollment_key_is_not_overruled` in `tests/integration/test_key_holders.py`.
+**Test.** `test_holder_that_removed_an_enrollment_key_is_not_overruled` and `test_removed_enrollment_key_is_refused` in `tests/integration/test_key_holders.py`.

@@ -1,6 +1,7 @@
 """Real key holders, called as aggregators and coordinators call them."""
 
 import asyncio
+import contextlib
 import secrets
 import shutil
 import signal
@@ -24,6 +25,7 @@ from rookfl.node.key_holders.monitor import KeyHolderMonitor
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.protocol.secure.masks import compute_residual
 from testkit.key_holders import HolderCluster, create_descriptor, create_device_report
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 
 POLICY = {"min_update_count": 8, "min_slice_update_count": 4, "min_effective_size": 3}
@@ -241,9 +243,9 @@ async def test_holder_without_a_new_enrollment_key_counts_as_down_and_is_named(
             assert (await client.fetch_status(3)).problem is None
 
 
-async def test_holder_that_removed_an_enrollment_key_is_not_overruled(tmp_path, monkeypatch):
-    # The result must not depend on which holder answers last.
-    monkeypatch.setattr(client_module, "_FOURTH_REGISTRATION_SECONDS", WAIT_TIMEOUT_SECONDS)
+@pytest.fixture
+async def rotating_holders(tmp_path):
+    """Holders 0 and 1 remove the public key of leaked.key at their next restart."""
     cluster = HolderCluster.create(tmp_path, use_key_holders=True, holder_policy=POLICY)
     config, key_path = cluster.read_node_config("aggregator-0"), tmp_path / "leaked.key"
     (kept_key,), leaked_key = config.enrollment_keys, ensure_signing_key(key_path)
@@ -256,16 +258,57 @@ async def test_holder_that_removed_an_enrollment_key_is_not_overruled(tmp_path, 
             holders = Harness(cluster, client)
             for path in paths[:2]:
                 path.write_text(path.read_text().replace(f', "{leaked_key}"', ""))
-            await holders.restart_holders(0)
-            descriptor = await holders.open_attempt()
-            reports = holders.create_reports(descriptor)
-            await holders.register_reports(descriptor, reports)
-            report = create_device_report(descriptor, key_path.read_text(), "leaked")
-            with pytest.raises(RefusalError, match="key holder 0 refused"):
-                await holders.register_reports(descriptor, [report])
-            assert f"has removed {leaked_key}" in (await client.fetch_status(0)).problem
-            await holders.restart_holders(1)
-            await holders.check_unmasking(descriptor, reports)
+            yield holders
+
+
+async def test_holder_that_removed_an_enrollment_key_is_not_overruled(
+    rotating_holders, tmp_path, monkeypatch
+):
+    # The result must not depend on which holder answers last.
+    monkeypatch.setattr(client_module, "_FOURTH_REGISTRATION_SECONDS", WAIT_TIMEOUT_SECONDS)
+    holders, key_path = rotating_holders, tmp_path / "leaked.key"
+    leaked_key = ensure_signing_key(key_path)
+    await holders.restart_holders(0)
+    descriptor = await holders.open_attempt()
+    reports = holders.create_reports(descriptor)
+    await holders.register_reports(descriptor, reports)
+    report = create_device_report(descriptor, key_path.read_text(), "leaked")
+    with pytest.raises(RefusalError, match="key holder 0 refused"):
+        await holders.register_reports(descriptor, [report])
+    assert f"has removed {leaked_key}" in (await holders.client.fetch_status(0)).problem
+    await holders.restart_holders(1)
+    await holders.check_unmasking(descriptor, reports)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "consecutive_reports",
+        pytest.param("unrecorded_key", marks=mark_known_bug("removed-enrollment-key-is-overruled")),
+        pytest.param("late_reply", marks=mark_known_bug("removed-enrollment-key-is-overruled")),
+    ],
+)
+async def test_removed_enrollment_key_is_refused(rotating_holders, tmp_path, monkeypatch, case):
+    holders, key = rotating_holders, (tmp_path / "leaked.key").read_text()
+    await holders.restart_holders(0, erase_disk=case == "unrecorded_key")
+    descriptor = await holders.open_attempt()
+    send_request = holders.client.connections[0].send_request
+
+    async def send_delayed_request(*arguments):
+        await asyncio.sleep(2)
+        return await send_request(*arguments)
+
+    if case == "late_reply":
+        monkeypatch.setattr(holders.client.connections[0], "send_request", send_delayed_request)
+    else:
+        monkeypatch.setattr(client_module, "_FOURTH_REGISTRATION_SECONDS", WAIT_TIMEOUT_SECONDS)
+    for index in range(20):
+        report = create_device_report(descriptor, key, f"leaked-{index}")
+        with (
+            contextlib.nullcontext() if case == "consecutive_reports" else expect_bug(),
+            pytest.raises(RefusalError, match="key holder 0 refused"),
+        ):
+            await holders.register_reports(descriptor, [report])
 
 
 async def test_invalid_token_is_not_blamed_on_a_missing_enrollment_key(holders, tmp_path):

@@ -152,8 +152,9 @@ class KeyHolder:
             if isinstance(error, InvalidTokenError):
                 missing_key = error.find_enrollment_key(unknown_keys)
             # A removal must not be overruled: the attempt would then survive no holder's restart.
-            lacks_key = missing_key is not None and not self._is_key_removed(missing_key)
-            result = messages.RegistrationResult(b"", str(error), lacks_key)
+            is_removed = missing_key is not None and self._is_key_removed(missing_key)
+            lacks_key = missing_key is not None and not is_removed
+            result = messages.RegistrationResult(b"", str(error), lacks_key, is_removed)
         with self._lock:
             self._missing_enrollment_key = missing_key or self._missing_enrollment_key
             self.report_counts["refused" if result.refusal else "accepted"] += 1

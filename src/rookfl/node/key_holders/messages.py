@@ -53,6 +53,8 @@ class RegistrationResult(Struct, frozen=True, array_like=True):
     # The token is valid under one of the caller's `enrollment_keys`, so the device is not at fault.
     # It is False for a key that the holder has removed.
     lacks_enrollment_key: bool = False
+    # The token is valid under a caller's key that the holder has removed.
+    has_removed_key: bool = False
 
 
 class EndorseList(Struct, frozen=True, tag=True):
