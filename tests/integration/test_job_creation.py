@@ -6,6 +6,7 @@ import pytest
 
 from rookfl.client import RefusalError
 from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.protocol.job_config import convert_job_config
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import LEADER_KEY
 from rookfl.tensors import decode_tensors, encode_tensors
@@ -112,3 +113,28 @@ async def test_state_that_would_overflow_the_reply_to_a_format_2_node_is_refused
     with pytest.raises(RefusalError, match="every node"):
         await restore_job(first_job.operator, other_job.job_id, directory, 0, last_round_id=10)
     assert (await first_job.operator.stop_job(first_job.job_id)).state == "stopped"
+
+
+async def test_job_whose_format_would_shorten_its_private_steps_is_refused(
+    create_cluster, transport
+):
+    cluster = create_cluster(
+        coordinator_count=1, aggregator_count=2, domain_count=2, use_key_holders=True
+    )
+
+    async def create_private_job(slice_count, **optimizer):
+        table = {
+            "privacy": {"epsilon": 8, "delta": 1e-6},
+            "secure_aggregation": {"slice_count": slice_count},
+            "optimizer": optimizer,
+            "clip_norm": 1.0,
+        }
+        await Job(cluster, transport).create(convert_job_config(table))
+
+    await create_private_job(2, kind="average")
+    async with connect_store(cluster) as store:
+        await store.transact(Transaction(LEADER_KEY, puts=create_registration("old", 4)))
+    with pytest.raises(RefusalError, match="slice_count of 2"):
+        await create_private_job(2, kind="average")
+    await create_private_job(1, kind="average")
+    await create_private_job(2, fine_tune=False)

@@ -27,6 +27,7 @@ from rookfl.core.versions import publication
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import estimate_transfer_sizes
 from rookfl.protocol.job_config import convert_job_config
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
 
@@ -323,9 +324,7 @@ def test_private_scale_ignores_the_data_and_bounds_each_contribution():
         )
 
 
-@pytest.mark.parametrize("slice_count", [2, 4])
-@pytest.mark.parametrize("initial_format_version", [4, 5])
-def test_private_step_is_independent_of_the_slice_count(slice_count, initial_format_version):
+def measure_private_step(slice_count, initial_format_version):
     steps = []
     for value in 0, 0.01:
         job = SecureJob({"slice_count": slice_count}, **PRIVATE, quorum=DEVICE_COUNT)
@@ -333,7 +332,20 @@ def test_private_step_is_independent_of_the_slice_count(slice_count, initial_for
         job.set_latest(publication.create_initial_version("job", job.config, job.model))
         steps.append(job.run_round(np.full((DEVICE_COUNT, VALUE_COUNT), value, np.float32)))
     # Both rounds have the same noise.
-    step = steps[1] - steps[0]
+    return steps[1] - steps[0]
+
+
+@mark_known_bug("upgraded-private-job-divides-mean-by-slices")
+def test_upgraded_private_job_has_the_step_of_a_new_one():
+    step, expected = (measure_private_step(2, version).mean() for version in (4, 5))
+    with expect_bug():
+        assert step == pytest.approx(expected, rel=0.01)
+
+
+@pytest.mark.parametrize("slice_count", [2, 4])
+@pytest.mark.parametrize("initial_format_version", [4, 5])
+def test_private_step_is_independent_of_the_slice_count(slice_count, initial_format_version):
+    step = measure_private_step(slice_count, initial_format_version)
     # An upgraded job keeps the scale of its optimizer state.
     divisor = slice_count if initial_format_version == 4 else 1
     assert step.mean() == pytest.approx(0.01 * 2.5 / 4 / divisor, rel=0.01)

@@ -35,7 +35,11 @@ from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers.plugins import check_plugin
 from rookfl.core.privacy.floor import PrivacyFloor, find_floor_violation
-from rookfl.core.privacy.rules import find_forbidden_change, find_undeclared_start
+from rookfl.core.privacy.rules import (
+    find_forbidden_change,
+    find_undeclared_start,
+    find_unscaled_slices,
+)
 from rookfl.core.records.evaluation import find_unresolved_range
 from rookfl.core.records.manifest import LearningState, VersionRecord, decode_manifest
 from rookfl.core.records.migrations import (
@@ -445,7 +449,7 @@ def _check_new_job(
     """These checks omit a repeated request, whose job an earlier release may have accepted."""
     if reason := find_undeclared_start(requested) or find_precision_violation(requested):
         raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-    if reason := find_unresolved_range(requested):
+    if reason := find_unresolved_range(requested) or find_unscaled_slices(config):
         raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
     if config is not requested:
         try:
