@@ -94,6 +94,39 @@ def test_quantization_state_of_the_base_is_omitted(tmp_path, suffix):
     assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
 
 
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("weight._data", "weight._scale", "input_scale", "output_scale"),
+        ("qweight", "qzeros", "scales", "g_idx", "bias"),
+    ],
+    ids=["quanto", "gptq"],
+)
+def test_packed_weights_of_the_base_are_omitted(tmp_path, names):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    def replace_weight_entry(layer, state, prefix, metadata):
+        state[prefix + names[0]] = state.pop(f"{prefix}weight").to(torch.int8)
+        state.update({prefix + name: torch.rand(4) for name in names[1:]})
+
+    module = create_module()
+    for layer in module.modules():
+        if isinstance(layer, torch.nn.Linear) and not layer.weight.requires_grad:
+            layer.register_state_dict_post_hook(replace_weight_entry)
+    save_adapter(module, tmp_path / "model")
+    assert len(load_file(tmp_path / "model")) == 2
+    assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+
+
+def test_zeros_of_glora_are_frozen(tmp_path):
+    from rookfl.client.huggingface import load_adapter, save_adapter
+
+    module = create_module("GLORA")
+    assert {role for name, role in get_roles(module).items() if "zeros" in name} == {"frozen"}
+    save_adapter(module, tmp_path / "model")
+    assert_equal_outputs(load_adapter(create_base(), tmp_path / "model"), module)
+
+
 @pytest.mark.parametrize("method", ["VERA", "RANDLORA", "TINYLORA"])
 def test_constant_projections_are_stored_as_frozen(tmp_path, method):
     from rookfl.client.huggingface import load_adapter, save_adapter

@@ -24,8 +24,10 @@ _PARALLEL_WRAPPERS = (torch.nn.DataParallel, torch.nn.parallel.DistributedDataPa
 # attribute, so that a wrapper, the wrapped module and a copy all find it.
 _OPTIONS_ATTRIBUTE = "_rookfl_load_options"
 
-# The entries that bitsandbytes adds to `state_dict()`. The group is their layer's prefix.
-_QUANTIZATION_STATE_PATTERN = re.compile(r"(.*\.|)(?:weight\..+|SCB|weight_format)")
+# The entries that bitsandbytes and Quanto add to `state_dict()`. The group is their layer's prefix.
+_QUANTIZATION_STATE_PATTERN = re.compile(
+    r"(.*\.|)(?:weight\..+|SCB|weight_format|(?:in|out)put_scale)"
+)
 
 _formatter = reprlib.Repr()
 _formatter.maxstring = 200
@@ -35,8 +37,10 @@ def get_roles(module: torch.nn.Module) -> Roles:
     """Return the role of each tensor of `module.state_dict()`."""
     roles: Roles = {}
     state, constant_ids = _get_state(module), _find_adapter_constants(module)
+    # Quanto's `state_dict()` has only the parts of each weight.
+    tensors = dict(module.named_parameters(remove_duplicate=False)) | state
     for name, tensor in state.items():
-        is_constant = id(tensor) in constant_ids or _is_frozen_quantization_state(name, state)
+        is_constant = id(tensor) in constant_ids or _is_frozen_quantization_state(name, tensors)
         if tensor.requires_grad:
             roles[name] = "trained"
         elif isinstance(tensor, torch.nn.Parameter) or is_constant:
@@ -224,11 +228,11 @@ def _get_state(module: torch.nn.Module) -> dict[str, torch.Tensor]:
 
 
 def _find_adapter_constants(module: torch.nn.Module) -> set[int]:
-    """Return the `id` of each of PEFT's buffers, except VeLoRA's, which training updates."""
+    """Return the `id` of each of PEFT's buffers, except those that training updates."""
     return {
         id(buffer)
         for name, submodule in module.named_modules()
-        if type(submodule).__name__ == "BufferDict"
+        if type(submodule).__name__ in ("BufferDict", "GloraEmptyPath")
         and type(submodule).__module__.startswith("peft.")
         and not name.endswith("lora_velora_embed")
         for buffer in submodule.buffers()
@@ -236,6 +240,10 @@ def _find_adapter_constants(module: torch.nn.Module) -> set[int]:
 
 
 def _is_frozen_quantization_state(name: str, state: Mapping[str, torch.Tensor]) -> bool:
+    # GPTQ and AWQ store a packed weight, its scales and its bias as buffers.
+    packed_weight = state.get(re.sub(r"[^.]+$", "qweight", name))
+    if packed_weight is not None and not packed_weight.is_floating_point():
+        return True
     match = _QUANTIZATION_STATE_PATTERN.fullmatch(name)
     weight = state.get(f"{match[1]}weight") if match else None
     return isinstance(weight, torch.nn.Parameter) and not weight.requires_grad
