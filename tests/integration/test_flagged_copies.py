@@ -1,14 +1,18 @@
 """Commands that must not remove the regression guard's flag from a model."""
 
 import asyncio
+import contextlib
 import secrets
 import shutil
 
 import pytest
+from msgspec import UNSET, structs
 
 from rookfl.client import OperatorClient, RefusalError
-from rookfl.cluster.backup import back_up_job, read_backup, restore_job
+from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
 from rookfl.core.settings.source import SourceConfig
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state.records import encode_record
 from rookfl.tensors import decode_tensors, encode_tensors, get_metadata
 from rookfl.tensors.control_variates import remove_controls
 from testkit.jobs import create_config
@@ -71,7 +75,8 @@ async def test_uploaded_file_keeps_the_flag_of_a_deleted_job(
     await operator.release_version(f"{job_id}-good", 0)
 
 
-async def create_job_with_metadata(create_job, metadata, **changes):
+@contextlib.contextmanager
+def add_metadata(metadata):
     create_original = OperatorClient.create_job
 
     async def create_with_metadata(operator, job_id, config, content):
@@ -80,6 +85,11 @@ async def create_job_with_metadata(create_job, metadata, **changes):
 
     with pytest.MonkeyPatch.context() as context:
         context.setattr(OperatorClient, "create_job", create_with_metadata)
+        yield
+
+
+async def create_job_with_metadata(create_job, metadata, **changes):
+    with add_metadata(metadata):
         return await create_flagged_job(create_job, **changes)
 
 
@@ -266,12 +276,36 @@ async def delete_jobs(operator, *job_ids):
         await operator.delete_job(job_id)
 
 
-@pytest.mark.parametrize("metadata_size", [0, 16, 300_000])
+async def remove_tensor_digests(job, directory):
+    """Restore `job` with version records that lack `tensor_digest`, as those of format 4 do."""
+
+    def convert_records(records):
+        return [structs.replace(record, tensor_digest=UNSET) for record in records]
+
+    async def fetch_blob(blob_id):
+        return BlobStore(directory / "saved" / "blobs").read_blob(blob_id)
+
+    await back_up_job(job.operator, job.job_id, directory / "saved")
+    saved = read_backup(directory / "saved", job.job_id)
+    record = structs.replace(saved.job, recent_versions=convert_records(saved.job.recent_versions))
+    versions = convert_records(saved.backup.versions)
+    backup = structs.replace(saved.backup, job_record=encode_record(record), versions=versions)
+    await write_backup(backup, fetch_blob, directory / "converted")
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, directory / "converted", record.latest.version, 99)
+    await job.operator.resume_job(job.job_id)
+
+
+@pytest.mark.parametrize(
+    ("metadata_size", "has_tensor_digests"), [(0, False), (16, False), (300_000, False), (16, True)]
+)
 async def test_copy_of_a_pruned_model_keeps_the_flag_of_a_deleted_job(
-    create_job, tmp_path, metadata_size
+    create_job, tmp_path, metadata_size, has_tensor_digests
 ):
     metadata = create_metadata(metadata_size)
     job = await create_job_with_metadata(create_job, metadata, regression_guard="alert")
+    if not has_tensor_digests:
+        await remove_tensor_digests(job, tmp_path)
     operator, job_id = job.operator, job.job_id
     good, flagged = [
         encode_tensors(decode_tensors(await operator.get_model(job_id, n))) for n in (1, 3)
@@ -333,9 +367,56 @@ async def test_extension_of_a_pruned_upload_gets_a_later_flag(create_job):
         await operator.release_version(extended_id, 0)
 
 
+@pytest.mark.parametrize("upload_metadata_size", [0, 16])
+async def test_extension_of_a_rollback_to_a_pruned_upload_gets_a_later_flag(
+    create_job, upload_metadata_size
+):
+    job = await create_job_with_metadata(create_job, create_metadata(16))
+    operator, extended_id = job.operator, f"{job.job_id}-extended"
+    with add_metadata(create_metadata(upload_metadata_size)):
+        upload = await create_job(2, 2, decode_tensors(await operator.get_model(job.job_id, 3)))
+    await run_rounds(upload, [1] * 4)
+    await operator.roll_back_job(upload.job_id, 0)
+    assert (await operator.prune_job(upload.job_id, 1)).kept_versions == ()
+    source = SourceConfig(upload.job_id, 5, old_vocabulary_size=1, new_vocabulary_size=2)
+    await operator.create_job(extended_id, create_config(2, 2, source=source))
+    await delete_job(upload)
+    await run_rounds(job, [9])
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job.job_id}:3"):
+        await operator.release_version(extended_id, 0)
+
+
+@pytest.mark.parametrize("has_policy", [False, True])
+async def test_copy_of_a_pruned_model_with_control_variates_keeps_its_flag(create_job, has_policy):
+    job = await create_job_with_metadata(
+        create_job, create_metadata(16), control_variates=True, regression_guard="alert"
+    )
+    operator, job_id, config = job.operator, job.job_id, create_config(2, 2)
+    good, flagged = [remove_controls(await operator.get_model(job_id, n)) for n in (1, 3)]
+    await operator.create_job(f"{job_id}-good", config, good)
+    await operator.create_job(f"{job_id}-before", config, flagged)
+    await run_rounds(job, [9] * 3)
+    if has_policy:
+        policy = {"recent_version_count": 4, "versions_per_doubling": 0}
+        status = await operator.update_config(job_id, {"retention": policy})
+    else:
+        status = await operator.prune_job(job_id, 4)
+    assert status.first_model_version == 4 and 3 not in status.kept_versions
+    with pytest.raises(RefusalError, match=f"gate_failed.* copy of {job_id}:3"):
+        await operator.release_version(f"{job_id}-before", 0)
+
+    await delete_job(job)
+    await operator.create_job(f"{job_id}-after", config, flagged)
+    for copy_id in (f"{job_id}-before", f"{job_id}-after"):
+        with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
+            await operator.release_version(copy_id, 0)
+    await operator.release_version(f"{job_id}-good", 0)
+
+
 @mark_known_bug("absent-model-hides-flagged-copy")
-async def test_copy_of_a_pruned_model_with_control_variates_keeps_its_flag(create_job):
+async def test_copy_of_a_pruned_model_without_a_tensor_digest_keeps_its_flag(create_job, tmp_path):
     job = await create_flagged_job(create_job, control_variates=True, regression_guard="alert")
+    await remove_tensor_digests(job, tmp_path)
     operator, copy_id = job.operator, f"{job.job_id}-copy"
     content = remove_controls(await operator.get_model(job.job_id, 3))
     await operator.create_job(copy_id, create_config(2, 2), content)

@@ -12,14 +12,17 @@ from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_b
 from rookfl.core.rounds.transitions import flag_versions
 from rookfl.core.settings.source import SourceConfig
 from rookfl.protocol.errors import RefusalError
+from rookfl.protocol.operator import RELEASES_PATH
 from rookfl.storage.blobs import BlobStore
+from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
-from testkit.jobs import Job, create_config, decode_values
+from testkit.jobs import Job, create_config, decode_values, send_request
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration import test_privacy
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
+from tests.integration.test_isolation import connect_store
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_regression_guard import assert_flagged, create_flagged_job, run_rounds
 from tests.integration.test_retention import run_command
@@ -363,3 +366,50 @@ async def test_lost_page_of_an_unflagged_job_withdraws_no_release(
     shutil.rmtree(get_job_directory(other, *cluster.coordinator_names).with_suffix(".1") / "pages")
     status = await restore_job(operator, "saved", tmp_path, 0, 99, (), 9, True, served_release=2)
     assert (model := status.releases[-1].model) and model.job_id == "saved"
+
+
+@pytest.mark.parametrize("source_version", [1, 3])
+async def test_lost_page_of_an_extension_hides_no_flag(
+    create_cluster, transport, tmp_path, source_version
+):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    names = "flagged", "extended", "copy", "unrelated", "missing"
+    flagged, extended, copy, unrelated, missing = (Job(cluster, transport, n) for n in names)
+    operator = flagged.operator
+    await flagged.create(create_config(2, 2, min_metric_group_size=2), {"b": [1000]})
+    await run_rounds(flagged, [1, 1, 9, 9])
+    source = SourceConfig("flagged", source_version, old_vocabulary_size=1, new_vocabulary_size=2)
+    await operator.create_job("extended", create_config(1, 1, source=source))
+    await operator.create_job("copy", create_config(1, 1), await operator.get_model("extended", 0))
+    await unrelated.create(create_config(1, 1), {"b": [2, 2, 2]})
+    await back_up_job(operator, "extended", tmp_path)
+    await delete_job(extended)
+    # That deletion stores a link to the source, which a job with 100 trained versions lacks.
+    async with connect_store(cluster) as store:
+        await store.transact(Transaction("deleted-flags/", delete_prefixes=["deleted-flags/"]))
+    await restore_job(operator, "extended", tmp_path, 120, 99)
+    await run_command(extended, "job", "archive", "extended", str(tmp_path / "old"), "--before=50")
+    for job, size in (copy, 2), (unrelated, 3):
+        await missing.create(create_config(1, 1), {"b": [3] * size})
+        for source_id in (job.job_id, "missing"):
+            await operator.release_version(job.job_id, 0, source_job_id=source_id)
+        await back_up_job(operator, job.job_id, tmp_path)
+        for number in (2, 3):
+            await operator.withdraw_release(job.job_id, number)
+        for item in (job, missing):
+            await delete_job(item)
+    assert (await run_rounds(flagged, [9])).regression.last_good_version == 1
+    directory = get_job_directory(extended, *cluster.coordinator_names).with_suffix(".1")
+    shutil.rmtree(directory / "pages")
+
+    is_served = {}
+    for job_id in ("copy", "unrelated"):
+        status = await restore_job(operator, job_id, tmp_path, 0, 99, (), 9, True, served_release=2)
+        is_served[job_id] = status.releases[-1].model is not None
+    assert is_served == {"copy": source_version == 1, "unrelated": True}
+    if source_version == 3:
+        url = cluster.operator_urls[0] + RELEASES_PATH.format(job_id="copy")
+        headers = {"Content-Type": "application/json", "Idempotency-Key": secrets.token_hex(16)}
+        arguments = "POST", url, cluster.operator_token, headers, b'{"version": 0}'
+        assert (await send_request(transport, *arguments, is_retried=False)).status == 503
+        assert (await operator.get_job("copy")).releases[-1].model is None

@@ -102,6 +102,8 @@ class FormatRules(Struct, frozen=True, kw_only=True):
     stores_quorum_wait: bool
     # A private secure sum is divided by one slice's part of the quorum.
     scales_private_slices: bool
+    # A version record has `tensor_digest`.
+    stores_tensor_digests: bool
 
 
 _FORMAT_2_RULES = FormatRules(
@@ -109,6 +111,7 @@ _FORMAT_2_RULES = FormatRules(
     commits_refusals=False,
     stores_quorum_wait=False,
     scales_private_slices=False,
+    stores_tensor_digests=False,
     default_training={"proximal_mu": 0.1, "max_step_count": 4},
     decays_vectors=True,
     scales_by_row_count=False,
@@ -188,6 +191,7 @@ _FORMAT_5_RULES = structs.replace(
     commits_refusals=True,
     stores_quorum_wait=True,
     scales_private_slices=True,
+    stores_tensor_digests=True,
     bounds_adaptive_steps=True,
     fits_completion_interactions=True,
     max_direction_ratio=8,

@@ -93,6 +93,28 @@ def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: Metadata | Non
 
     That function holds the GIL for the whole copy, which stops a node's heartbeats for seconds.
     """
+    header, arrays = _encode_header(tensors, metadata)
+    # `BytesIO` writes into this object and returns it, without a copy.
+    output = io.BytesIO(bytes(len(header) + sum(array.nbytes for array in arrays)))
+    output.write(header)
+    for block in _iterate_data_blocks(arrays):
+        output.write(block)
+    return output.getvalue()
+
+
+def compute_file_digest(tensors: Mapping[str, NDArray[Any]]) -> str:
+    """Return the digest of `encode_tensors(tensors)`, without the memory for that file."""
+    header, arrays = _encode_header(tensors, None)
+    digest = hashlib.sha256(header)
+    for block in _iterate_data_blocks(arrays):
+        digest.update(block)
+    return digest.hexdigest()
+
+
+def _encode_header(
+    tensors: Mapping[str, NDArray[Any]], metadata: Metadata | None
+) -> tuple[bytes, list[NDArray[Any]]]:
+    """Return the header with its length prefix, and the arrays in the order of the file."""
     arrays = {name: np.asarray(tensor) for name, tensor in tensors.items()}
     # The library validates the input, and chooses the tensors' order and the dtypes' names.
     empty_arrays = {name: np.empty(0, array.dtype) for name, array in arrays.items()}
@@ -104,15 +126,15 @@ def encode_tensors(tensors: Mapping[str, NDArray[Any]], metadata: Metadata | Non
     fields = {METADATA_FIELD: dict(sorted(metadata.items()))} if metadata else {}
     header = msgspec.json.encode(fields | entries)
     header += b" " * (-len(header) % LENGTH_SIZE)
-    # `BytesIO` writes into this object and returns it, without a copy.
-    output = io.BytesIO(bytes(LENGTH_SIZE + len(header) + size))
-    output.write(len(header).to_bytes(LENGTH_SIZE, "little") + header)
-    for name in entries:
-        array = np.ascontiguousarray(arrays[name], arrays[name].dtype.newbyteorder("<"))
-        data = array.reshape(-1).view(np.uint8).data
+    return len(header).to_bytes(LENGTH_SIZE, "little") + header, [arrays[name] for name in entries]
+
+
+def _iterate_data_blocks(arrays: Iterable[NDArray[Any]]) -> Iterator[memoryview]:
+    for array in arrays:
+        contiguous = np.ascontiguousarray(array, array.dtype.newbyteorder("<"))
+        data = contiguous.reshape(-1).view(np.uint8).data
         for start in range(0, len(data), _COPY_BLOCK_SIZE):
-            output.write(data[start : start + _COPY_BLOCK_SIZE])
-    return output.getvalue()
+            yield data[start : start + _COPY_BLOCK_SIZE]
 
 
 def decode_tensors(content: bytes) -> dict[str, NDArray[Any]]:

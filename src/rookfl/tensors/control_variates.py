@@ -56,4 +56,4 @@ def compute_tensor_digest(content: bytes) -> str:
     model, controls = split_controls(tensors.view_tensors(content))
     if not (controls or tensors.get_metadata(content)):
         return ""
-    return tensors.compute_digest(tensors.encode_tensors(model))
+    return tensors.compute_file_digest(model)

@@ -9,7 +9,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Collection, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.flags import add_flagged_range
@@ -61,7 +61,7 @@ async def find_flagged_original(
     record = await versions.read_version(job, version)
     if job.is_flagged(version):
         return describe_version(job.job_id, record)
-    for flagged in await _read_flagged_versions(versions, job):
+    for flagged in await _read_flagged_versions(versions, job) if version else ():
         if flagged.version < version and flagged.model_digest == record.model_digest:
             return describe_version(job.job_id, flagged)
     if record.model_digest != (await versions.read_version(job, 0)).model_digest:
@@ -78,6 +78,7 @@ async def find_flagged_original(
     plain_file = plain_file or await _find_plain_file(read_blob, job, record)
     digests = {
         record.model_digest,
+        record.tensor_digest or None,
         source and source.model_digest,
         plain_file and plain_file.digest,
     }
@@ -117,7 +118,7 @@ async def find_flagged_original(
             if flagged_file and sizes and flagged_file.size not in sizes:
                 # All models of a job have one size, so no further one needs to be read.
                 reader = None
-            is_copy = flagged.model_digest in digests or (
+            is_copy = digests & {flagged.model_digest, flagged.tensor_digest} or (
                 flagged_file and flagged_file.digest in digests
             )
             # Many jobs share an initial model, which a job repeats if its deltas are zero.
@@ -126,7 +127,10 @@ async def find_flagged_original(
     # The job of a changed copy has its flag only through its own source.
     reader = read_blob if variants else None
     copy_errors: dict[str, UnavailableError] = {}
-    copies = await _list_changed_copies(versions, others.values(), digests, reader, copy_errors)
+    record_errors: dict[str, Exception] = {}
+    copies = await _list_changed_copies(
+        versions, others.values(), digests, reader, copy_errors, record_errors
+    )
     copies += [others[job_id] for job_id in copy_errors]
     # Otherwise the copies would find each other, in every order.
     remaining = {job_id: other for job_id, other in others.items() if other not in copies}
@@ -146,7 +150,58 @@ async def find_flagged_original(
             continue
         if not (sizes and read_blob and await _has_other_schema(versions, read_blob, job, other)):
             raise error
+    # Without `read_blob`, no schema can show that an extension is unrelated.
+    if read_blob:
+        await _check_unreadable_extensions(
+            versions, others, deleted_flags, job, read_blob, flagged_versions, record_errors
+        )
     return None
+
+
+async def _check_unreadable_extensions(
+    versions: VersionIndex,
+    others: Mapping[str, Job],
+    deleted_flags: Sequence[DeletedFlag],
+    job: Job,
+    read_blob: BlobReader,
+    flagged_versions: Mapping[str, Sequence[VersionRecord]],
+    record_errors: Mapping[str, Exception],
+) -> None:
+    """Fail if version 0 of `job` may repeat a flagged extension among the `record_errors` jobs."""
+    readable = {job_id: other for job_id, other in others.items() if job_id not in record_errors}
+    for job_id, error in record_errors.items():
+        other = others[job_id]
+        source = other.config.source
+        if not (source and source.new_vocabulary_size):
+            continue
+        origin_id = None
+        if (origin := others.get(source.job_id)) and origin.is_flagged(source.version):
+            origin_id = origin.job_id
+        else:
+            # The source's digest replaces the unreadable one, so only the source is compared.
+            record = structs.replace(
+                other.latest, version=0, model_digest=source.model_digest, tensor_digest=UNSET
+            )
+            substitute = structs.replace(
+                other, recent_versions=[record], first_model_version=1, kept_versions=()
+            )
+            with contextlib.suppress(UnavailableError, RefusalError):
+                original = await find_flagged_original(
+                    versions, readable, deleted_flags, substitute, 0, read_blob=read_blob
+                )
+                origin_id = original.job_id if original else None
+        if origin_id is None:
+            continue
+        first = await versions.read_version(job, 0)
+        if _is_published_before(first, flagged_versions.get(origin_id, ())):
+            continue
+        if await _has_other_schema(versions, read_blob, job, other):
+            continue
+        if isinstance(error, RefusalError):
+            raise error
+        # A caller would omit the comparison after a `LostBlobError`.
+        message = f"job {job_id!r} extends a flagged model, and its version 0 is unreadable"
+        raise UnavailableError(message, str(error)) from error
 
 
 @contextlib.contextmanager
@@ -207,24 +262,32 @@ async def _list_changed_copies(
     digests: Collection[object],
     read_blob: BlobReader | None,
     errors: dict[str, UnavailableError],
+    record_errors: dict[str, Exception],
 ) -> list[Job]:
     """Return the `jobs` whose version 0 differs from its source, and has one of `digests`.
 
     With `read_blob`, its digest without metadata and control variates counts too.
-    `errors` gets the jobs whose version 0 is unreachable.
+    `errors` gets the jobs whose version 0 is unreachable, and `record_errors` those whose record
+    of it is unreadable.
     """
     copies: dict[str | None, Job] = {}
     for job in jobs:
         if (source := job.config.source) and source.model_digest not in digests:
-            # An index that cannot rebuild a lost page raises `blob_lost`.
-            with contextlib.suppress(UnavailableError, RefusalError):
-                digest = (await versions.read_version(job, 0)).model_digest
-                is_other_copy = digest not in {*digests, source.model_digest}
-                if is_other_copy and read_blob and job.retained.has_model(0):
-                    with _defer_error(errors, job.job_id):
+            try:
+                record = await versions.read_version(job, 0)
+            except (UnavailableError, RefusalError) as error:
+                # An index that cannot rebuild a lost page raises `blob_lost`.
+                record_errors[job.job_id] = error
+                continue
+            digest = record.model_digest
+            if read_blob and digest not in {*digests, source.model_digest}:
+                if record.tensor_digest:
+                    digest = record.tensor_digest
+                elif job.retained.has_model(0):
+                    with contextlib.suppress(UnavailableError), _defer_error(errors, job.job_id):
                         digest = await read_tensor_digest(read_blob, job.create_blob_id(0, digest))
-                if digest in digests:
-                    copies[source.model_digest] = job
+            if digest in digests:
+                copies[source.model_digest] = job
     return list(copies.values())
 
 
@@ -308,11 +371,10 @@ async def list_variant_links(
     sources |= {flag.source_digest for flag in deleted_flags}
     try:
         record = await replicator.versions.read_version(job, 0)
-        if record.model_digest not in sources or not job.retained.has_model(0):
-            return []
-        content = await replicator.read_blob(job.create_blob_id(0, record.model_digest))
     except UnavailableError:
         # A job with lost blobs must stay deletable.
+        return []
+    if record.model_digest not in sources:
         return []
     variants: list[Metadata] = [{}]
     for other in others:
@@ -321,7 +383,18 @@ async def list_variant_links(
             with contextlib.suppress(UnavailableError):
                 records.append(await replicator.versions.read_version(other, 0))
             variants += await _read_metadata(replicator.read_blob, other, records)
-    digests = {variant.digest for variant in await _describe_variants(content, variants)}
+    digests = {record.tensor_digest or record.model_digest}
+    # After a rollback, a source can name a later version with the model of version 0.
+    numbers = {
+        source.version
+        for source in (other.config.source for other in others)
+        if source and (source.job_id, source.model_digest) == (job.job_id, record.model_digest)
+    }
+    for version in filter(job.retained.has_model, sorted({0, *numbers})):
+        with contextlib.suppress(UnavailableError):
+            content = await replicator.read_blob(job.create_blob_id(version, record.model_digest))
+            digests |= {variant.digest for variant in await _describe_variants(content, variants)}
+            break
     model = describe_version(job.job_id, record)
     return [DeletedFlag(model, source_digest=digest) for digest in digests - {record.model_digest}]
 
@@ -408,15 +481,15 @@ async def _find_plain_file(
 async def _find_plain_digests(
     replicator: BlobReplicator, job: Job, record: VersionRecord
 ) -> tuple[str | None, str | None]:
-    """Return the two digests of a `DeletedFlag`. A pruned or lost model has neither."""
+    """Return the two digests of a `DeletedFlag`. Only the second can outlast the model."""
     if not job.retained.has_model(record.version):
-        return None, None
+        return None, record.tensor_digest or None
     blob_id, plain_digest = job.create_blob_id(record.version, record.model_digest), None
     try:
         content = await replicator.read_blob(blob_id)
     except UnavailableError:
         if await replicator.is_blob_lost(blob_id):
-            return None, None
+            return None, record.tensor_digest or None
         raise
     if job.config.control_variates:
         metadata = get_metadata(content)

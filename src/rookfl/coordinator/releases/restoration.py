@@ -127,7 +127,7 @@ async def remove_missing_releases(
         arguments = versions, jobs, flags, source, model.version, model.plain_file or None
         try:
             # The lost models of another job must not prevent a restore.
-            with contextlib.suppress(UnavailableError):
+            with contextlib.suppress(LostBlobError):
                 read_blob = partial(read_searched_blob, replicator)
                 return bool(await find_flagged_original(*arguments, read_blob))
             return bool(await find_flagged_original(*arguments))

@@ -204,6 +204,8 @@ class VersionRecord(ExtensibleRecord, frozen=True):
     # The grid of the copies that devices train (`rounds/downloads.py`). No blob depends on it
     # either. It is unset after a rollback, for a trained version 0, and without differences.
     copy_spacing: float | UnsetType = UNSET
+    # Of the model without control variates and metadata, if it has either, from format 5 on.
+    tensor_digest: str | UnsetType = UNSET
 
     @property
     def privacy_digest(self) -> str | None:

@@ -79,6 +79,7 @@ from rookfl.tensors import (
     control_variates,
     get_metadata,
 )
+from rookfl.tensors.control_variates import compute_tensor_digest
 from rookfl.tensors.role_inference import Roles
 
 SUM_TENSOR_NAME = "sum"
@@ -464,7 +465,9 @@ def _encode_blob(blob_tensors: Tensors, metadata: Metadata | None = None) -> tup
 
 
 def _create_publication(manifest: Manifest, blobs: dict[str, bytes]) -> Publication:
-    content = encode_manifest(manifest)
+    content, tensor_digest = encode_manifest(manifest), ""
+    if manifest.config.rules.stores_tensor_digests and not manifest.is_lost:
+        tensor_digest = compute_tensor_digest(blobs[manifest.model_digest])
     record = VersionRecord(
         version=manifest.version,
         round_id=manifest.round_id,
@@ -475,5 +478,6 @@ def _create_publication(manifest: Manifest, blobs: dict[str, bytes]) -> Publicat
         optimizer_digest=manifest.optimizer_digest,
         is_lost=manifest.is_lost,
         privacy=manifest.privacy,
+        tensor_digest=tensor_digest or UNSET,
     )
     return Publication(record, {**blobs, record.manifest_digest: content})
