@@ -11,7 +11,7 @@ and `job delete` deleted the job whose model it served.
 
 - a deletion and a restore;
 - a new or changed arm or route, a new dependency on that job, and a new private or secure job;
-- an ungated release or rollout of a job's initial model, which may be a copy, and a withdrawal that would newly serve one or a model of the blocked job;
+- an ungated release or rollout of a job's initial model that [may be a copy](blocked-job-prevents-complete-withdrawal.md), and a withdrawal that would newly serve one or a model of the blocked job;
 - a gate with an evaluation of 0.5.0, which depends on the secure routes.
 
 **Cost and limits.** These commands wait until the record is readable, or the cluster is restored. Training, stops, rollbacks, releases of trained models, gates, prunes and other new jobs

@@ -8,6 +8,6 @@ An independent tester (a model) flipped one bit in an unrelated job's record. `r
 
 **Fix.** A withdrawal skips that refusal for the model of the served complete release. The flags of readable jobs still apply.
 
-**Cost and limits.** If the unreadable job has flagged that model, the staged devices return to it too. The withdrawal of a complete release to an initial model still waits for the record.
+**Cost and limits.** If the unreadable job has flagged that model, the staged devices return to it too. A complete release needed [another fix](blocked-job-prevents-complete-withdrawal.md).
 
 **Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/test_isolation.py`.

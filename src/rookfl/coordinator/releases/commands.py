@@ -13,12 +13,12 @@ from rookfl.coordinator.evaluations.models import check_model_exists, read_usabl
 from rookfl.coordinator.releases.fallbacks import FallbackSearch
 from rookfl.coordinator.releases.flags import (
     BlobReader,
-    check_readable_flags,
     find_flagged_original,
     read_plain_file,
     read_tensor_digest,
 )
 from rookfl.coordinator.releases.restoration import read_searched_blob
+from rookfl.coordinator.releases.unreadable_jobs import check_readable_flags
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
@@ -77,7 +77,7 @@ class ReleaseCommands:
         subject = f"version {model.version} of job {model.job_id}"
         evaluation, flagged, recent = None, None, []
         if request.evaluation_id is None:
-            await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
+            await check_readable_flags(self._view, self._replicator, model)
             flagged = await self._find_flagged_original(model, self._read_searched_blob)
         else:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
@@ -189,7 +189,7 @@ class ReleaseCommands:
         history = (await self._view.read_job(job_id)).releases
         last = releases.get_last_release(history).model
         if last and last in releases.list_ungated_models(history):
-            await check_readable_flags(self._replicator.versions, self._view.snapshot, last)
+            await check_readable_flags(self._view, self._replicator, last)
         return {
             model.digest: original
             for model in releases.list_ungated_models(history)

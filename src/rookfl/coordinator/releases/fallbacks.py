@@ -5,12 +5,9 @@ import contextlib
 from collections.abc import Collection, Mapping
 from functools import partial
 
-from rookfl.coordinator.releases.flags import (
-    LostBlobError,
-    check_readable_flags,
-    find_flagged_original,
-)
+from rookfl.coordinator.releases.flags import LostBlobError, find_flagged_original
 from rookfl.coordinator.releases.restoration import read_searched_blob
+from rookfl.coordinator.releases.unreadable_jobs import check_readable_flags
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.releases import History, ReleasedModel
@@ -46,7 +43,7 @@ class FallbackSearch:
                 break
             # A blocked job must not keep devices from the model that the others are served.
             if model != releases.list_served_releases(history)[0].model:
-                await check_readable_flags(self._replicator.versions, self._view.snapshot, model)
+                await check_readable_flags(self._view, self._replicator, model)
             if not await self._is_flagged(model, deadline):
                 break
             flagged.add(model.digest)

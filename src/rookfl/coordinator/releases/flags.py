@@ -16,12 +16,11 @@ from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import EvaluatedModel, describe_version
-from rookfl.core.records.releases import ModelFile, ReleasedModel
+from rookfl.core.records.releases import ModelFile
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.transitions import flag_versions
 from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.state.deleted_flags import DeletedFlag
-from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.tensors import (
     Metadata,
@@ -231,17 +230,6 @@ async def _has_other_schema(
                 schemas.append(get_schema(split_controls(view_tensors(content))[0]))
                 break
     return len(schemas) == 2 and schemas[0] != schemas[1]
-
-
-async def check_readable_flags(
-    versions: VersionIndex, snapshot: Snapshot, model: ReleasedModel
-) -> None:
-    """Refuse `model` if `find_flagged_original` may need a job that is not in `snapshot.jobs`."""
-    if snapshot.unreadable_jobs:
-        job = snapshot.jobs.get(model.job_id)
-        if job is None or model.digest == (await versions.read_version(job, 0)).model_digest:
-            subject = f"version {model.version} of job {model.job_id!r}"
-            snapshot.check_readable_jobs(f"an ungated release of {subject}")
 
 
 async def _is_initial(versions: VersionIndex, job: Job, record: VersionRecord) -> bool:
