@@ -180,3 +180,29 @@ async def test_first_cohort_prefetches_coarse_copies_of_a_random_model(create_jo
         assert 8 * phone.prefetch.difference.size / VALUE_COUNT < 3
         copy = decode_quantized(await phone.client.download_model(file))
         assert 0.2 < (copy["w"] - matrix).std() < 0.25
+
+
+async def test_difference_is_served_after_a_change_of_frozen_tensors(create_job):
+    def draw_tensors(seed, deviation):
+        return draw_values(seed, deviation) | {"v": draw_values(seed + 100, deviation)["w"][:4]}
+
+    settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
+    job = await create_job(4, 4, draw_tensors(0, 1), **settings)
+    await open_round(job, await invite_cohort(job, "first"))
+    second = await invite_cohort(job, "second")
+    await job.report_updates(*[(draw_tensors(1, STEP), 1)] * 4)
+    await job.wait_for_values(1)
+    await open_round(job, second)
+    third = await invite_cohort(job, "third")
+    # No copy quantizes "v", so the previews keep their layout.
+    await job.operator.update_config(job.job_id, {"frozen_tensors": ["v"]})
+    await job.report_updates(*[(draw_tensors(2, STEP), 1)] * 4)
+    await job.wait_for_values(2)
+    await open_round(job, third)
+    for phone in third:
+        file = phone.assignment.download
+        for url in job.cluster.device_urls:
+            for item in (file, file.difference):
+                path = urlsplit(item.url).path
+                reply = await send_request(job.transport, "GET", url + path, phone.token)
+                assert (reply.status, compute_digest(reply.body)) == (200, item.digest), path

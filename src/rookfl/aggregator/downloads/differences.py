@@ -107,8 +107,11 @@ class DifferenceService:
         """Return the copy of a recent version that has `digest`."""
         if digest is None:
             return None
+        # A difference's URL names its base without the settings, so they must be the current ones.
+        settings = get_copy_settings(job.config)
         for copy, known_digest in self._copies.get(job.job_id, {}).items():
-            if known_digest == digest and copy.record in job.recent_versions:
+            is_match = known_digest == digest and copy.settings == settings
+            if is_match and copy.record in job.recent_versions:
                 return copy
         # The device got it from another aggregator, or from this one before a restart.
         for copy in _iterate_copies(job):
