@@ -51,11 +51,12 @@ async def find_flagged_original(
     version: int,
     plain_file: ModelFile | None = None,
     read_blob: BlobReader | None = None,
+    searched_ids: Collection[str] = (),
 ) -> EvaluatedModel | None:
     """Return a flagged version that has the model of `version` of `job`, possibly that one.
 
     `plain_file` describes that model without its control variates. Those of other versions are
-    removed only if `read_blob` is given.
+    removed only if `read_blob` is given. The caller searches from version 0 of `searched_ids`.
     """
     record = await versions.read_version(job, version)
     if job.is_flagged(version):
@@ -72,7 +73,14 @@ async def find_flagged_original(
         copied = await versions.read_version(origin, source.version)
         if copied.model_digest == source.model_digest:
             return await find_flagged_original(
-                versions, others, deleted_flags, origin, source.version, read_blob=read_blob
+                versions,
+                others,
+                deleted_flags,
+                origin,
+                source.version,
+                None,
+                read_blob,
+                searched_ids,
             )
     plain_file = plain_file or await _find_plain_file(read_blob, job, record)
     digests = {
@@ -112,8 +120,12 @@ async def find_flagged_original(
         reader = read_blob
         for flagged in flagged_versions[other.job_id]:
             flagged_file = None
-            with _defer_error(errors, other.job_id):
-                flagged_file = await _find_plain_file(reader, other, flagged)
+            # `sizes` is empty if `digests` has a source's, whose tensor digest may be unknown.
+            if not (flagged.tensor_digest and sizes and (record.tensor_digest or variants)):
+                try:
+                    flagged_file = await _find_plain_file(reader, other, flagged)
+                except UnavailableError as read_error:
+                    errors[other.job_id] = read_error
             if flagged_file and sizes and flagged_file.size not in sizes:
                 # All models of a job have one size, so no further one needs to be read.
                 reader = None
@@ -127,16 +139,17 @@ async def find_flagged_original(
     reader = read_blob if variants else None
     copy_errors: dict[str, UnavailableError] = {}
     record_errors: dict[str, Exception] = {}
+    unsearched = [other for other in others.values() if other.job_id not in searched_ids]
     copies = await _list_changed_copies(
-        versions, others.values(), digests, reader, copy_errors, record_errors
+        versions, unsearched, digests, reader, copy_errors, record_errors
     )
     copies += [others[job_id] for job_id in copy_errors]
     # Otherwise the copies would find each other, in every order.
-    remaining = {job_id: other for job_id, other in others.items() if other not in copies}
+    searched_ids = {*searched_ids, *(other.job_id for other in copies)}
     for other in copies:
         with _defer_error(errors, other.job_id):
             if original := await find_flagged_original(
-                versions, remaining, deleted_flags, other, 0, read_blob=read_blob
+                versions, others, deleted_flags, other, 0, None, read_blob, searched_ids
             ):
                 if other.job_id in copy_errors:
                     raise copy_errors[other.job_id]

@@ -65,13 +65,9 @@ async def _create_flagged_substitute(
     latest, (tombstone, _) = unpaged[-1], await read_tombstone(view.store, job_id)
     manifest_id = BlobId(job_id, latest.version, latest.manifest_digest, tombstone.next_generation)
     manifest = await asyncio.to_thread(decode_manifest, await replicator.read_blob(manifest_id))
-    job = structs.replace(
+    return structs.replace(
         create_job(job_id, "", manifest.config, latest, 0.0),
         generation=tombstone.next_generation,
         version_page_count=page_count,
         flagged_ranges=((0, latest.version),),
     )
-    if (await replicator.versions.read_version(job, 0)).tensor_digest:
-        # Every later record has a `tensor_digest` too, so the search need not read each model.
-        return structs.replace(job, config=structs.replace(job.config, control_variates=False))
-    return job
