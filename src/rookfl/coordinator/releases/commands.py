@@ -185,7 +185,7 @@ class ReleaseCommands:
     async def _find_flagged_releases(
         self, job_id: str, read_blob: BlobReader | None
     ) -> dict[str, EvaluatedModel]:
-        """Return the flagged original of the last released model if it passed no gate, by digest."""
+        """Return the flagged original of the last released model if it is ungated, by digest."""
         history = (await self._view.read_job(job_id)).releases
         last = releases.get_last_release(history).model
         if last and last in releases.list_ungated_models(history):
