@@ -61,6 +61,10 @@ _MAX_CHANCE_FRACTION = 0.1
 _MIN_REFERENCE_COUNT, _MAX_REFERENCE_COUNT, _TOTAL_REFERENCE_COUNT = 32, 128, 512
 _MAX_GROUP_COUNT = 32
 _MAX_SERIES_COUNT = 8
+# A group that is absent for this many versions is retired. It exceeds a day of 20-second rounds.
+_MAX_SUSPENDED_VERSION_COUNT = 5000
+# A regression names a group if the values of all devices show less of the groups' mean increase.
+_MIN_SHOWN_INCREASE_SHARE = 0.5
 # Of the name of an attribute value's test over all locales.
 _POOLED_SUFFIX = "|pooled"
 # A pool's mean only confirms another test, and its error includes the differences between units.
@@ -120,7 +124,7 @@ class _Verdict(NamedTuple):
     is_best: bool
 
 
-class _Measurement(Struct, frozen=True, array_like=True):
+class _Measurement(Struct, frozen=True, array_like=True, order=True):
     version: int
     value: float
 
@@ -138,6 +142,16 @@ class _Reference(Struct, frozen=True, array_like=True):
     pool_state: bytes = b""
 
 
+class _SuspendedSeries(Struct, frozen=True, array_like=True):
+    """The series of a group that was worse, and that later rounds could not test."""
+
+    length: int
+    # Those of the trend in the group's last worse round.
+    last_steady: _Measurement
+    last_best: _Measurement
+    expiry_version: int
+
+
 class MetricTrend(Struct, frozen=True):
     # The sign, minimum and maximum. The trend starts afresh if one of them changes.
     definition: tuple[int, float, float]
@@ -152,6 +166,10 @@ class MetricTrend(Struct, frozen=True):
     locale_shares: dict[str, float] = msgspec.field(default_factory=dict)
     # By the checksum of each group that was worse in the last round: the length of its series.
     series_lengths: dict[str, int] = msgspec.field(default_factory=dict)
+    # By the same checksums.
+    suspended_series: dict[str, _SuspendedSeries] = msgspec.field(default_factory=dict)
+    # Those whose own groups were worse in the last round. A pool can seem worse in another unit.
+    worse_locales: tuple[str, ...] = ()
 
 
 def advance_trends(
@@ -189,9 +207,7 @@ def advance_trends(
         # A version that is worse by one metric must not become the last good one of another.
         for name in advanced.keys() & trends.keys():
             if (old := trends[name]).definition == advanced[name].definition:
-                advanced[name] = structs.replace(
-                    advanced[name], last_steady=old.last_steady, last_best=old.last_best
-                )
+                advanced[name] = _restore_good_versions(advanced[name], old)
     return advanced, min(reversed(regressions), key=get_last_good_version, default=None)
 
 
@@ -203,8 +219,31 @@ def list_reference_versions(
     trends: Mapping[str, MetricTrend], regression: Regression | None
 ) -> set[int]:
     """Return the versions that this or a later regression may name as the last good one."""
-    versions = {item.version for t in trends.values() for item in (t.last_steady, t.last_best)}
+    records: list[MetricTrend | _SuspendedSeries] = [
+        *trends.values(),
+        *_list_suspended_series(trends),
+    ]
+    versions = {item.version for r in records for item in (r.last_steady, r.last_best)}
     return versions | {regression.last_good_version} if regression else versions
+
+
+def has_suspended_regression(trends: Mapping[str, MetricTrend]) -> bool:
+    """Return whether a group with a sustained worsening has not been tested since."""
+    return any(series.length >= _SUSTAINED_ROUND_COUNT for series in _list_suspended_series(trends))
+
+
+def _list_suspended_series(trends: Mapping[str, MetricTrend]) -> list[_SuspendedSeries]:
+    return [series for trend in trends.values() for series in trend.suspended_series.values()]
+
+
+def _restore_good_versions(
+    trend: MetricTrend, earlier: MetricTrend | _SuspendedSeries
+) -> MetricTrend:
+    return structs.replace(
+        trend,
+        last_steady=min(trend.last_steady, earlier.last_steady),
+        last_best=min(trend.last_best, earlier.last_best),
+    )
 
 
 def _is_chance_variation(regression: Regression, trends: Mapping[str, MetricTrend]) -> bool:
@@ -287,13 +326,16 @@ def _advance_trend(
 
     # By tested group. None stands for all of them.
     verdicts: dict[str | None, _Verdict] = {None: _test_change(overall, _OVERALL_LIMITS)}
-    small_pools = set()
+    small_pools, inconclusive_pools = set(), set()
     for group, keys in tested_groups.items():
         own_changes = {key: changes[key] for key in keys}
         change = _average_changes(own_changes, counts)
         limits = _compute_group_limits(sum(counts[key] for key in keys))
         if keys[0] in pools:
             verdicts[group] = _test_pool_changes(change, pool_changes[keys[0]], limits)
+            if change.recent_increase > limits.recent_increase:
+                # Its reports may be too few to be worse, but they show no recovery.
+                inconclusive_pools.add(group)
             if verdicts[group].is_worse and counts[keys[0]] < _MIN_VARIANCE_SAMPLE_SIZE:
                 small_pools.add(group)
                 reports = _create_distribution(config, sign, offset, means[keys[0]])
@@ -313,6 +355,15 @@ def _advance_trend(
     references |= {key: item for key, item in trend.references.items() if key not in references}
     locale_shares = locale_mix.advance_locale_shares(trend.locale_shares, locale_counts, tail_rate)
     series_lengths = _advance_series(trend, worse_groups, small_pools)
+    for key in (_hash_group(group) for group, verdict in verdicts.items() if not verdict.is_steady):
+        if series := trend.suspended_series.get(key):
+            # The later versions seemed good only because this group was absent.
+            trend = _restore_good_versions(trend, series)
+    conclusive_groups = {*worse_groups, *(verdicts.keys() - inconclusive_pools)}
+    worse_locales = sorted({*map(get_locale, partition_keys)}.intersection(worse_groups))
+    if worse_locales or verdicts[None].is_worse:
+        # The harm has outlasted any absent app version, so these tests will show its end.
+        conclusive_groups |= {f"app_version={key.partition('/')[2]}" for key in trend.references}
     trend = MetricTrend(
         trend.definition,
         # A worse round must not become the reference of the next one.
@@ -323,15 +374,25 @@ def _advance_trend(
         trend.unit_members,
         trend.locale_shares if worse_groups else locale_shares,
         series_lengths,
+        _suspend_series(trend, conclusive_groups, current.version),
+        tuple(worse_locales),
     )
     if trend.worse_round_count < _SUSTAINED_ROUND_COUNT:
         return trend, None
-    worse_group = max(worse_groups, key=lambda group: series_lengths.get(_hash_group(group), 0))
+    worse_groups.sort(key=lambda group: -series_lengths.get(_hash_group(group), 0))
+    worse_group = worse_groups[0]
     is_sudden = verdicts[worse_group].is_sudden
     last_good = trend.last_steady if is_sudden else trend.last_best
     regression = Regression(
         metric, last_good.version, last_good.value, current.version, current.value
     )
+    if worse_group is None:
+        old, new = ((m.value - minimum) / (maximum - minimum) for m in (last_good, current))
+        shown_increase = -sign * math.log((new + offset) / (old + offset))
+        increase = overall.recent_increase if is_sudden else overall.total_increase
+        if shown_increase < _MIN_SHOWN_INCREASE_SHARE * increase:
+            # The trimmed mean of all reports omits a harmed group with up to a quarter of them.
+            worse_group = _select_shown_group(tested_groups, verdicts, changes, counts)
     if worse_group is None:
         return trend, regression
     if worse_group == _TAIL_GROUP:
@@ -354,6 +415,26 @@ def _advance_trend(
     return trend, structs.replace(regression, last_good_value=good_value, value=value, locale=name)
 
 
+def _select_shown_group(
+    tested_groups: Mapping[str, Sequence[str]],
+    verdicts: Mapping[str | None, _Verdict],
+    changes: Mapping[str, _Change],
+    device_counts: Mapping[str, int],
+) -> str | None:
+    """Return the group that adds most to the overall increase, preferring one that is worse."""
+
+    def rank_group(group: str) -> tuple[bool, float]:
+        keys = tested_groups[group]
+        increase = sum(device_counts[key] * changes[key].total_increase for key in keys)
+        # The divisor ranks a harmed group above a larger one that contains it.
+        return verdicts[group].is_worse, increase / math.sqrt(sum(device_counts[k] for k in keys))
+
+    candidates = [group for group in tested_groups if not verdicts[group].is_steady]
+    if not (verdicts[_TAIL_GROUP].is_steady or any(verdicts[g].is_worse for g in candidates)):
+        return _TAIL_GROUP
+    return max(candidates, key=rank_group, default=None)
+
+
 def _count_worse_reports(reports: Distribution, reference: _Reference, limits: _Limits) -> int:
     max_level = min(
         reference.recent_level + limits.recent_increase,
@@ -374,8 +455,24 @@ def _advance_series(
         key = _hash_group(group)
         own_length = trend.series_lengths.get(key, 0)
         length = 1 + (own_length if group in small_pools else trend.worse_round_count)
+        if suspended := trend.suspended_series.get(key):
+            length = max(length, 1 + suspended.length)
         lengths[key] = max(lengths[key], length)
     return dict(lengths.most_common(_MAX_SERIES_COUNT))
+
+
+def _suspend_series(
+    trend: MetricTrend, conclusive_groups: Iterable[str | None], version: int
+) -> dict[str, _SuspendedSeries]:
+    """Return the next `suspended_series`. Only a conclusive test of a group ends its series."""
+    expiry_version = version + _MAX_SUSPENDED_VERSION_COUNT
+    suspended = {
+        key: _SuspendedSeries(length, trend.last_steady, trend.last_best, expiry_version)
+        for key, length in trend.series_lengths.items()
+    } | {key: item for key, item in trend.suspended_series.items() if version < item.expiry_version}
+    for group in conclusive_groups:
+        suspended.pop(_hash_group(group), None)
+    return dict(sorted(suspended.items(), key=lambda item: -item[1].length)[:_MAX_SERIES_COUNT])
 
 
 def _get_group_name(test_name: str) -> str:
@@ -413,17 +510,27 @@ def _find_references(
     """Return the reference of each group that has one.
 
     If every group is new, that of another app version applies to an accuracy, which has no unit,
-    and to the worst value of the range, which can never get worse.
+    and to the worst value of the range, which can never get worse. It also applies if every group
+    of a locale that was worse is new, because an app update would otherwise end its series.
     """
-    if known := {key: trend.references[key] for key in means if key in trend.references}:
-        return known
+    known = {key: trend.references[key] for key in means if key in trend.references}
     by_locale = {get_locale(key): item for key, item in reversed(trend.references.items())}
+    updated_locales = by_locale.keys() - map(get_locale, known)
     worst_fraction = float(trend.definition[0] < 0)
-    return {
+
+    def is_comparable(key: str) -> bool:
+        if get_locale(key) in trend.worse_locales:
+            return True
+        return not known and (
+            metric == "accuracy"
+            or math.isclose(means[key].fraction, worst_fraction)
+            or _hash_group(None) in trend.series_lengths
+        )
+
+    return known | {
         key: by_locale[get_locale(key)]
-        for key, mean in means.items()
-        if get_locale(key) in by_locale
-        and (metric == "accuracy" or math.isclose(mean.fraction, worst_fraction))
+        for key in means
+        if get_locale(key) in updated_locales and is_comparable(key)
     }
 
 

@@ -8,7 +8,11 @@ from msgspec import UNSET, structs
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.slots import Pacing
 from rookfl.core.quality.flags import add_flagged_range
-from rookfl.core.quality.guard import advance_trends, get_last_good_version
+from rookfl.core.quality.guard import (
+    advance_trends,
+    get_last_good_version,
+    has_suspended_regression,
+)
 from rookfl.core.records.evaluation import MetricSums
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import upgrade_config
@@ -206,8 +210,9 @@ def apply_guard(job: Job, histograms: MetricSums) -> Job:
     )
     earlier = job.regression
     trend = trends.get(earlier.metric) if earlier else None
-    if earlier and (regression or (trend and trend.worse_round_count)):
-        # Neither another metric's regression nor a round with too few reports ends this one.
+    is_unresolved = (trend and trend.worse_round_count) or has_suspended_regression(trends)
+    if earlier and (regression or is_unresolved):
+        # Neither another metric's regression nor a round without the harmed devices ends this one.
         regression = min(regression or earlier, earlier, key=get_last_good_version)
         regression = structs.replace(regression, is_unseen=earlier.is_unseen)
     elif earlier:
