@@ -93,6 +93,41 @@ def test_app_update_does_not_end_a_series(german_count, worse_count):
     assert run_rounds([create_round(2, german_count, "2")], job).regression is None
 
 
+@pytest.mark.parametrize("stratum", ["de/0", "en/1"])
+@pytest.mark.parametrize(
+    ("healthy_count", "harmed_counts"), [(24, [8, 8, 8]), (8, [24, 24, 24]), (24, [24, 8, 24])]
+)
+def test_group_keeps_its_past_across_the_minimum_group_size(stratum, healthy_count, harmed_counts):
+    rounds = [[(stratum, 2)] * healthy_count] * 4 + [[(stratum, 20)] * n for n in harmed_counts]
+    regression = find_regression(own + [("en", 2)] * (100 - len(own)) for own in rounds)
+    assert regression is not None
+    assert (regression.last_good_version, regression.version) == (3, 6)
+
+
+@pytest.mark.parametrize(("first_count", "second_count"), [(8, 24), (24, 8)])
+def test_outdated_reference_of_another_size_hides_no_harm(first_count, second_count):
+    rounds = [create_round(20, first_count)] * 3
+    regression = find_regression(rounds + [create_round(2, second_count)] * 8 + rounds)
+    assert regression is not None
+    assert (regression.last_good_version, regression.version) == (10, 13)
+
+
+@pytest.mark.parametrize("german_count", [8, 24])
+def test_new_unit_during_a_shift_between_other_locales_is_no_regression(german_count):
+    before = [("de", 2, 1, "1")] * 24 + [("hi", 6, 1, "1")] * 76
+    after = [("de", 5 * 2, 1, "2")] * german_count + [("en", 5 * 1, 1, "2")] * 76
+    assert find_regression([before] * 4 + [after] * 6) is None
+
+
+@mark_known_bug("app-version-crossing-group-size-loses-history")
+def test_app_version_keeps_its_past_across_the_minimum_group_size():
+    others = [("en", 2, 1, "1")] * 76
+    healthy, harmed = [("en", 2, 1, "2")] * 24 + others, [("en", 20, 1, "2")] * 8 + others
+    regression = find_regression([healthy] * 4 + [harmed] * 6)
+    with expect_bug():
+        assert regression is not None
+
+
 @mark_known_bug("unmeasured-version-is-named-last-good")
 def test_harm_that_starts_during_an_absence_is_not_in_the_last_good_version():
     regression = find_regression([HEALTHY] * 4 + [OFFLINE] * 3 + [HARMED] * 3)

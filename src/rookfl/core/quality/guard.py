@@ -7,6 +7,7 @@ which enter only its test. A level is the logarithm of a trimmed mean, signed so
 worse.
 """
 
+import itertools
 import math
 import statistics
 import struct
@@ -295,7 +296,10 @@ def _advance_trend(
             means[key], pools[key] = pool.mean, pool
             if key in trend.references and trend.references[key].pool_state:
                 known[key] = trend.references[key]
-                tested_groups[group + _POOLED_SUFFIX] = [key]
+                # The references before a pool's were measured in its last round, or later.
+                current_keys = itertools.takewhile(key.__ne__, trend.references)
+                if not attribute_means.is_covered or own.keys() - current_keys:
+                    tested_groups[group + _POOLED_SUFFIX] = [key]
     counts = {key: mean.device_count for key, mean in means.items()}
     levels = {key: _compute_level(sign, offset, mean) for key, mean in means.items()}
     # The median ignores a group whose variance has grown because a part of it is harmed.
@@ -522,9 +526,7 @@ def _find_references(
         if get_locale(key) in trend.worse_locales:
             return True
         return not known and (
-            metric == "accuracy"
-            or math.isclose(means[key].fraction, worst_fraction)
-            or _hash_group(None) in trend.series_lengths
+            metric == "accuracy" or math.isclose(means[key].fraction, worst_fraction)
         )
 
     return known | {

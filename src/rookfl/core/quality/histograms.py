@@ -64,7 +64,7 @@ class TrimmedMean(NamedTuple):
 class PoolMeans(NamedTuple):
     mean: TrimmedMean
     # The mean of each value's ratio to the rest of its locale, or for a locale to that of its unit.
-    # It is None if most values have no such rest.
+    # It is None if most values have no such rest, or with `AttributeMeans.is_covered`.
     ratio: TrimmedMean | None
     # By locale and unit.
     cells: Mapping[str, Histogram]
@@ -76,6 +76,8 @@ class AttributeMeans(NamedTuple):
     by_locale: dict[str, TrimmedMean]
     # Over all locales and units.
     pool: PoolMeans | None
+    # If set, `by_locale` suffices, and `pool` provides a reference for a round with fewer reports.
+    is_covered: bool = False
 
 
 def create_histograms(
@@ -337,11 +339,15 @@ def compute_attribute_means(
             : has_room * group_count
         ]
         pool = None
-        if not _is_covered(config, parts[name], (groups[key] for key in keys)):
+        is_covered = _is_covered(config, parts[name], (groups[key] for key in keys))
+        if not is_covered or len(keys) < group_count:
             pool = compute_pool_means(parts[name], get_group if name in values else get_unit)
+            if is_covered:
+                # A new unit raises the mean, and a shift between other locales raises the ratio.
+                pool = pool._replace(ratio=None)
             keys = keys[: group_count - 1]
         by_locale = {key: compute_trimmed_mean(config, sign, groups[key].values()) for key in keys}
-        means[name] = AttributeMeans(by_locale, pool)
+        means[name] = AttributeMeans(by_locale, pool, is_covered)
     return means
 
 
