@@ -116,11 +116,16 @@ class ReferenceModel:
         self._initial_model, self._groups = initial_model, GroupStatistics()
         self._starts_untrained = False
         self._random_tensors, self._is_initial_model_known = (), False
+        # By version. None for version 0, and before format 5.
+        self._random_tensor_history = [None]
         self._set_parent(initial_model)
         self._is_initial_model, self._moments, self._step_count = True, {}, 0
 
     def restore_model(self, model: bytes, restored_version: int = 0) -> None:
         """Continue from `model` with an empty optimizer state, as after a rollback."""
+        names = self._random_tensor_history[restored_version] if self._config.privacy else None
+        if names is not None:
+            self._random_tensors = tuple(name for name in self._random_tensors if name in names)
         self._update_random_tensors(is_rollback=True)
         self._set_parent(model)
         self._is_initial_model = self._equals_initial_model and restored_version == 0
@@ -228,12 +233,14 @@ class ReferenceModel:
             is_whitened = isinstance(self._config.optimizer, WhitenedConfig)
             has_full_rate = is_whitened and not (is_rollback or is_controlled)
             self._random_tensors = trained if has_full_rate else ()
+            self._random_tensor_history.append(None)
             return
         self._is_initial_model_known |= self._is_initial_model
         if fine_tune:
             self._random_tensors = ()
         elif self._is_initial_model_known and self._equals_initial_model and not is_rollback:
             self._random_tensors = trained if fine_tune is False else ()
+        self._random_tensor_history.append(self._random_tensors)
 
     def _get_trainable_mask(self) -> np.ndarray:
         """Return True for the float parameters outside of `privacy.frozen_tensors`."""

@@ -167,7 +167,7 @@ def check_models(index: HistoryIndex) -> Violations:
         # `check_configs` and `check_rollbacks` show that an operator asked for these changes.
         reference.set_config(manifest.config)
         if manifest.rollback_version is not None:
-            reference.restore_model(model)
+            reference.restore_model(model, manifest.rollback_version)
             continue
         comparison = reference.compare_version(
             manifest, model, _describe_updates(index, manifest), next(noises), next(partial_sums)

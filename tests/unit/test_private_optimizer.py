@@ -59,7 +59,10 @@ class PrivateJob(BigramJob):
         state = self.version.blobs.get(record.privacy_digest, b"")
         optimizer_state = self.version.blobs.get(record.optimizer_digest)
         self.version = derive_rollback(
-            *arguments, privacy_state=state, optimizer_state=optimizer_state
+            *arguments,
+            privacy_state=state,
+            optimizer_state=optimizer_state,
+            random_tensors=get_manifest(target).random_tensors,
         )
 
     def is_version_rederived(self):

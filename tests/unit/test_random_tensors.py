@@ -97,6 +97,7 @@ def test_declared_tensors_keep_the_full_rate(history):
         "unfreeze round rollback-1",
         "unfreeze round rollback-0 rollback-2",
         "unfreeze round rollback-0 repeat rollback-2",
+        "unfreeze round rollback-0 round rollback-2",
         "upgrade unfreeze",
         "upgrade unfreeze repeat",
     ],
@@ -116,6 +117,7 @@ def test_tensor_that_was_frozen_in_version_0_does_not_get_the_full_rate(history)
         "true round false round upgrade rollback-1",
         "freeze true round false round upgrade unfreeze",
         "true round false rollback-0 rollback-1",
+        "true round false rollback-0 round rollback-1",
         "freeze round unfreeze round upgrade",
         "freeze round unfreeze round upgrade repeat",
     ],
@@ -133,6 +135,7 @@ EVENTS += ["repeat", "round rollback-0 rollback-1"]
 @example(["true round rollback-0 repeat false"])
 @example(["true round false round upgrade repeat"])
 @example(["repeat repeat round upgrade"])
+@example(["true round false rollback-0 round rollback-1"])
 def test_reference_agrees_after_any_history(events):
     versions = apply_events(" ".join([*events, "round"]))
     manifests = list(map(get_manifest, versions))

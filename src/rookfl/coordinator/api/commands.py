@@ -17,7 +17,11 @@ from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.dependencies import prepare_job_write
 from rookfl.coordinator.api.idempotency import Command, identify_command, is_command_stored
-from rookfl.coordinator.api.model_age import read_legacy_optimizer_state, read_model_age
+from rookfl.coordinator.api.model_age import (
+    read_legacy_optimizer_state,
+    read_model_age,
+    read_random_tensors,
+)
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.flags import (
@@ -287,6 +291,7 @@ class JobCommands:
             raise RefusalError(ErrorCode.NOT_FOUND, f"the model of version {version} is pruned")
         model = await self._replicator.read_blob(job.create_blob_id(version, restored.model_digest))
         model_age = await read_model_age(self._replicator, job, restored)
+        random_tensors = await read_random_tensors(self._replicator, job, restored)
         salt, parent = job.salt, (await self._view.get_job(job_id)).latest
         blob_id = job.create_blob_id(parent.version, parent.manifest_digest)
         manifest = decode_manifest(await self._replicator.read_blob(blob_id))
@@ -305,6 +310,7 @@ class JobCommands:
             privacy_state=state,
             model_age=model_age,
             optimizer_state=optimizer_state,
+            random_tensors=random_tensors,
         )
 
         def change(job: Job) -> Job:

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.replication.replicator import BlobReplicator
@@ -34,6 +34,14 @@ async def read_model_age(replicator: BlobReplicator, job: Job, record: VersionRe
         return None
     arguments = job.config, initial_model, model, step_count
     return step_count if await asyncio.to_thread(is_start_near_zero, *arguments) else None
+
+
+async def read_random_tensors(
+    replicator: BlobReplicator, job: Job, record: VersionRecord
+) -> tuple[str, ...] | UnsetType:
+    """Return `Manifest.random_tensors`, or UNSET if the manifest is archived or lost."""
+    manifest = await _read_manifest(replicator, job, record) if job.is_private else None
+    return manifest.random_tensors if manifest else UNSET
 
 
 async def read_legacy_optimizer_state(

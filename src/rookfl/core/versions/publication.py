@@ -68,6 +68,7 @@ from rookfl.core.versions.random_tensors import (
     advance_random_tensors,
     get_initial_model_digest,
     inherit_random_tensors,
+    restrict_random_tensors,
 )
 from rookfl.core.versions.untrained_start import advance_untrained_start, restore_untrained_start
 from rookfl.tensors import (
@@ -357,11 +358,12 @@ def derive_rollback(
     learning_state: LearningState | None = None,
     model_age: int | UnsetType | None = UNSET,
     optimizer_state: bytes | None = None,
+    random_tensors: tuple[str, ...] | UnsetType = UNSET,
 ) -> Publication:
     """Repeat an earlier version's model. The optimizer and an adaptive clip norm start afresh.
 
     The spent privacy budget stays spent. `privacy_state` is the blob of `parent.privacy_digest`.
-    `model_age` is that of `restored_version`, and is needed unless `parent` has the same model.
+    `model_age` and `random_tensors` are `restored_version`'s, unless `parent` has the same model.
     `optimizer_state` is the blob of `get_legacy_state_digest`, unless that is lost.
     """
     model_digest = compute_digest(restored_model)
@@ -387,8 +389,9 @@ def derive_rollback(
         optimizer_step_count=0,
         model_age=restore_model_age(config, parent_manifest, model_age),
         starts_untrained=advance_untrained_start(config, parent_manifest, restored_model, {}),
-        random_tensors=inherit_random_tensors(
-            config, parent_manifest, restored_model, optimizer_state
+        random_tensors=restrict_random_tensors(
+            inherit_random_tensors(config, parent_manifest, restored_model, optimizer_state),
+            random_tensors,
         ),
         initial_model_digest=get_initial_model_digest(config, parent_manifest),
         rollback_version=restored_version,

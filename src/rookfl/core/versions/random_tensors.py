@@ -40,6 +40,15 @@ def inherit_random_tensors(
     return ()
 
 
+def restrict_random_tensors(
+    inherited_names: tuple[str, ...] | UnsetType, restored_names: tuple[str, ...] | UnsetType
+) -> tuple[str, ...] | UnsetType:
+    """Remove the tensors that were declared random only in versions that a rollback discards."""
+    if inherited_names is UNSET or restored_names is UNSET:
+        return inherited_names
+    return tuple(sorted({*inherited_names} & {*restored_names}))
+
+
 def get_legacy_state_digest(config: JobConfig, parent: Manifest) -> str | None:
     """Return `parent.optimizer_digest` if `inherit_random_tensors` needs its blob."""
     is_needed = _stores_random_tensors(config) and parent.random_tensors is UNSET
