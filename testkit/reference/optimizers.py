@@ -247,8 +247,7 @@ class _AdaptiveReference:
         is_trained = sizes[bias] > min(limit, 10 * changes[bias])
         if "accuracy" in self._metrics:
             is_trained = self._metrics["accuracy"] > 1 / class_count + 0.1
-        loss_bits = 1.4427 * self._metrics.get("loss", math.inf)
-        if is_trained or loss_bits < 0.9 * math.floor(math.log2(class_count)):
+        if is_trained or abs(self._metrics.get("loss", 0) / math.log(class_count) - 1) >= 0.02:
             return ()
         errors = {name: min(sizes[name], _compute_rms(tensors[name] - 1)) for name in vectors}
         return (*small, *(name for name in vectors if errors[name] <= limit))

@@ -5,6 +5,7 @@ import pytest
 
 from rookfl.core.config import JobConfig
 from rookfl.core.optimizers.small_initialization import find_untrained_tensors
+from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.core.versions.verification import verify_version
@@ -14,6 +15,7 @@ from tests.unit.test_step_bounds import DEVICE_COUNT, train_rounds
 
 SHAPE = 32, 16
 ALL_NAMES = {"bias", "first", "second"}
+UNIFORM_METRICS = {"loss": 2.3}
 CORRELATED_MATRIX = np.full(SHAPE, 0.005, np.float32)
 NONZERO_BIAS = np.float32(np.linspace(-1, 1, 10)[:, None])
 
@@ -32,18 +34,22 @@ def create_stalled_model(**replacements):
 @pytest.mark.parametrize(
     ("replacements", "metrics", "expected"),
     [
-        ({}, {}, ALL_NAMES),
+        ({}, UNIFORM_METRICS, ALL_NAMES),
+        ({}, {}, set()),
+        ({}, {"loss": 3.0}, set()),
+        # A trained scalar, such as a logit scale, has the largest delta.
+        ({"bias": np.ones((1, 1), np.float32)}, {"accuracy": 0.57, "loss": 1.25}, set()),
         ({}, {"accuracy": 0.15, "loss": 2.3}, ALL_NAMES),
         ({}, {"accuracy": 0.25, "loss": 2.3}, set()),
         ({}, {"accuracy": 0.15, "loss": 1.8}, set()),
         ({}, {"loss": 1.8}, set()),
         ({"bias": NONZERO_BIAS}, {"loss": 2.3}, set()),
-        ({"bias": 0.005 * NONZERO_BIAS}, {}, set()),
+        ({"bias": 0.005 * NONZERO_BIAS}, UNIFORM_METRICS, set()),
         ({"bias": NONZERO_BIAS}, {"accuracy": 0.1}, {"first", "second"}),
-        ({"second": CORRELATED_MATRIX}, {}, set()),
-        ({"second": np.eye(16, dtype=np.float32)}, {}, set()),
-        ({"second": 0.01 * np.eye(16, 4, dtype=np.float32)}, {}, set()),
-        ({"body": CORRELATED_MATRIX, "body_bias": NONZERO_BIAS}, {}, ALL_NAMES),
+        ({"second": CORRELATED_MATRIX}, UNIFORM_METRICS, set()),
+        ({"second": np.eye(16, dtype=np.float32)}, UNIFORM_METRICS, set()),
+        ({"second": 0.01 * np.eye(16, 4, dtype=np.float32)}, UNIFORM_METRICS, set()),
+        ({"body": CORRELATED_MATRIX, "body_bias": NONZERO_BIAS}, UNIFORM_METRICS, ALL_NAMES),
     ],
 )
 def test_evidence_of_training_prevents_the_exemption(replacements, metrics, expected):
@@ -65,9 +71,11 @@ def test_rollback_keeps_the_exemption_only_of_a_wholly_untrained_model(replaceme
     model, delta = create_stalled_model(**replacements)
     config = JobConfig(cohort_size=DEVICE_COUNT)
     latest = create_initial_version("job", config, model)
+    updates = [(flatten_tensors(delta), 8)] * DEVICE_COUNT
+    summaries = {"loss": MetricSummary(UNIFORM_METRICS["loss"], DEVICE_COUNT, {})}
     for _ in range(3):
         parent = latest
-        latest = publish_updates(parent, [(flatten_tensors(delta), 8)] * DEVICE_COUNT, config)
+        latest = publish_updates(parent, updates, config, summaries)
         blobs = parent.blobs | latest.blobs
         assert verify_version(latest.record, parent.record, blobs).is_rederived
     record = latest.record

@@ -8,6 +8,7 @@ overshot so far that it gained nothing.
 
 import math
 from collections.abc import Mapping
+from decimal import Context, Decimal
 from typing import NamedTuple
 
 import numpy as np
@@ -29,9 +30,9 @@ _MAX_CHANCE_LEVEL_BITS = 3
 # The cross-entropy of a guess whose accuracy is `_LOW_ACCURACY`.
 _MIN_CHANCE_LEVEL_LOSS = 3.9
 _BITS_PER_NAT = 1.4427
-# Beyond these, the reported metrics are better than those of a uniform guess.
+# Beyond these, the reported metrics are not those of a uniform guess.
 _MAX_ACCURACY_EXCESS = 0.1
-_MIN_LOSS_FRACTION = 0.9
+_MAX_LOSS_DEVIATION = 0.02
 
 _OVERSHOOT = 0.7
 _MAX_INCREASE_FACTOR = 16.0
@@ -164,11 +165,12 @@ def is_chance_level(metrics: Mapping[str, float]) -> bool:
     return abs(math.frexp(accuracy)[1] - 0.5 + _BITS_PER_NAT * loss) < _MAX_CHANCE_LEVEL_BITS
 
 
-def exceeds_chance_level(metrics: Mapping[str, float], class_count: int) -> bool:
-    # `bit_length` rounds the logarithm down, and unlike `log2` it is exact on every machine.
-    min_loss = _MIN_LOSS_FRACTION * (class_count.bit_length() - 1) / _BITS_PER_NAT
-    max_accuracy = 1 / class_count + _MAX_ACCURACY_EXCESS
-    return metrics.get("accuracy", 0.0) > max_accuracy or metrics.get("loss", math.inf) < min_loss
+def is_uniform_guess(metrics: Mapping[str, float], class_count: int) -> bool:
+    """Return whether `loss` is reported and near ln(`class_count`), and no `accuracy` is high."""
+    # The C library's log() may differ between machines; a decimal one cannot.
+    expected_loss = float(Context().ln(Decimal(class_count)))
+    is_near = abs(metrics.get("loss", 0.0) - expected_loss) < _MAX_LOSS_DEVIATION * expected_loss
+    return is_near and metrics.get("accuracy", 0.0) <= 1 / class_count + _MAX_ACCURACY_EXCESS
 
 
 def _record_metrics(state: RateState, inputs: StepInput) -> RateState:

@@ -7,7 +7,7 @@ matrix can be small and uncorrelated too, so each condition here only excludes t
 import math
 from collections.abc import Mapping
 
-from rookfl.core.optimizers.rate_control import exceeds_chance_level
+from rookfl.core.optimizers.rate_control import is_uniform_guess
 from rookfl.core.optimizers.whitening import Matrix, compute_rms, has_correlated_columns
 
 # The RMS of a stalled matrix's mean delta is under this fraction of the output bias's.
@@ -37,7 +37,7 @@ def find_untrained_tensors(
     bias_name, matrices = max(vectors, key=changes.__getitem__), deltas.keys() - vectors
     stalled = {name for name in matrices if changes[name] < _MAX_STALLED_RATIO * changes[bias_name]}
     class_count = max(2, len(parameters[bias_name]))
-    if 2 * len(stalled) <= len(matrices) or exceeds_chance_level(metrics, class_count):
+    if 2 * len(stalled) <= len(matrices) or not is_uniform_guess(metrics, class_count):
         return set()
     small = {name for name in stalled if _is_small_and_random(parameters[name])}
     if sum(deltas[name].shape[1] >= _MIN_COLUMN_COUNT for name in small) < _MIN_MATRIX_COUNT:
