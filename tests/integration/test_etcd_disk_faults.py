@@ -1,6 +1,7 @@
 """An etcd member votes only on a disk that is its own, current, complete and of its cluster."""
 
 import asyncio
+import json
 import math
 import re
 import secrets
@@ -151,6 +152,70 @@ async def test_disk_of_release_0_5_starts_while_another_coordinator_is_down(crea
     convert_to_release_0_5(group.get_directory(0))
     await group.start_members(0)
     await group.assert_complete_data(0)
+
+
+def rewrite_state_as_release_0_5(group, index):
+    """Release 0.5.0 drops the fields that it does not know, and changes no other file."""
+    path = group.configs[index].data_directory / "etcd" / "state.json"
+    fields = json.loads(path.read_bytes())
+    keys = "format_version", "counter", "witnessed", "is_bootstrap_requested"
+    path.write_text(json.dumps({key: fields[key] for key in keys}))
+
+
+def is_refused_as_foreign(member):
+    return "another cluster" in (member.find_exclusion() or "")
+
+
+@pytest.mark.parametrize("member_count", [2, 3])
+async def test_own_disk_is_accepted_after_a_start_of_release_0_5(create_group, member_count):
+    group = await create_group(member_count)
+    member_id = await group.get_member_id(1)
+    await group.kill_members(1)
+    rewrite_state_as_release_0_5(group, 1)
+
+    group.spawn_members(1)
+    await wait_until(lambda: group.members[1].is_voting or is_refused_as_foreign(group.members[1]))
+    assert group.members[1].is_voting
+    assert await group.get_member_id(1) == member_id
+    await group.assert_complete_data(1)
+
+
+async def test_old_disk_waits_for_its_only_witness_after_a_start_of_release_0_5(group):
+    await group.kill_members(1, 2)
+    group.copy_disk(1)
+    await group.start_members(1)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await group.kill_members(0, 1)
+    group.restore_disk(1)
+    rewrite_state_as_release_0_5(group, 1)
+    touch_log_files(group.get_directory(1))
+
+    group.spawn_members(1, 2)
+    member = group.members[1]
+    await wait_until(lambda: member.is_voting or "can show that" in member.wait_reason)
+    assert group.find_etcd_process(1) is None
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_foreign_disk_is_refused_after_a_start_of_release_0_5(create_group):
+    group = await create_group(2)
+    await group.kill_members(0, 1)
+    group.copy_disk(1)
+    for index, config in enumerate(group.configs):
+        group.wipe_disk(index)
+        request_bootstrap(config)
+    await group.start_members(0, 1)
+    await group.kill_members(1)
+    group.restore_disk(1)
+    rewrite_state_as_release_0_5(group, 1)
+
+    group.spawn_members(1)
+    await wait_until(lambda: is_refused_as_foreign(group.members[1]))
+    assert group.find_etcd_process(1) is None
+    assert group.get_directory(1).has_etcd_data()
 
 
 async def test_torn_write_of_a_power_loss_is_no_damage(create_group, tmp_path):

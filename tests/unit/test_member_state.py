@@ -155,6 +155,22 @@ def test_state_of_release_0_5_0_is_read_and_written(tmp_path):
     assert directory.read_state() == MemberState(**fields)
 
 
+@pytest.mark.parametrize("fault", [None, "replaced data", "damaged owner file"])
+def test_state_of_release_0_5_0_gets_the_owner_of_its_etcd_data(tmp_path, fault):
+    directory, path = write_state_file(tmp_path)
+    directory.log_directory.mkdir(parents=True)
+    (directory.log_directory / "0-0.wal").touch()
+    directory.write_state(STATE)
+    path.write_text('{"counter": 21}')
+    if fault == "replaced data":
+        directory.delete_etcd_data()
+    elif fault:
+        owner_file = directory.log_directory.with_name("owner.json")
+        owner_file.write_bytes(owner_file.read_bytes().replace(b"new-0123", b"new-4567"))
+    owner = {} if fault else {"name": NAME, "cluster_id": STATE.cluster_id}
+    assert directory.read_state() == MemberState(counter=21, **owner)
+
+
 def test_later_format_with_a_valid_checksum_is_refused(tmp_path):
     directory, _ = write_state_file(tmp_path)
     directory.write_state(MemberState(format_version=2))

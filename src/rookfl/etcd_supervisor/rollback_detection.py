@@ -124,7 +124,8 @@ class Witness:
     async def is_disk_unchanged(self) -> bool:
         """Return whether etcd last ran on these very files, since the host's last boot."""
         # A disk of release 0.5.0 has no identity, and its upgrade must not need every coordinator.
-        if self._stored.disk_identity is None:
+        is_new_cluster = (self._stored.cluster_id or "").startswith(_NEW_CLUSTER_PREFIX)
+        if self._stored.disk_identity is None and not is_new_cluster:
             return await self._run_blocking(self._directory.is_log_original)
         identities = await self._run_blocking(self._directory.read_disk_identities)
         return self._stored.disk_identity in identities
