@@ -10,6 +10,7 @@ from msgspec import structs
 from rookfl.client import TrainingResult
 from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
 from rookfl.core.rounds.transitions import flag_versions
+from rookfl.core.settings.retention import RetentionConfig
 from rookfl.core.settings.source import SourceConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.operator import RELEASES_PATH
@@ -19,6 +20,7 @@ from rookfl.storage.state.records import decode_job, encode_record
 from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from testkit.jobs import Job, create_config, decode_values, send_request
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration import test_privacy
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
@@ -413,3 +415,18 @@ async def test_lost_page_of_an_extension_hides_no_flag(
         arguments = "POST", url, cluster.operator_token, headers, b'{"version": 0}'
         assert (await send_request(transport, *arguments, is_retried=False)).status == 503
         assert (await operator.get_job("copy")).releases[-1].model is None
+
+
+@pytest.mark.parametrize(
+    "margin", [0, pytest.param(20, marks=mark_known_bug("restore-margin-prunes-saved-models"))]
+)
+async def test_lost_versions_do_not_displace_recent_models(create_job, tmp_path, margin):
+    retention = RetentionConfig(recent_version_count=4, versions_per_doubling=0)
+    job = await create_job(1, 1, retention=retention)
+    await publish_versions(job, 3)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+
+    status = await restore_job(job.operator, job.job_id, tmp_path, 3 + margin, 99)
+    with expect_bug():
+        assert status.first_model_version <= 2 or 2 in status.kept_versions
