@@ -156,28 +156,29 @@ One entry per design decision. An entry names modules and figures as they were w
 ## Open bugs
 
 - [absent-model-hides-flagged-copy](bugs/absent-model-hides-flagged-copy.md): A copy of a flagged model is not recognized if a file for the comparison is gone
+- [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
 - [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns gets the proximal term again
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [damaged-node-record-without-checksum-is-read](bugs/damaged-node-record-without-checksum-is-read.md): With two coordinators, a damaged node record without a checksum is read
-- [damaged-schema-leaves-key-holder-ready](bugs/damaged-schema-leaves-key-holder-ready.md): A key holder with a damaged SQLite schema shows as ready
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
+- [guard-misses-small-noisy-group](bugs/guard-misses-small-noisy-group.md): The guard misses a fivefold loss of a group with few, widely spread reports
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
-- [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page lets a restore serve a copy of a flagged extension
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
-- [non-utf8-old-state-stops-two-coordinators](bugs/non-utf8-old-state-stops-two-coordinators.md): A member state of 0.5.0 that is not UTF-8 stops a cluster of two
 - [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
+- [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
+- [restore-margin-prunes-saved-models](bugs/restore-margin-prunes-saved-models.md): A restore's lost versions displace saved models from the retention window
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
@@ -188,7 +189,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
 - [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
+- [stopped-aggregator-blocks-gate-of-recreated-job](bugs/stopped-aggregator-blocks-gate-of-recreated-job.md): An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
+- [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
+- [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
+- [upgraded-private-job-divides-mean-by-slices](bugs/upgraded-private-job-divides-mean-by-slices.md): A private secure job from 0.5.0 divides its mean by `slice_count`
 - [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 
 ## Fixed bugs
@@ -198,6 +203,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [accumulation-multiplies-proximal-term](bugs/accumulation-multiplies-proximal-term.md): Gradient accumulation multiplied the proximal term
 - [adapter-initialization-changes-base](bugs/adapter-initialization-changes-base.md): A LoRA-GA adapter loaded onto another base model
 - [adapter-loads-as-another-model](bugs/adapter-loads-as-another-model.md): `load_adapter` returned another model than was saved
+- [adapter-stores-packed-base](bugs/adapter-stores-packed-base.md): An adapter contained the packed weights of a Quanto base
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
 - [archive-into-data-directory-loses-manifests](bugs/archive-into-data-directory-loses-manifests.md): An archive in a coordinator's data directory lost every copy
 - [async-client-hangs-on-stop-iteration](bugs/async-client-hangs-on-stop-iteration.md): The asynchronous clients hung if `train` raised `StopIteration`
@@ -210,6 +216,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
+- [blocked-job-prevents-complete-withdrawal](bugs/blocked-job-prevents-complete-withdrawal.md): An unrelated blocked job prevented the withdrawal of a complete release
 - [blocked-job-prevents-withdrawal](bugs/blocked-job-prevents-withdrawal.md): An unrelated blocked job prevented the withdrawal of a staged release
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [busy-leader-is-deposed](bugs/busy-leader-is-deposed.md): A busy leader was deposed, and then each successor
@@ -252,6 +259,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
 - [damaged-progress-hides-missing-versions](bugs/damaged-progress-hides-missing-versions.md): After one flipped bit in a job's `progress` file, a coordinator was ready without the versions that it had missed
 - [damaged-record-without-checksum-is-read](bugs/damaged-record-without-checksum-is-read.md): With two coordinators, a job's damaged record without a checksum was read
+- [damaged-schema-leaves-key-holder-ready](bugs/damaged-schema-leaves-key-holder-ready.md): A key holder with a damaged SQLite schema showed as ready
 - [damaged-stored-update-is-published](bugs/damaged-stored-update-is-published.md): A damaged stored update was uploaded and published
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
@@ -264,6 +272,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [descriptor-limit-excludes-devices](bugs/descriptor-limit-excludes-devices.md): At the descriptor limit, held check-ins and spilled uploads excluded invited devices
 - [device-client-hangs-after-concurrent-call](bugs/device-client-hangs-after-concurrent-call.md): A second call hung a blocking client
 - [device-trains-job-no-longer-named](bugs/device-trains-job-no-longer-named.md): A resumed round ignored that the app no longer names its job
+- [difference-has-outdated-base](bugs/difference-has-outdated-base.md): A difference's URL got status 404 after a change of `frozen_tensors`
 - [discarded-upload-outlasts-round](bugs/discarded-upload-outlasts-round.md): An upload that lacked its nonce could outlast its round
 - [disk-of-earlier-cluster-stops-cluster](bugs/disk-of-earlier-cluster-stops-cluster.md): One disk from before a restore stopped both healthy members for good
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
@@ -318,6 +327,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [guard-misses-spread-attribute](bugs/guard-misses-spread-attribute.md): The guard misses an attribute value that is spread over locales
 - [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
 - [guard-pools-large-locale](bugs/guard-pools-large-locale.md): The guard does not test a large locale, and tests groups at another limit
+- [guard-skips-app-version-below-group-size](bugs/guard-skips-app-version-below-group-size.md): The guard did not test an app version with under 10 reports
 - [half-closed-tls-upload-hangs](bugs/half-closed-tls-upload-hangs.md): An upload hung after the server had half-closed its TLS connection
 - [heavy-outliers-lengthen-secure-step](bugs/heavy-outliers-lengthen-secure-step.md): A few faulty devices with more examples lengthened a normalized secure step by a third
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
@@ -350,12 +360,15 @@ One entry per design decision. An entry names modules and figures as they were w
 - [leaving-aggregator-drops-only-copy](bugs/leaving-aggregator-drops-only-copy.md): After SIGTERM, an etcd error made an aggregator exit with the only copy of a checkpoint
 - [leaving-aggregator-trusts-stale-holders](bugs/leaving-aggregator-trusts-stale-holders.md): During an etcd outage, a leaving aggregator relied on a holder that had crashed
 - [litert-example-scores-different-data](bugs/litert-example-scores-different-data.md): The LiteRT example scored an evaluation's two models on different text
+- [locale-crossing-group-size-loses-history](bugs/locale-crossing-group-size-loses-history.md): A locale whose reports jump between under 10 and 20 or more has no reference
 - [locale-hash-collision-pauses-job](bugs/locale-hash-collision-pauses-job.md): A shift between two locales with one hash pauses a healthy job
 - [locale-near-group-size-resets-series](bugs/locale-near-group-size-resets-series.md): A locale's round with under 10 reports restarts its series of worse rounds
 - [locale-shift-hides-harm-in-secure-job](bugs/locale-shift-hides-harm-in-secure-job.md): A secure job's guard misses harm to some devices that begins with a shift
 - [locale-shift-pauses-secure-job](bugs/locale-shift-pauses-secure-job.md): A shift between locales pauses a healthy secure job
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
+- [lost-model-blocks-unrelated-rollout](bugs/lost-model-blocks-unrelated-rollout.md): One job's lost flagged model failed the rollouts of an unrelated job
+- [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page let a restore serve a copy of a flagged extension
 - [lost-page-of-other-job-prevents-restore](bugs/lost-page-of-other-job-prevents-restore.md): A lost page of one job's version records prevented the restore of another job
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
 - [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm shortened one step of a secure average
@@ -372,8 +385,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that could not reach each other committed no update
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
+- [non-utf8-old-state-stops-two-coordinators](bugs/non-utf8-old-state-stops-two-coordinators.md): A member state of 0.5.0 that is not UTF-8 stopped a cluster of two
 - [normalized-round-isolates-unclipped-device](bugs/normalized-round-isolates-unclipped-device.md): The normalized round after a rollback revealed the one unclipped device
 - [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step was up to an eighth too long or short
+- [offline-locale-makes-damaged-version-last-good](bugs/offline-locale-makes-damaged-version-last-good.md): A round without the harmed locale makes a damaged version the last good one
 - [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brought back retired secrets
 - [old-disk-without-witness-loses-version](bugs/old-disk-without-witness-loses-version.md): An old disk lost a version while its only witness was down
 - [old-follower-endorses-refused-list](bugs/old-follower-endorses-refused-list.md): A follower of release 0.5.0 had a list endorsed that the leader abandoned
@@ -410,11 +425,13 @@ One entry per design decision. An entry names modules and figures as they were w
 - [readded-node-keeps-retired-certificate](bugs/readded-node-keeps-retired-certificate.md): A node that was added again after a CA's rotation kept its retired certificate
 - [rebuilt-records-stop-periodic-backup](bugs/rebuilt-records-stop-periodic-backup.md): After the restore of rebuilt version records, the periodic backup refused the job
 - [reconnecting-devices-displace-uploads](bugs/reconnecting-devices-displace-uploads.md): At the descriptor limit, waiting devices that reconnected displaced uploads
+- [recreated-job-inherits-lost-census](bugs/recreated-job-inherits-lost-census.md): The gate of a recreated job refused because of the deleted job's lost census
 - [refusal-alert-counts-downloads](bugs/refusal-alert-counts-downloads.md): The alert for refused updates fired at any rate behind a cache
 - [refused-aggregator-raises-no-alert](bugs/refused-aggregator-raises-no-alert.md): An aggregator that was refused for its cluster.key raised no alert
 - [refused-old-host-excludes-majority](bugs/refused-old-host-excludes-majority.md): With an external etcd, a refused old host took over and excluded a healthy majority
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
 - [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
+- [regression-alert-shows-unchanged-value](bugs/regression-alert-shows-unchanged-value.md): The guard's alert names no locale and shows an improved loss
 - [removal-trusts-unverified-blobs](bugs/removal-trusts-unverified-blobs.md): `node remove` removed the last intact copy of a version
 - [removed-aggregator-delays-check-ins](bugs/removed-aggregator-delays-check-ins.md): Check-ins stall 20 minutes after the removal of the other aggregator
 - [renewal-fails-with-key-holders](bugs/renewal-fails-with-key-holders.md): `certificate renew` failed in a local cluster with key holders
@@ -440,6 +457,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restored-secure-job-stalls](bugs/restored-secure-job-stalls.md): A restored secure job abandoned every round, and never showed as blocked
 - [resume-after-restore-accepts-regression](bugs/resume-after-restore-accepts-regression.md): The `job resume` after a restore accepted a regression
 - [retention-deletes-version-0](bugs/retention-deletes-version-0.md): `versions_per_doubling = 0` deleted version 0
+- [retire-ca-ignores-intermediate-ca](bugs/retire-ca-ignores-intermediate-ca.md): `retire-ca` retired the root of a key holder's intermediate CA
 - [retire-ca-ignores-key-holders](bugs/retire-ca-ignores-key-holders.md): `certificate retire-ca` succeeded while key holders still used the old CA
 - [retired-app-version-resets-attribute-references](bugs/retired-app-version-resets-attribute-references.md): The guard forgets an attribute value's past when an app version retires
 - [retired-ticket-key-hides-receipt](bugs/retired-ticket-key-hides-receipt.md): A counted update got `invalid_ticket` once its ticket key was retired
@@ -451,8 +469,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [risen-norms-isolate-unclipped-device](bugs/risen-norms-isolate-unclipped-device.md): After a sudden rise of norms, a rollback revealed the one unclipped device
 - [rollback-after-upgrade-raises-private-rate](bugs/rollback-after-upgrade-raises-private-rate.md): After the upgrade, a rollback gave the full rate to a private job that had had `fine_tune = true`
 - [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejected every honest update
+- [rollback-inherits-full-rate](bugs/rollback-inherits-full-rate.md): A rollback gave a pretrained tensor the full rate of a discarded round
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
 - [routed-gate-ignores-lost-entry-census](bugs/routed-gate-ignores-lost-entry-census.md): A new routed job's gate ignores that its entry job's census is lost
+- [routed-gate-undercounts-offline-devices](bugs/routed-gate-undercounts-offline-devices.md): A narrow route's gate undercounted the devices that had not returned
 - [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop
 - [salvage-discards-intact-versions](bugs/salvage-discards-intact-versions.md): A salvage of a lagging disk kept only version 0
 - [salvage-omits-job-silently](bugs/salvage-omits-job-silently.md): `backup salvage` omitted a job with a damaged key, and exited with 0
@@ -492,9 +512,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [split-routes-count-as-not-targeted](bugs/split-routes-count-as-not-targeted.md): A gate refuses a better model if two routes together cover the entry job's arm
 - [stable-locales-hide-shift](bugs/stable-locales-hide-shift.md): Constant locales hide a shift, which then pauses a healthy secure job
 - [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
+- [start-of-old-release-makes-disk-foreign](bugs/start-of-old-release-makes-disk-foreign.md): After one start with release 0.5.0, a coordinator's own disk was refused as another cluster's
 - [stopped-peer-fails-multi-job-check-in](bugs/stopped-peer-fails-multi-job-check-in.md): A check-in with many jobs times out while the other aggregator is stopped
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round
+- [stored-report-ignores-new-pins](bugs/stored-report-ignores-new-pins.md): A stored report went to a key holder that was no longer pinned
 - [stricter-holder-blocks-rollback](bugs/stricter-holder-blocks-rollback.md): The manual omitted that one stricter key holder can block a job after a rollback
 - [three-sums-of-one-model](bugs/three-sums-of-one-model.md): Three secure sums of one model isolated a device
 - [tied-embeddings-diverge](bugs/tied-embeddings-diverge.md): A model with both names of a tied embedding hardly learned in a private or secure job
@@ -509,6 +531,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [two-of-five-members-confirm-damage](bugs/two-of-five-members-confirm-damage.md): Two of five etcd members confirmed each other's damage
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
 - [undone-rollback-raises-private-rate](bugs/undone-rollback-raises-private-rate.md): An undone rollback to version 0 gave an unfrozen pretrained tensor the full rate
+- [unreachable-initial-model-hides-flags](bugs/unreachable-initial-model-hides-flags.md): An unreachable version 0 hid the flags of its job
 - [unrelated-lost-model-blocks-withdrawal](bugs/unrelated-lost-model-blocks-withdrawal.md): An unrelated job's lost model prevents a withdrawal while a coordinator is down
 - [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback

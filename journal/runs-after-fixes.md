@@ -27,6 +27,9 @@ These runs had six cores of their own. None lost an update. [Runs on busy cores]
 | Seed 9415, 300 s, with a load average of about 130 on the machine | d80aec4 | 1, [a gap of 50.3 s](bugs/fault-test-stalls-on-busy-cores.md) |
 | Seeds 9416, 9418, 9421 and 9424, 300 s | 68496cd to cf8f103 | 0 |
 | Seed 9415 again, without a fix of that gap | 5898847 | 0 |
+| Seeds 9301 to 9305 | bd26efb to 18757b0 | 0 |
+| Seeds 9416 and 9424, 300 s | f8f4167 | 0 |
+| Seeds 9415, 9418 and 9421, 300 s, beside other work | c5dd480, f8f4167 | 10, 2 and 8: [gaps of up to 72 s](bugs/fault-test-stalls-on-busy-cores.md) between publications, and one of 15.7 s between downloads |
 
 **The reference was wrong in the first runs of seeds 9418, 9424, 9500 and 9505.** It kept the optimizer's state across a change between `whitened` and `adaptive`, as 0.5.0 did against its
 own manual, and so reported P1. With that one rule corrected, the recorded histories pass. An independent tester (a model) found the correction as strict as before.

@@ -11,3 +11,5 @@ The new job's gates refuse until the deleted job's census entries expire, after 
 A generation per job in the heartbeat should fix it, and was not tried.
 
 **Test.** `test_recreated_job_ignores_the_heartbeat_of_an_aggregator_that_stopped_earlier` in `tests/state_machine/test_census_confirmation.py`.
+
+An independent tester (a model) showed the same refusal with all aggregators running, in 3 of 4 runs, when the creation followed the deletion at once. No snapshot then lacks the job.

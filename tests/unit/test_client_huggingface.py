@@ -99,8 +99,9 @@ def test_quantization_state_of_the_base_is_omitted(tmp_path, suffix):
     [
         ("weight._data", "weight._scale", "input_scale", "output_scale"),
         ("qweight", "qzeros", "scales", "g_idx", "bias"),
+        ("W_q", "scale", "zero", "nbits"),
     ],
-    ids=["quanto", "gptq"],
+    ids=["quanto", "gptq", "hqq"],
 )
 def test_packed_weights_of_the_base_are_omitted(tmp_path, names):
     from rookfl.client.huggingface import load_adapter, save_adapter

@@ -240,10 +240,11 @@ def _find_adapter_constants(module: torch.nn.Module) -> set[int]:
 
 
 def _is_frozen_quantization_state(name: str, state: Mapping[str, torch.Tensor]) -> bool:
-    # GPTQ and AWQ store a packed weight, its scales and its bias as buffers.
-    packed_weight = state.get(re.sub(r"[^.]+$", "qweight", name))
-    if packed_weight is not None and not packed_weight.is_floating_point():
-        return True
+    # GPTQ, AWQ and HQQ store the scales and the bias beside the packed weight.
+    for weight_name in ("qweight", "W_q"):
+        packed_weight = state.get(re.sub(r"[^.]+$", weight_name, name))
+        if packed_weight is not None and not packed_weight.is_floating_point():
+            return True
     match = _QUANTIZATION_STATE_PATTERN.fullmatch(name)
     weight = state.get(f"{match[1]}weight") if match else None
     return isinstance(weight, torch.nn.Parameter) and not weight.requires_grad
