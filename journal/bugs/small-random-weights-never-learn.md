@@ -26,3 +26,5 @@ Beside a pretrained layer, the test's model needs 13 to 26 rounds, where format 
 
 **Tests.** `tests/unit/test_small_initialization.py`, and in `tests/unit/test_step_bounds.py`, `test_deep_model_of_small_random_weights_learns`, the expected failure `test_small_random_weights_learn_without_softmax_loss`,
 and `test_trained_small_matrices_keep_their_bounds_at_a_low_rate`, which fails with 3d11467.
+
+The benchmark figures are of an earlier draft of the rule. With the final rule, a model with PyTorch's default output bias reached only 36% in 40 rounds, although it reported both metrics.

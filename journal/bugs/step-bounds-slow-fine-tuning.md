@@ -26,3 +26,5 @@ Keeping it only for fitted values amplified the part of Adam's L2 penalty that t
 They kept 6.6% of their norm, and the accuracy on their words fell from 100% to 52%. No decay is fitted for vectors, and the bound could triple in each round.
 
 **Test.** `test_low_rate_on_devices_does_not_stall_a_pretrained_job` in `tests/unit/test_untrained_start.py`. `test_pretrained_job_has_the_bounds` asserts this slowness, so a fix needs another, equally strict test of the bounds.
+
+**A second attempt** widened the bound by at most half, without compounding, and cut the gap to 2.12 in one run. Noise then changed a pretrained layer by 4.7% instead of 3.1%. It had no independent test, and is not kept.

@@ -45,7 +45,7 @@ def create_stalled_model(**replacements):
         ({}, {"loss": 1.8}, set()),
         ({"bias": NONZERO_BIAS}, {"loss": 2.3}, set()),
         ({"bias": 0.005 * NONZERO_BIAS}, UNIFORM_METRICS, set()),
-        ({"bias": NONZERO_BIAS}, {"accuracy": 0.1}, {"first", "second"}),
+        ({"bias": NONZERO_BIAS}, {"accuracy": 0.1, "loss": 2.3}, {"first", "second"}),
         ({"second": CORRELATED_MATRIX}, UNIFORM_METRICS, set()),
         ({"second": np.eye(16, dtype=np.float32)}, UNIFORM_METRICS, set()),
         ({"second": 0.01 * np.eye(16, 4, dtype=np.float32)}, UNIFORM_METRICS, set()),
