@@ -123,7 +123,7 @@ def test_earlier_format_stores_only_its_own_settings(format_version, privacy):
 
 @pytest.mark.parametrize("table", [{}, {"privacy": PRIVACY}, {"secure_aggregation": {}}])
 def test_format_4_stores_the_same_configuration_as_its_release(table):
-    """A new setting that `FORMAT_5_SETTINGS` omits would change the digests of old manifests."""
+    """A new setting that `FORMAT_6_SETTINGS` omits would change the digests of old manifests."""
     program = (
         "import sys, msgspec.json as json; from rookfl.core.config import JobConfig; "
         "sys.stdout.buffer.write(json.encode(json.decode(sys.argv[1], type=JobConfig)))"

@@ -11,7 +11,7 @@ from typing import Literal
 from msgspec import Struct, structs
 
 # The version of manifests and job records, and of the rules by which a round is computed.
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 
 
 class FormatRules(Struct, frozen=True, kw_only=True):
@@ -218,4 +218,4 @@ _RULES = {2: _FORMAT_2_RULES, 3: _FORMAT_3_RULES, 4: _FORMAT_4_RULES, 5: _FORMAT
 
 def get_format_rules(format_version: int) -> FormatRules:
     """A later format gets the current rules, so that a client can read its configuration."""
-    return _RULES[min(format_version, FORMAT_VERSION)]
+    return _RULES[min(format_version, 5)]

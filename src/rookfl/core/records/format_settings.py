@@ -3,9 +3,9 @@
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.system.serialization.unknown_fields import Fields
 
-# Every setting that format 5 adds, with the value that reproduces a round of formats 2 to 4.
+# Every setting that format 6 adds, with the value that reproduces a round of formats 2 to 5.
 # The name of a nested setting is a path, such as "privacy.key" or "optimizer.adaptive.key".
-FORMAT_5_SETTINGS: Fields = {}
+FORMAT_6_SETTINGS: Fields = {}
 
 # Nothing below may change: these tables describe released formats.
 
@@ -117,8 +117,8 @@ _FORMAT_4_DEFAULTS: Fields = {
 
 def get_later_settings(format_version: int) -> Fields:
     """Return the settings that the format cannot store, with the values that it implies."""
-    settings = {2: _FORMAT_3_SETTINGS | FORMAT_4_SETTINGS, 3: FORMAT_4_SETTINGS, 4: {}}
-    return settings[format_version] | FORMAT_5_SETTINGS if format_version in settings else {}
+    settings = {2: _FORMAT_3_SETTINGS | FORMAT_4_SETTINGS, 3: FORMAT_4_SETTINGS, 4: {}, 5: {}}
+    return settings[format_version] | FORMAT_6_SETTINGS if format_version in settings else {}
 
 
 def get_later_optimizer_kinds(format_version: int) -> tuple[str, ...]:
@@ -127,8 +127,10 @@ def get_later_optimizer_kinds(format_version: int) -> tuple[str, ...]:
 
 
 def create_stored_defaults(format_version: int, privacy: PrivacyConfig | None = None) -> Fields:
-    """Return the default of each setting of format 2, 3 or 4."""
-    defaults = {2: _FORMAT_2_DEFAULTS, 3: _FORMAT_3_DEFAULTS, 4: _FORMAT_4_DEFAULTS}[format_version]
+    """Return the default of each setting of format 2 to 5. Format 5 changed none."""
+    defaults = {2: _FORMAT_2_DEFAULTS, 3: _FORMAT_3_DEFAULTS}.get(
+        format_version, _FORMAT_4_DEFAULTS
+    )
     if privacy is None:
         return dict(defaults)
     optimizer = _WHITENED_DEFAULTS | {
