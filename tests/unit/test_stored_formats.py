@@ -43,11 +43,11 @@ def test_stored_versions_are_rederived_bit_for_bit(blobs):
 
 def test_later_formats_are_refused(blobs):
     job = msgspec.msgpack.decode(JOB_RECORD)
-    with pytest.raises(ValueError, match="format_version 6"):
-        decode_job(msgspec.msgpack.encode(job | {"format_version": 6}))
+    with pytest.raises(ValueError, match="format_version 7"):
+        decode_job(msgspec.msgpack.encode(job | {"format_version": 7}))
     manifest = msgspec.json.decode(blobs[decode_job(JOB_RECORD).latest.manifest_digest])
-    with pytest.raises(ValueError, match="format_version 6"):
-        decode_manifest(msgspec.json.encode(manifest | {"format_version": 6}))
+    with pytest.raises(ValueError, match="format_version 7"):
+        decode_manifest(msgspec.json.encode(manifest | {"format_version": 7}))
 
 
 def test_format_1_job_continues_with_its_optimizer_state(blobs):

@@ -23,6 +23,7 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.secure_rounds import Unmasking
 from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.privacy.mechanism import derive_noise_key
 from rookfl.core.records.evaluation import Evaluation, MetricSums, count_invalid_values
@@ -37,8 +38,6 @@ from rookfl.core.versions.publication import (
     InvalidRoundError,
     Publication,
     RoundSummary,
-    derive_version,
-    summarize_updates,
 )
 from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
@@ -200,7 +199,7 @@ class VersionDeriver:
         assert job.active_round is not None
         round_id, config, timer = job.active_round.round_id, job.config, StepTimer()
         reports: asyncio.Future[Accumulator] = asyncio.Future()
-        reports_timer = StepTimer()
+        reports_timer, arithmetic = StepTimer(), select_arithmetic(config)
         inputs_task = start_task(self._load_inputs(job, round_id))
 
         evaluation: Evaluation = {}
@@ -224,7 +223,9 @@ class VersionDeriver:
                 accumulator.summarize_metrics, config, inputs.plan
             )
             arguments = config, inputs.manifest, inputs.plan, entries, outliers, evaluation
-            return await asyncio.to_thread(summarize_updates, *arguments, accumulator.sketch_sums)
+            return await asyncio.to_thread(
+                arithmetic.summarize_updates, *arguments, accumulator.sketch_sums
+            )
 
         summary_task = start_task(summarize_reports())
         try:
@@ -240,7 +241,7 @@ class VersionDeriver:
             self._unmasker.send_norm_counts(summary, accumulator.total)
         input_digests = [job.latest.manifest_digest, *(str(head.digest) for head in heads)]
         derive = partial(
-            derive_version,
+            arithmetic.derive_version,
             job.latest,
             inputs.blobs,
             round_id=round_id,

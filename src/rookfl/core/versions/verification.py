@@ -7,10 +7,10 @@ from dataclasses import dataclass
 
 from msgspec import UNSET
 
-from rookfl.core.aggregation import clipping, planning
+from rookfl.core.aggregation import clipping
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements
 from rookfl.core.aggregation.secure_statistics import get_metric_sums, is_tail_possible
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, remove_tensor_rules
+from rookfl.core.legacy.selection import Arithmetic, select_arithmetic
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.outlier_verdicts import find_outlier_cause
 from rookfl.core.privacy import accounting, rules
@@ -19,13 +19,11 @@ from rookfl.core.records.manifest import Manifest, RoundPlan, VersionRecord, dec
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.secure.sums import MaskSums
 from rookfl.core.secure.tail import count_tail_words, split_tail
-from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import (
     MASK_TENSOR_NAMES,
     NOISE_KEY_TENSOR_NAME,
     SUM_TENSOR_NAME,
     InvalidRoundError,
-    derive_version,
 )
 from rookfl.tensors import compute_digest, decode_tensors
 
@@ -113,11 +111,12 @@ def _verify_version(
         )
 
     _verify_secure_record(manifest, parent)
-    plan = _verify_weights(manifest, parent_manifest)
+    arithmetic = select_arithmetic(manifest.config)
+    plan = _verify_weights(arithmetic, manifest, parent_manifest)
     if parent.model_digest in blobs:
-        base, roles = decode_model(manifest.config, blobs[parent.model_digest])
+        base, roles = arithmetic.decode_model(manifest.config, blobs[parent.model_digest])
         _require(
-            plan == add_tensor_rules(plan, manifest.config, base, roles),
+            plan == arithmetic.add_tensor_rules(plan, manifest.config, base, roles),
             "the plan's tensor scales or frozen tensors do not follow from the parent's model",
         )
     if record.sum_digest is None:
@@ -137,7 +136,7 @@ def _verify_version(
             unmasking = Unmasking(
                 secure.descriptor, secure.header_digest, secure.signatures, mask_sums
             )
-        publication = derive_version(
+        publication = arithmetic.derive_version(
             parent,
             blobs,
             round_id=record.round_id,
@@ -206,7 +205,7 @@ def _verify_secure_record(manifest: Manifest, parent: VersionRecord) -> None:
     )
 
 
-def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
+def _verify_weights(arithmetic: Arithmetic, manifest: Manifest, parent: Manifest) -> RoundPlan:
     config, plan, updates = manifest.config, manifest.plan, manifest.updates
     if plan is None:
         raise VerificationError("the manifest has no plan")
@@ -229,11 +228,12 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
     relaxation = plan.outlier_rule.relaxation if plan.outlier_rule else relaxation
     supports_masked_exact = bool(plan.secure and plan.secure.needs_masked_exact)
     retry_norm = plan.secure.retry_norm if plan.secure else UNSET
-    expected_plan = planning.derive_plan(
+    expected_plan = arithmetic.derive_plan(
         config, parent.learning_state, invited_counts, relaxation, supports_masked_exact, retry_norm
     )
     _require(
-        remove_tensor_rules(plan, config) == remove_tensor_rules(expected_plan, config),
+        arithmetic.remove_tensor_rules(plan, config)
+        == arithmetic.remove_tensor_rules(expected_plan, config),
         "the plan does not follow from the parent's learning state",
     )
     max_direction_class = len(plan.directions.bounds) if plan.directions else 0
@@ -243,7 +243,7 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
             f"update {entry.pseudonym} has direction_class {entry.direction_class}; "
             f"expected 0 to {max_direction_class}",
         )
-        weight = planning.compute_weight(
+        weight = arithmetic.compute_weight(
             config,
             plan,
             entry.stratum,
@@ -272,7 +272,7 @@ def _verify_weights(manifest: Manifest, parent: Manifest) -> RoundPlan:
         )
     _require(
         manifest.learning_state
-        == planning.advance_learning_state(
+        == arithmetic.advance_learning_state(
             config,
             parent.learning_state,
             plan,

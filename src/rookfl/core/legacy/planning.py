@@ -1,0 +1,159 @@
+"""The plans, weights and learning states of formats 2 to 5."""
+
+import math
+from collections.abc import Collection, Mapping
+
+from msgspec import UNSET, UnsetType, structs
+
+from rookfl.core.aggregation.clipping import compute_next_clip_norm
+from rookfl.core.aggregation.convergence import advance_convergence
+from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
+from rookfl.core.aggregation.metric_weights import plan_metric_factors
+from rookfl.core.aggregation.outliers import (
+    compute_outlier_limits,
+    create_outlier_rule,
+    list_app_versions,
+    select_reference_updates,
+)
+from rookfl.core.aggregation.secure_scales import (
+    advance_encoding,
+    derive_retry_norm,
+    limit_expected_norms,
+    limit_fixed_clip_norm,
+    plan_encoding,
+    raise_retry_clip_norm,
+)
+from rookfl.core.aggregation.secure_statistics import list_measured_updates
+from rookfl.core.config import JobConfig
+from rookfl.core.privacy.plan import bound_plan
+from rookfl.core.records.directions import SketchSums
+from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
+from rookfl.core.records.outliers import OutlierEntry, Relaxation
+from rookfl.core.records.secure import SecureRecord
+from rookfl.core.secure.encoding import MAX_EXACT_WEIGHT
+from rookfl.core.weighting import direction_classes, measured_weights
+from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS
+from rookfl.core.weighting.legacy import format_2, format_3
+from rookfl.core.weighting.measured_weights import Cell
+
+
+def derive_plan(
+    config: JobConfig,
+    state: LearningState,
+    cell_counts: Mapping[Cell, int],
+    relaxation: Relaxation,
+    supports_masked_exact: bool = True,
+    retry_norm: float | UnsetType = UNSET,
+) -> RoundPlan:
+    """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
+    if retry_norm:
+        state = limit_expected_norms(config, state, retry_norm)
+    clip_norm = config.clip_norm
+    if config.adaptive_clipping:
+        clip_norm = min(clip_norm, state.clip_norm)
+    # The scale is a power of two with clip_norm * unit_scale < 2**fixed_point_bits.
+    unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
+    rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
+    strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
+    plan = RoundPlan(
+        clip_norm,
+        unit_scale,
+        strata,
+        tensor_scales=state.tensor_scales,
+        outlier_rule=rule,
+        control_clip_norm=plan_control_clip_norm(config, state),
+    )
+    match config.rules.weighting:
+        case "reports":
+            strata = measured_weights.plan_strata(config, state, cell_counts)
+            directions = direction_classes.plan_directions(config, state, strata)
+            plan = structs.replace(plan, strata=strata, directions=directions)
+        case "arrival_times":
+            plan = format_3.complete_plan(config, state, plan)
+        case "strata":
+            plan = format_2.complete_plan(config, state, plan)
+    if config.privacy:
+        # A private job of release 0.2.0 has stored other factors, which its plans do not use.
+        scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
+        plan = bound_plan(config, structs.replace(plan, tensor_scales=scales))
+    plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
+    plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
+    secure = plan_encoding(config, state.secure, plan, relaxation)
+    if secure:
+        retry_norm = retry_norm or derive_retry_norm(config, state, plan.clip_norm)
+        secure = structs.replace(secure, retry_norm=retry_norm)
+    if secure and supports_masked_exact and config.rules.has_exact_sums:
+        is_upgraded = not config.initial_rules.has_exact_sums
+        secure = structs.replace(
+            secure,
+            max_summed_norm=config.clip_norm if secure.is_normalized else UNSET,
+            metric_factors=plan_metric_factors(config, state, plan),
+            allows_exact=(is_upgraded and config.max_weight <= MAX_EXACT_WEIGHT) or UNSET,
+        )
+    plan = structs.replace(plan, secure=secure)
+    return structs.replace(plan, clip_norm=raise_retry_clip_norm(config, plan))
+
+
+def compute_weight(
+    config: JobConfig,
+    plan: RoundPlan,
+    stratum: str,
+    example_count: int,
+    arrival_seconds: float = 0.0,
+    device_class: int = OLD_CLIENT_CLASS,
+    direction_class: int | None = None,
+) -> int:
+    """Only a plan of format 3 depends on `arrival_seconds`.
+
+    Without a `direction_class`, the result is the weight of the update's metrics.
+    """
+    if classes := plan.strata[stratum].classes:
+        correction_weight = classes[device_class].correction_weight
+    else:
+        correction_weight = format_3.compute_correction_weight(plan, stratum, arrival_seconds)
+    if plan.directions and direction_class is not None:
+        correction_weight = direction_classes.apply_factor(
+            plan.directions, correction_weight, stratum, direction_class
+        )
+    return correction_weight * min(example_count, config.max_example_count)
+
+
+def advance_learning_state(
+    config: JobConfig,
+    state: LearningState,
+    plan: RoundPlan,
+    entries: Collection[UpdateEntry],
+    evaluation: Evaluation | None = None,
+    outliers: Collection[OutlierEntry] = (),
+    sketch_sums: SketchSums | UnsetType = UNSET,
+    secure: SecureRecord | UnsetType = UNSET,
+) -> LearningState:
+    """Return `state` after a published round with `entries`."""
+    match config.rules.weighting:
+        case "reports":
+            state = measured_weights.advance_state(config, state, plan, entries)
+        case "arrival_times":
+            state = format_3.advance_state(state, plan, entries, evaluation or {})
+        case "strata":
+            state = format_2.advance_state(state, plan, entries)
+    measured = list_measured_updates(config, entries, secure)
+    references, outliers = select_reference_updates(
+        config, state.outlier_limits, measured, outliers
+    )
+    limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
+    if limits and secure and config.rules.lists_secure_app_versions:
+        # The norms are anonymous, so if some have changed, any new app version may be the cause.
+        previous = state.outlier_limits if len(references) < len(measured) else None
+        app_versions = previous.app_versions if previous else list_app_versions(entries)
+        limits = structs.replace(limits, app_versions=app_versions)
+    state = structs.replace(
+        state,
+        clip_norm=compute_next_clip_norm(plan, references),
+        control_clip_norm=advance_control_clip_norm(plan, references),
+        outlier_limits=limits,
+        secure=advance_encoding(config, plan, measured, secure),
+        convergence=advance_convergence(config, state.convergence, evaluation or {}),
+    )
+    directions = direction_classes.advance_directions(config, state, plan, [*entries], sketch_sums)
+    return structs.replace(state, directions=directions)

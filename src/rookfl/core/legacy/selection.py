@@ -1,0 +1,41 @@
+"""The choice between the current arithmetic and that of an earlier format."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from rookfl.core import tensor_roles
+from rookfl.core.aggregation import planning, tensor_scales
+from rookfl.core.config import FORMAT_VERSION, JobConfig
+from rookfl.core.legacy import derivation as legacy_derivation
+from rookfl.core.legacy import planning as legacy_planning
+from rookfl.core.records.manifest import LearningState, RoundPlan
+from rookfl.core.versions import publication
+from rookfl.tensors import Tensors
+from rookfl.tensors.role_inference import Roles
+
+
+class Arithmetic(NamedTuple):
+    """The functions whose results a manifest declares. The defaults are those of live rounds."""
+
+    decode_model: Callable[[JobConfig, bytes], tuple[Tensors, Roles]] = tensor_roles.decode_model
+    add_tensor_rules: Callable[..., RoundPlan] = tensor_scales.add_tensor_rules
+    remove_tensor_rules: Callable[..., RoundPlan] = tensor_scales.remove_tensor_rules
+    derive_plan: Callable[..., RoundPlan] = planning.derive_plan
+    compute_weight: Callable[..., int] = planning.compute_weight
+    advance_learning_state: Callable[..., LearningState] = planning.advance_learning_state
+    summarize_updates: Callable[..., publication.RoundSummary] = publication.summarize_updates
+    derive_version: Callable[..., publication.Publication] = publication.derive_version
+
+
+_LEGACY_ARITHMETIC = Arithmetic(
+    derive_plan=legacy_planning.derive_plan,
+    compute_weight=legacy_planning.compute_weight,
+    advance_learning_state=legacy_planning.advance_learning_state,
+    summarize_updates=legacy_derivation.summarize_updates,
+    derive_version=legacy_derivation.derive_version,
+)
+
+
+def select_arithmetic(config: JobConfig) -> Arithmetic:
+    """For the verification of a manifest, and for a round that was open at an upgrade."""
+    return _LEGACY_ARITHMETIC if config.format_version < FORMAT_VERSION else Arithmetic()
