@@ -11,10 +11,18 @@ import pytest
 from msgspec import UNSET, structs
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.coordinator.leader.fleet_collector import FleetCollector
+from rookfl.coordinator.leader.fleet_groups import describe_fleet
 from rookfl.core.config import SecureAggregationConfig, TargetingConfig
-from rookfl.core.quality.census import decode_fleet_groups, merge_samples
+from rookfl.core.quality.fleet_sample import decode_fleet_groups
 from rookfl.core.quality.groups import decode_dimensions
-from rookfl.protocol.device import MASKED_ENCODING, Assignment, CheckIn, Pending
+from rookfl.protocol.device import (
+    MASKED_ENCODING,
+    MASKED_EXACT_ENCODING,
+    Assignment,
+    CheckIn,
+    Pending,
+)
 from rookfl.protocol.errors import JobFinishedError, ProtocolError, UnavailableError
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
@@ -201,8 +209,7 @@ def test_evaluation_waits_for_devices_that_follow_an_earlier_schedule(change):
             changes = {"targeting": {"locales": ["en", "es"]}}
             await fleet.commands.update_config(OTHER_ID, "update", changes)
             await asyncio.sleep(1)
-            check_ins = fleet.environment.get_hosts("aggregator")[0].service.check_ins
-            sample = (await check_ins.report_census(OTHER_ID)).values()
+            sample = await get_fleet_sample(fleet, OTHER_ID, ENTRY_ID)
             assert {device.profile.stratum for device in sample} == {"en/0", "es/0"}
         await fleet.start_evaluation(job_id, "evaluate")
         await wait_until(lambda: fleet.evaluator_counts)
@@ -256,7 +263,19 @@ def test_entry_job_with_an_arm_invites_routed_devices_by_their_share(routed_arm)
     run_fleet(check_fleet)
 
 
-def test_census_omits_the_routed_arm_that_the_entry_job_does_not_target():
+async def get_fleet_sample(fleet, *job_ids):
+    """`job_ids` has the ID of a job, and that of its entry job if it has one."""
+    view = fleet.environment.get_hosts("coordinator")[0].view
+    jobs, collector = (await view.read()).jobs, FleetCollector(view, view.store)
+    summaries = [await collector.update_summary(jobs[x], view.clock.get_time()) for x in job_ids]
+    return describe_fleet(jobs, jobs[job_ids[0]], *(item.check_ins for item in summaries))
+
+
+async def count_omission_causes(fleet):
+    return Counter(device.omission_cause for device in await get_fleet_sample(fleet, ENTRY_ID))
+
+
+def test_sample_omits_the_routed_arm_that_the_entry_job_does_not_target():
     async def check_fleet(fleet):
         arm = TargetingConfig(experiment="a", arm=(0, 15), locales=("en",))
         await fleet.create_job(ENTRY_ID, 50, targeting=arm)
@@ -265,9 +284,7 @@ def test_census_omits_the_routed_arm_that_the_entry_job_does_not_target():
         fleet.add_group(20, "en")
         fleet.add_group(20, "es")
         await asyncio.sleep(5)
-        hosts = fleet.environment.get_hosts("aggregator")
-        samples = [await host.service.check_ins.report_census(ENTRY_ID) for host in hosts]
-        causes = Counter(device.omission_cause for device in merge_samples(samples))
+        causes = await count_omission_causes(fleet)
         assert causes == {None: 20, "not_targeted": 20}
 
     run_fleet(check_fleet)
@@ -329,12 +346,12 @@ def test_routes_with_and_without_conditions_are_invited_at_the_same_rate():
     run_fleet(check_fleet)
 
 
-def test_census_has_the_devices_outside_the_arm_and_reads_no_model():
+def test_sample_has_the_devices_outside_the_arm_and_reads_no_model():
     async def check_fleet(fleet):
         await fleet.create_job(ENTRY_ID, 10, targeting=TargetingConfig(experiment="a", arm=(0, 2)))
         await fleet.commands.set_state(ENTRY_ID, "pause", "paused")
         fleet.add_group(20, "en")
-        fleet.add_group(20, "es", encodings=(MASKED_ENCODING,))
+        fleet.add_group(20, "es", encodings=(MASKED_ENCODING, MASKED_EXACT_ENCODING))
         coordinators = fleet.environment.get_hosts("coordinator")
         coordinators[0].view.status.has_key_holders = True
         await asyncio.sleep(5)
@@ -343,9 +360,7 @@ def test_census_has_the_devices_outside_the_arm_and_reads_no_model():
         settings = {"secure_aggregation": SecureAggregationConfig(), "max_example_count": 8}
         with mock.patch.object(JobCaches, "load_model", side_effect=UnavailableError("lost")):
             await fleet.create_job(OTHER_ID, 200, targeting=SPANISH_TARGETING, **settings)
-            hosts = fleet.environment.get_hosts("aggregator")
-            samples = [await host.service.check_ins.report_census(ENTRY_ID) for host in hosts]
-        causes = Counter(device.omission_cause for device in merge_samples(samples))
+            causes = await count_omission_causes(fleet)
         assert causes == {None: 20, "secure_job": 20}
 
     run_fleet(check_fleet)

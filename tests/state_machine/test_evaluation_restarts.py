@@ -5,10 +5,7 @@ import random
 
 import pytest
 
-from rookfl.core.config import SecureAggregationConfig, TargetingConfig
-from rookfl.core.quality.gate import list_missing_groups
-from rookfl.core.records.releases import Gate
-from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, CheckIn
+from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING
 from rookfl.protocol.evaluations import EvaluationRequest, VersionReference
 from rookfl.storage.state.evaluations import read_evaluation
 from tests.state_machine.schedule import CONFIG, create_job
@@ -27,16 +24,9 @@ from tests.state_machine.test_selection_timeout import WAITING_CONFIG, start_dev
 
 def run_scoring_fleet(check_fleet):
     async def check_cluster(environment):
-        for host in environment.get_hosts("aggregator"):
-            start_replicator(host)
         await check_fleet(ScoringFleet(environment, random.Random(0)))
 
     run_scenario(check_cluster, 3000)
-
-
-def start_replicator(host):
-    """A simulated aggregator does not start it."""
-    host.process.spawn(host.service.census_replicator.run())
 
 
 def add_devices(fleet, count, locale):
@@ -52,7 +42,6 @@ async def create_paused_entry(fleet, **settings):
 async def restart_aggregators(fleet, count=None):
     for host in fleet.environment.get_hosts("aggregator")[:count]:
         await restart_hosts(fleet.environment, [host])
-        start_replicator(host)
 
 
 async def run_evaluation(fleet, number=1, expected_state="completed"):
@@ -62,62 +51,6 @@ async def run_evaluation(fleet, number=1, expected_state="completed"):
     evaluation = await read_evaluation(view.store, await view.read_job(ENTRY_ID), number)
     assert evaluation.state == expected_state
     return evaluation
-
-
-def test_gate_counts_the_secure_devices_that_slept_through_a_restart():
-    async def check_fleet(fleet):
-        fleet.environment.get_hosts("coordinator")[0].view.status.has_key_holders = True
-        await create_paused_entry(fleet, check_in_period_seconds=10)
-        settings = {"secure_aggregation": SecureAggregationConfig(), "max_example_count": 8}
-        await fleet.create_job(
-            OTHER_ID, 200, targeting=SPANISH_TARGETING, check_in_period_seconds=1000, **settings
-        )
-        add_devices(fleet, 20, "es")
-        await asyncio.sleep(10)
-        await restart_aggregators(fleet)
-        add_devices(fleet, 180, "en")
-        assert list_missing_groups(Gate(), await run_evaluation(fleet))
-
-    run_scoring_fleet(check_fleet)
-
-
-@pytest.mark.parametrize("fault", ["restart", "crash"])
-def test_gate_refuses_until_the_untargeted_devices_of_a_lost_census_have_returned(fault):
-    async def check_fleet(fleet):
-        await create_paused_entry(fleet, targeting=TargetingConfig(locales=("en",)))
-        *_, host = fleet.environment.get_hosts("aggregator")
-        for index in range(1600):
-            reply = await host.service.check_ins.check_in(ENTRY_ID, str(index), CheckIn("es"))
-        await asyncio.sleep(1)
-        if fault == "restart":
-            await restart_aggregators(fleet)
-        else:
-            host.process.kill()
-        add_devices(fleet, 20, "en")
-        [failure] = list_missing_groups(Gate(), await run_evaluation(fleet))
-        assert "has restarted or failed" in failure
-        for task in fleet.tasks.values():
-            task.cancel()
-        await asyncio.sleep(reply.retry.max_seconds)
-        add_devices(fleet, 20, "en")
-        failure, *_ = list_missing_groups(Gate(), await run_evaluation(fleet, 2))
-        assert failure.startswith("omitted=not_targeted has 9")
-
-    run_scoring_fleet(check_fleet)
-
-
-def test_evaluation_waits_for_a_census_that_is_complete_soon():
-    async def check_fleet(fleet):
-        await create_paused_entry(fleet, targeting=TargetingConfig(locales=("en",)))
-        add_devices(fleet, 1200, "es")
-        await asyncio.sleep(5)
-        await restart_aggregators(fleet)
-        add_devices(fleet, 30, "en")
-        group = (await run_evaluation(fleet)).underrepresented_groups[0]
-        # The standard deviation is 0.002.
-        assert group.fleet_share == pytest.approx(1200 / 1230, abs=0.008)
-
-    run_scoring_fleet(check_fleet)
 
 
 @pytest.mark.parametrize("restarts_first", [False, True])

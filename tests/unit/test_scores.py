@@ -12,7 +12,7 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts, summarize_round
 from rookfl.core.config import MAX_COHORT_SIZE, JobConfig
 from rookfl.core.devices.selection import Candidate, select_cohort
-from rookfl.core.quality.census import SampledDevice, list_underrepresented_groups
+from rookfl.core.quality.fleet_sample import SampledDevice, list_underrepresented_groups
 from rookfl.core.quality.groups import create_dimensions, encode_dimensions
 from rookfl.core.quality.scores import compute_t_quantile
 from rookfl.core.records.manifest import UpdateEntry
@@ -139,7 +139,7 @@ def test_largest_result_fits_in_one_transaction(metric_count):
     )
     metrics = summarize_reports([(member, 1.0, 2.0) for member in draw_members(2000)], config)
     weights = {2**63 + index: 1 for index in range(MAX_COHORT_SIZE)}
-    sample = [SampledDevice(0, member) for member in draw_members(2000)]
+    sample = [SampledDevice(member) for member in draw_members(2000)]
     groups = list_underrepresented_groups(config, "job", draw_members(1), sample)
     puts = {
         format_evaluation_key("job", 1): encode_record([metrics, groups]),

@@ -2,8 +2,8 @@
 
 from types import SimpleNamespace
 
-from rookfl.aggregator.checkin.routing import JobRouter
 from rookfl.core.config import TargetingConfig
+from rookfl.node.routing import JobRouter
 from rookfl.protocol.device import MASKED_ENCODING, CheckIn
 
 

@@ -11,7 +11,7 @@ from rookfl.core.devices.slots import (
     SlotSet,
     find_steered_slots,
 )
-from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
+from rookfl.core.quality.fleet_sample import SAMPLE_SIZE
 from rookfl.core.rounds.steering import estimate_device_count
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.pacing_model import PacingModel, compute_shares
@@ -167,6 +167,6 @@ def test_device_count_is_estimated_from_overlapping_samples(device_count):
     generator = random.Random(device_count)
     ranks = [generator.random() for _ in range(device_count)]
     parts = ranks[::2], ranks[1::2], ranks[::3]
-    samples = [rank for part in parts for rank in sorted(part)[:CENSUS_SAMPLE_SIZE]]
-    tolerance = 0 if device_count < CENSUS_SAMPLE_SIZE else 0.1
+    samples = [rank for part in parts for rank in sorted(part)[:SAMPLE_SIZE]]
+    tolerance = 0 if device_count < SAMPLE_SIZE else 0.1
     assert estimate_device_count(samples) == pytest.approx(device_count, rel=tolerance)

@@ -81,7 +81,6 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             redirector = aggregator.check_ins.redirector
             task_group.create_task(redirector.evict_devices(table.reset_connections))
             task_group.create_task(key_guard.run())
-            task_group.create_task(aggregator.census_replicator.run())
             task_group.create_task(runtime.view.run())
             task_group.create_task(buffers.spill_stalled_bodies())
             task_group.create_task(buffers.arrays.release_memory())
@@ -90,5 +89,4 @@ async def run_aggregator(config: AggregatorConfig) -> None:
             asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_terminated.set)
             await is_terminated.wait()
             await aggregator.shards.hand_over_shards()
-            await aggregator.census_replicator.flush_rows()
             raise asyncio.CancelledError

@@ -5,7 +5,6 @@ import asyncio
 import msgspec
 
 from rookfl.aggregator.caches import JobCaches
-from rookfl.aggregator.checkin.census_replication import CensusReplicator
 from rookfl.aggregator.checkin.handler import CheckInService
 from rookfl.aggregator.checkin.multi_job import MultiJobService
 from rookfl.aggregator.downloads.models import ModelService
@@ -20,7 +19,6 @@ from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.uploads.buffers import UploadBuffers
 from rookfl.aggregator.uploads.handler import UpdateService
 from rookfl.auth.key_rings import KeyRing
-from rookfl.core.quality.census import CensusReport
 from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -56,9 +54,6 @@ class Aggregator:
         self.counters = RequestCounters(view)
         self._arrivals = ArrivalLog(view)
         self.check_ins = CheckInService(view, caches, self.models, self._arrivals)
-        self.census_replicator = CensusReplicator(
-            view, transport, self.check_ins.census, self.check_ins.census_backlog
-        )
         self.multi_job = MultiJobService(view, caches, self.check_ins)
         self.updates = UpdateService(
             view, caches, self.shards, buffers, self._arrivals, key_holders
@@ -98,15 +93,14 @@ class Aggregator:
                 return msgspec.msgpack.encode(
                     self.check_ins.absences.report_absences(request.job_id)
                 )
-            case peers.PutCensus():
-                await self.census_replicator.receive_rows(request)
-                return b""
-            case peers.GetCensus():
-                devices = await self.check_ins.report_census(request.job_id)
-                is_complete = self.check_ins.census.is_complete(request.job_id)
-                return msgspec.msgpack.encode(CensusReport(devices, is_complete))
-            case peers.GetCensusRanks():
-                return msgspec.msgpack.encode(self.check_ins.report_census_ranks(request.job_id))
+            case peers.ListSampledJobs():
+                return msgspec.msgpack.encode(self.check_ins.fleet_sampler.list_job_ids())
+            case peers.GetFleetSample(job_id, salt_digest, names):
+                sample = self.check_ins.fleet_sampler.report_check_ins(job_id, salt_digest, names)
+                return msgspec.msgpack.encode(sample)
+            case peers.GetFleetRanks():
+                ranks = self.check_ins.fleet_sampler.list_scaled_ranks(request.job_id)
+                return msgspec.msgpack.encode(ranks)
             case peers.TakeSlots():
                 return msgspec.msgpack.encode(self.check_ins.candidates.take_slots())
             case peers.GetReadiness():

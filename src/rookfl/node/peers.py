@@ -173,22 +173,20 @@ class GetAbsences(Struct, frozen=True, tag=True):
     job_id: str
 
 
-class GetCensus(Struct, frozen=True, tag=True):
-    """To an aggregator of format 5. The reply is the job's `CensusReport`."""
+class ListSampledJobs(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply has the IDs of the jobs with recent check-ins."""
+
+
+class GetFleetSample(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply has the job's `SampledCheckIn` by rank."""
 
     job_id: str
+    salt_digest: str
+    attribute_names: list[str]
 
 
-class PutCensus(Struct, frozen=True, tag=True):
-    """Between aggregators of format 5. `content` is a list of `CensusRow`."""
-
-    content: bytes
-    # The sender's `FleetCensus.completion_times`, once the receiver has all of its rows.
-    completion_times: dict[str, float] | None = None
-
-
-class GetCensusRanks(Struct, frozen=True, tag=True):
-    """To an aggregator of format 5. The reply lists the sample's ranks, scaled to [0, 1)."""
+class GetFleetRanks(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply lists the sample's ranks, scaled to [0, 1)."""
 
     job_id: str
 
@@ -245,9 +243,9 @@ PeerRequest = (
     | RelayCheckpoint
     | GetCandidates
     | GetAbsences
-    | GetCensus
-    | PutCensus
-    | GetCensusRanks
+    | ListSampledJobs
+    | GetFleetSample
+    | GetFleetRanks
     | TakeSlots
     | GetReadiness
     | ReadState

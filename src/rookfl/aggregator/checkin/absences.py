@@ -2,7 +2,8 @@
 
 from collections.abc import Iterable
 
-from rookfl.aggregator.checkin.census_backlog import CensusBacklog
+from msgspec.structs import astuple
+
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import ReturnTimes
 from rookfl.core.rounds.routed_evaluations import (
@@ -26,9 +27,8 @@ _EXPIRY_SECONDS = 10.0
 
 
 class AbsenceTracker:
-    def __init__(self, view: ClusterView, backlog: CensusBacklog) -> None:
+    def __init__(self, view: ClusterView) -> None:
         self._view = view
-        self._backlog = backlog
         # The jobs that one check-in has named.
         self._job_groups: set[frozenset[str]] = set()
         # By job ID, on the cluster clock: when the last device that it sent away returns, and the
@@ -40,12 +40,8 @@ class AbsenceTracker:
         self._retry_times: dict[str, float] = {}
         # By routed job: until when its new devices may be in the rounds of their earlier jobs.
         self._takeover_times: dict[str, float] = {}
-        # By job ID: the fields of `ReturnTimes` with these names.
+        # By job ID: `ReturnTimes.omitted`.
         self._omitted_times: dict[str, float] = {}
-        self._uncounted_times: dict[str, float] = {}
-        self._lost_times: dict[str, float] = {}
-        # The keys of `_lost_times` that had no job in the last snapshot.
-        self._deleted_job_ids: set[str] = set()
         view.events.job_listeners.append(self._update_job)
         view.events.listeners.append(self._update_heartbeat)
 
@@ -65,10 +61,7 @@ class AbsenceTracker:
             _extend_time(self._omitted_times, job.job_id, self._view.clock.get_time() + seconds)
 
     def record_retry(self, job: Job, seconds: float) -> None:
-        return_time = self._view.clock.get_time() + seconds
-        _extend_time(self._retry_times, job.job_id, return_time)
-        if job.is_secure and job.targeting and job.targeting.entry_job:
-            _extend_time(self._omitted_times, job.targeting.entry_job, return_time)
+        _extend_time(self._retry_times, job.job_id, self._view.clock.get_time() + seconds)
 
     def report_absences(self, job_id: str) -> Absences:
         job = self._view.snapshot.jobs.get(job_id)
@@ -84,24 +77,14 @@ class AbsenceTracker:
 
     def _update_heartbeat(self, snapshot: Snapshot) -> None:
         """Devices sleep through a restart, so each process continues the times of the last one."""
-        columns = (
-            self._retargeted_times,
-            self._continued_times,
-            self._omitted_times,
-            self._uncounted_times,
-            self._backlog.get_expiry_times(),
-            self._lost_times,
-        )
+        columns = self._retargeted_times, self._continued_times, self._omitted_times
         heartbeat = snapshot.heartbeats.get(self._view.node.name)
         if heartbeat and heartbeat.instance != self._view.node.instance:
             self._assume_longest_delays(snapshot.jobs.values(), heartbeat.cluster_time)
             for job_id, row in heartbeat.return_times.items():
                 _extend_time(self._return_times, job_id, row.omitted)
-                lost_time = max(row.lost, row.unreplicated)
-                inherited = row._replace(uncounted=row.omitted, unreplicated=0.0, lost=lost_time)
-                for times, time in zip(columns, inherited, strict=True):
+                for times, time in zip(columns, astuple(row), strict=True):
                     _extend_time(times, job_id, time)
-        self._discard_obsolete_losses(snapshot)
         expired_time = max(0.0, self._view.clock.get_time() - _EXPIRY_SECONDS)
         for times in columns:
             for job_id in [key for key, time in times.items() if time <= expired_time]:
@@ -110,21 +93,10 @@ class AbsenceTracker:
             key: ReturnTimes(*(max(times.get(key, 0.0), times.get("", 0.0)) for times in columns))
             for key in sorted({key for times in columns for key in times})
         }
-        job_ids = sorted(rows, key=lambda job_id: -max(rows[job_id]))
+        job_ids = sorted(rows, key=lambda job_id: -max(astuple(rows[job_id])))
         if unlisted := [rows.pop(job_id) for job_id in job_ids[_MAX_LISTED_JOB_COUNT:]]:
-            rows[""] = ReturnTimes(*map(max, zip(*unlisted, strict=True)))
+            rows[""] = ReturnTimes(*map(max, zip(*map(astuple, unlisted), strict=True)))
         self._view.status.return_times = rows
-
-    def _discard_obsolete_losses(self, snapshot: Snapshot) -> None:
-        """A new job with a deleted job's ID has lost no census entries, but a restored job has."""
-        for job_id in self._deleted_job_ids:
-            if (job := snapshot.jobs.get(job_id)) and job.generation and not job.lineage_digest:
-                self._lost_times.pop(job_id, None)
-        self._deleted_job_ids = {
-            job_id
-            for job_id in self._lost_times
-            if job_id not in snapshot.jobs and job_id not in snapshot.unreadable_jobs
-        }
 
     def _assume_longest_delays(self, jobs: Iterable[Job], sent_at: float) -> None:
         """A heartbeat omits the delays that the settings bound. Only a later change reads them."""

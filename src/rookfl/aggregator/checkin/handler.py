@@ -1,33 +1,25 @@
 """Answers a check-in: as that of a member, of a candidate, or with a rejection."""
 
-import zlib
 from typing import NamedTuple
-
-from msgspec import structs
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.absences import AbsenceTracker
-from rookfl.aggregator.checkin.census import FleetCensus
-from rookfl.aggregator.checkin.census_backlog import CensusBacklog
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
+from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import MaskingSupport
 from rookfl.aggregator.checkin.pacing import CheckInPacer
 from rookfl.aggregator.checkin.replies import MemberReplies, Membership, has_prefetched
-from rookfl.aggregator.checkin.routing import JobRouter, matches_check_in
 from rookfl.aggregator.checkin.selection import CandidateService, Route
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.redirects import DeviceRedirector
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.core.devices.readiness import MemberStatus
-from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import Slots
-from rookfl.core.quality import census
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import has_conditions
-from rookfl.core.settings.targeting import TargetingConfig
+from rookfl.node.routing import JobRouter, is_outside_sample, matches_check_in
 from rookfl.protocol.device import (
     MASKED_ENCODING,
     CheckIn,
@@ -58,13 +50,12 @@ class CheckInService:
     ) -> None:
         self._router = JobRouter()
         view.events.job_listeners.append(self._router.update_routes)
-        self.census_backlog = CensusBacklog(view)
-        self.absences = AbsenceTracker(view, self.census_backlog)
+        self.absences = AbsenceTracker(view)
         self.pacer = CheckInPacer(view, self.absences)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.masking_support = MaskingSupport(view, caches)
-        self.census = FleetCensus(view, caches, self.census_backlog)
+        self.fleet_sampler = FleetSampler(view, caches, self._router)
         self._view = view
         self._caches = caches
         self._models = models
@@ -82,19 +73,14 @@ class CheckInService:
         with self.hold_limit:
             return await self.wait_for_reply(target)
 
-    async def find_target(
-        self, entry_id: str, device_id: str, request: CheckIn, defers_wait: bool = False
-    ) -> Target:
-        """With `defers_wait`, the caller must await `census_backlog.wait_for_confirmation`."""
-        await self._record_check_in(entry_id, entry_id, device_id, request, defers_wait)
+    async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
+        self.fleet_sampler.record_check_in(entry_id, device_id, request)
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
         routed = self._view.snapshot.jobs.get(job_id) if job_id != entry_id else None
         if routed and await self.masking_support.is_outdated(routed, request):
             return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
-        if routed:
-            await self._record_check_in(job_id, entry_id, device_id, request, defers_wait)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -103,51 +89,6 @@ class CheckInService:
             if route:
                 return Target(entry_id, entry_id, device_id, request, route)
         return Target(entry_id, job_id, device_id, routed_request)
-
-    async def _record_check_in(
-        self, job_id: str, entry_id: str, device_id: str, request: CheckIn, defers_wait: bool
-    ) -> None:
-        """A device that has got a reply must count for a gate, also if this process crashes."""
-        if self.census.record_check_in(job_id, entry_id, device_id, request):
-            self.census_backlog.require_confirmation(job_id, device_id)
-        if not defers_wait:
-            await self.census_backlog.wait_for_confirmation(device_id)
-
-    def report_census_ranks(self, job_id: str) -> list[float]:
-        return self.census.list_scaled_ranks(self._view.snapshot.get_job(job_id))
-
-    async def report_census(self, job_id: str) -> dict[int, census.SampledDevice]:
-        """Describe the job's sampled devices, by rank, under the current settings and routes."""
-        job, devices = await self._view.get_job(job_id), {}
-        routed_jobs = self._list_routed_jobs(job_id)
-        for rank, (item, weight) in self.census.get_fleet(job).items():
-            (time, entry_id, device_id, _), request = item, item.request
-            routed = self._view.snapshot.jobs.get(
-                self._router.route_check_in(job_id, device_id, request)[0], job
-            )
-            if entry_id != job_id or self.masking_support.is_known_outdated(routed, request):
-                routed = job
-            is_outside = _is_outside_sample(job, routed, routed_jobs, device_id, request)
-            if is_outside and not routed.is_secure and _is_same_experiment(job, routed):
-                # No device of that arm evaluates, so only the job's own arm can represent it.
-                routed = _find_job_in_arm(job, routed_jobs, device_id, request)
-            cause = None if request.can_evaluate else census.OLD_APP_CAUSE
-            if routed.is_secure:
-                cause = census.SECURE_JOB_CAUSE
-            elif routed.targeting and not matches_check_in(routed.targeting, device_id, request):
-                if entry_id != job_id:
-                    # A device gets the releases only of a job that it names.
-                    continue
-                # An arm is a random sample, so it represents the devices outside it.
-                conditions = structs.replace(routed.targeting, experiment=None, arm=None)
-                if not matches_check_in(conditions, device_id, request):
-                    cause = census.TARGETING_CAUSE
-            values = map((request.attributes or {}).get, job.config.stratum_attributes)
-            is_ascii = not job.config.rules.has_distinct_strata
-            stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
-            profile = Candidate(stratum, False, request.app_version, routed.job_id)
-            devices[rank] = census.SampledDevice(time, profile, cause, weight)
-        return devices
 
     def _list_routed_jobs(self, entry_id: str) -> list[Job]:
         job_ids = self._router.list_routed_job_ids(entry_id)
@@ -171,7 +112,7 @@ class CheckInService:
             round_ = membership.round
             is_due = round_.evaluation_id and round_.round_id != request.completed_round_id
             return route if is_due else None
-        if _is_outside_sample(entry, job, self._list_routed_jobs(entry_id), device_id, request):
+        if is_outside_sample(entry, job, self._list_routed_jobs(entry_id), device_id, request):
             return None
         if membership := self.find_membership(*route, device_id):
             round_ = membership.round
@@ -348,50 +289,6 @@ class CheckInService:
         elif not (reply.prefetch or status.report) and reply.retry.min_seconds:
             invited.delayed_members.add(pseudonym)
         return reply
-
-
-def _is_outside_sample(
-    entry: Job, routed: Job, routed_jobs: list[Job], device_id: str, request: CheckIn
-) -> bool:
-    """An entry job invites only its arm, so all devices of a route would be overrepresented.
-
-    A route without conditions is a random sample itself. In another experiment, it must have the
-    sampling rate of any of `routed_jobs` that has conditions.
-    """
-    if not (entry.targeting and entry.targeting.arm):
-        return False
-    if not any(
-        map(has_conditions, [routed] if _is_same_experiment(entry, routed) else routed_jobs)
-    ):
-        return False
-    arm = TargetingConfig(experiment=entry.targeting.experiment, arm=entry.targeting.arm)
-    return not matches_check_in(arm, device_id, request)
-
-
-def _find_job_in_arm(entry: Job, routed_jobs: list[Job], device_id: str, request: CheckIn) -> Job:
-    """Return the job that has the devices with the fields of `request` in the arm of `entry`.
-
-    If several routes cover that arm together, each is chosen in proportion to its part of it.
-    """
-    start, end = (entry.targeting or TargetingConfig()).arm or (0, 100)
-    jobs_by_arm: dict[tuple[float, float], Job] = {}
-    for job in routed_jobs if request.routed_round_ids is not None else ():
-        targeting = job.targeting or TargetingConfig()
-        if targeting.arm and not job.is_secure and _is_same_experiment(entry, job):
-            conditions = structs.replace(targeting, experiment=None, arm=None)
-            if matches_check_in(conditions, device_id, request):
-                jobs_by_arm.setdefault(targeting.arm, job)
-    fraction = zlib.crc32(device_id.encode(errors="surrogatepass")) / 2**32
-    percentile, covered_end = start + fraction * (end - start), start
-    for arm_start, arm_end in sorted(jobs_by_arm):
-        if arm_start <= covered_end:
-            covered_end = max(covered_end, arm_end)
-    jobs = (job for arm, job in jobs_by_arm.items() if arm[0] <= percentile < arm[1])
-    return next(jobs, entry) if covered_end >= end else entry
-
-
-def _is_same_experiment(first: Job, second: Job) -> bool:
-    return len({job.targeting and job.targeting.experiment for job in (first, second)}) == 1
 
 
 def is_finished(job: Job, request: CheckIn) -> bool:

@@ -18,8 +18,6 @@ class MaskingSupport:
     def __init__(self, view: ClusterView, caches: JobCaches) -> None:
         self._view = view
         self._caches = caches
-        # By job ID: the last result of `_inspect_model`.
-        self._inspections: dict[str, bool] = {}
         self._has_exact_values = alru_cache(None, ttl=CACHE_TTL_SECONDS)(self._inspect_model)
 
     async def check_device(self, job: Job, request: CheckIn) -> None:
@@ -34,13 +32,7 @@ class MaskingSupport:
     async def is_outdated(self, job: Job, request: CheckIn) -> bool:
         if not _lacks_exact_encoding(job, request):
             return False
-        result = await self._has_exact_values(job.job_id, job.salt, get_copy_settings(job.config))
-        self._inspections[job.job_id] = result
-        return result
-
-    def is_known_outdated(self, job: Job, request: CheckIn) -> bool:
-        """Like `is_outdated`, but reads no model. It is false until a check-in has read one."""
-        return _lacks_exact_encoding(job, request) and self._inspections.get(job.job_id, False)
+        return await self._has_exact_values(job.job_id, job.salt, get_copy_settings(job.config))
 
     async def _inspect_model(self, job_id: str, salt: str, settings: CopySettings) -> bool:
         """`salt` is a part of the cache key. The version is not, because it changes no role."""

@@ -107,15 +107,12 @@ class MultiJobService:
                 )
                 # A job that is deleted meanwhile also replaces the snapshot.
                 with contextlib.suppress(RefusalError):
-                    target = await self._check_ins.find_target(
-                        entry_id, device_id, entry_request, defers_wait=True
-                    )
+                    target = await self._check_ins.find_target(entry_id, device_id, entry_request)
                     job = await self._caches.rounds.load_cohorts(target.job_id)
                     await self._check_ins.masking_support.check_device(job, request)
                     is_listed = any(item.job is job for item in states)
                     if not is_listed and (state := self._get_state(target, job)):
                         states.append(state)
-            await self._check_ins.census_backlog.wait_for_confirmation(device_id)
             if snapshot is self._view.snapshot:
                 return states
 

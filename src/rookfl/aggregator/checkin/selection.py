@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from rookfl.aggregator.checkin.candidates import CandidatePool
 from rookfl.aggregator.checkin.pacing import CheckInPacer
-from rookfl.aggregator.checkin.routing import JobRouter
 from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Slots
 from rookfl.core.records import rounds
@@ -18,6 +17,7 @@ from rookfl.core.rounds.routed_evaluations import (
     has_finished_slots,
 )
 from rookfl.node.peers import GetCandidates
+from rookfl.node.routing import JobRouter
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS, MASKED_EXACT_ENCODING, CheckIn
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot

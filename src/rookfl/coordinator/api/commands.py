@@ -61,6 +61,7 @@ from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
 from rookfl.storage.state.deleted_flags import read_deleted_flags
+from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView
@@ -167,9 +168,11 @@ class JobCommands:
                 job, publication
             )
             job_key = records.JOB_PREFIX + job_id
+            instances = tuple(self._view.snapshot.aggregator_instances)
+            fleet = FleetSummary(job.salt_digest, now, instances, is_gapless=True)
+            puts = {job_key: job, records.format_version_key(job_id, 0): record, **related.puts}
             snapshot = await self._view.commit(
-                {job_key: None, **expected},
-                {job_key: job, records.format_version_key(job_id, 0): record, **related.puts},
+                {job_key: None, **expected}, {**puts, **encode_summary(job_id, fleet)}
             )
         if job_id not in snapshot.jobs:
             raise UnavailableError(

@@ -204,6 +204,7 @@ class RetentionCommands:
                     records.format_version_prefix(job_id),
                     records.format_cohort_prefix(job_id),
                     records.format_outbox_prefix(job_id),
+                    records.format_fleet_key(job_id),
                     *format_evaluation_prefixes(job_id),
                 ],
                 [job_key],

@@ -8,7 +8,6 @@ import msgspec
 
 from rookfl.core.devices.selection import Candidate
 from rookfl.core.formats import get_format_rules
-from rookfl.core.quality.census import CensusReport, SampledDevice, merge_samples
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
@@ -28,7 +27,6 @@ from rookfl.storage.state.view import ClusterView
 # In multiples of node_timeout_seconds.
 _CALL_TIMEOUT_FACTOR = 0.5
 _CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate | str])
-_CENSUS_DECODER = msgspec.msgpack.Decoder(CensusReport)
 
 
 async def call_aggregators(
@@ -46,11 +44,11 @@ async def call_aggregators(
                 replies[node.instance] = await transport.call(node.peer_url, node_request)
 
     nodes = [node for node in view.snapshot.live_nodes.values() if node.role == "aggregator"]
-    if not isinstance(request, peers.GetCensus):
+    if not isinstance(request, peers.ListSampledJobs | peers.GetFleetSample):
         # A set-aside one redirects its candidates, and would delay every call.
         nodes = [node for node in nodes if node.instance not in view.snapshot.set_aside_instances]
     await asyncio.gather(*map(call, nodes))
-    needs_reply = isinstance(request, peers.GetCandidates | peers.GetAbsences | peers.GetCensus)
+    needs_reply = isinstance(request, peers.GetCandidates | peers.GetAbsences)
     if nodes and needs_reply and not replies:
         raise UnavailableError("no aggregator answered")
     return replies
@@ -108,42 +106,15 @@ class CandidateCollector:
         jobs = list_sharing_jobs(snapshot.jobs, job, named_ids)
         times = [report.retargeted_return_time for report in reports]
         continued_times = [report.continued_return_time for report in reports]
-        started_at = job.selecting_round.phase_started_at if job.selecting_round else 0.0
         for heartbeat in snapshot.heartbeats.values():
             stored = heartbeat.get_return_times(job.job_id)
             times.append(stored.retargeted)
             continued_times.append(stored.continued)
-            time = stored.uncounted if heartbeat.instance in snapshot.live_nodes else stored.omitted
-            # Only a gate needs these devices, so a later time does not fail the evaluation.
-            if time <= started_at + MAX_RETURN_SECONDS:
-                times.append(time)
         self._continued_time = max(continued_times, default=0.0)
         if jobs:
             # Without other jobs all devices sleep alike, so those that have returned are a sample.
             times.append(self._continued_time)
         return jobs, max(times, default=0.0)
-
-    async def gather_census(self) -> list[SampledDevice] | None:
-        """Return a uniform sample of the job's devices, or None if it may lack absent ones.
-
-        Every aggregator must have format 5.
-        """
-        replies = await call_aggregators(self._view, self._transport, peers.GetCensus(self._job_id))
-        reports = {instance: _CENSUS_DECODER.decode(reply) for instance, reply in replies.items()}
-        if not any(report.is_complete for report in reports.values()):
-            return None
-        # The census of a routed job includes check-ins at its entry job.
-        job = self._view.snapshot.jobs.get(self._job_id)
-        entry_id = job.targeting.entry_job if job and job.targeting else None
-        for heartbeat in self._view.snapshot.heartbeats.values():
-            stored = heartbeat.get_return_times(self._job_id)
-            entry_times = heartbeat.get_return_times(entry_id or self._job_id)
-            times = [stored.uncounted, stored.lost, entry_times.lost]
-            if heartbeat.instance not in replies:
-                times += [stored.omitted, stored.unreplicated, entry_times.unreplicated]
-            if self._view.clock.get_time() < max(times):
-                return None
-        return merge_samples(report.devices for report in reports.values())
 
     async def find_evaluator_shortage(
         self, snapshot: Snapshot, job: Job, selecting: Round, evaluator_count: int, is_shared: bool

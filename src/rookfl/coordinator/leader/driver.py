@@ -16,6 +16,7 @@ from rookfl.coordinator.leader.closing import RoundCloser
 from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
+from rookfl.coordinator.leader.fleet_collector import FleetCollector
 from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.coordinator.leader.preparation import VersionPreparer
 from rookfl.coordinator.leader.publishing import RoundPublisher
@@ -68,7 +69,8 @@ class JobDriver:
         self._collector = CandidateCollector(view, transport, job_id)
         self._cohorts = cohorts = CohortTracker(view, transport, job_id)
         eligibility = EligibilityFilter(replicator)
-        self._selector = CohortSelector(view, writer, self._collector, eligibility, cohorts)
+        fleet = FleetCollector(view, transport)
+        self._selector = CohortSelector(view, writer, self._collector, eligibility, cohorts, fleet)
         arrivals = ArrivalCollector(view, transport, task_group, job_id)
         budgets = BudgetPlanner(arrivals, replicator)
         self._attempts = attempts = SecureAttempts(view, key_holders, job_id)

@@ -24,7 +24,7 @@ from rookfl.core.aggregation.evaluation_rounds import (
     summarize_round,
 )
 from rookfl.core.optimizer_interface import OptimizerError
-from rookfl.core.quality.census import decode_fleet_groups
+from rookfl.core.quality.fleet_sample import decode_fleet_groups
 from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import transitions

@@ -10,13 +10,15 @@ from rookfl.coordinator.evaluations.queue import find_evaluation_failure
 from rookfl.coordinator.leader.candidates import CandidateCollector
 from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
+from rookfl.coordinator.leader.fleet_collector import FleetCollector
+from rookfl.coordinator.leader.fleet_groups import gather_underrepresented_groups
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.devices.selection import Candidate, Cohort, select_cohort
 from rookfl.core.devices.slots import SlotSet
 from rookfl.core.formats import get_format_rules
-from rookfl.core.quality.census import encode_fleet_groups, list_underrepresented_groups
+from rookfl.core.quality.fleet_sample import encode_fleet_groups
 from rookfl.core.quality.groups import create_dimensions, encode_dimensions
-from rookfl.core.records.quality import UNCOUNTED_GROUP, FleetEvaluation, FleetGroup
+from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.jobs import Job
@@ -24,8 +26,6 @@ from rookfl.core.rounds.quorum_timer import QuorumTimer
 from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
     are_devices_pending,
-    has_conditions,
-    list_routed_jobs,
 )
 from rookfl.core.rounds.secure_rounds import choose_invited_count
 from rookfl.core.rounds.shortage_timer import ShortageTimer
@@ -49,6 +49,7 @@ class CohortSelector:
         collector: CandidateCollector,
         eligibility: EligibilityFilter,
         cohorts: CohortTracker,
+        fleet: FleetCollector,
     ) -> None:
         # The share of the last candidates that a private job's participation limit admitted.
         self.eligible_fraction = 1.0
@@ -57,6 +58,7 @@ class CohortSelector:
         self._collector = collector
         self._eligibility = eligibility
         self._cohorts = cohorts
+        self._fleet = fleet
         self._loop = asyncio.get_running_loop()
         self._used_slots = SlotSet()
         # The round for which candidates were last gathered, and their slots.
@@ -154,15 +156,8 @@ class CohortSelector:
         if not (job.next_evaluation and get_format_rules(snapshot.format_version).reports_absences):
             return cohort
         members = [candidates[pseudonym] for pseudonym in cohort.decode_members()]
-        sample = await self._collector.gather_census()
-        groups = [FleetGroup(UNCOUNTED_GROUP, 1.0, 0)]
-        if sample is not None:
-            arm_ids = {
-                routed.job_id
-                for routed in list_routed_jobs(snapshot.jobs.values(), job.job_id)
-                if not (has_conditions(routed) or routed.is_secure)
-            }
-            groups = list_underrepresented_groups(job.config, job.job_id, members, sample, arm_ids)
+        now = self._view.clock.get_time()
+        groups = await gather_underrepresented_groups(self._fleet, snapshot.jobs, job, members, now)
         return structs.replace(cohort, underrepresented_groups=encode_fleet_groups(groups))
 
     async def _is_sample_complete(

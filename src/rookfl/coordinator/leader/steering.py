@@ -95,7 +95,7 @@ class PaceSteering:
         """Return the number of the job's distinct devices, or infinity if it is unknown."""
         if not get_format_rules(self._view.snapshot.format_version).reports_absences:
             return math.inf
-        replies = await call_aggregators(self._view, self._transport, peers.GetCensusRanks(job_id))
+        replies = await call_aggregators(self._view, self._transport, peers.GetFleetRanks(job_id))
         ranks = [rank for reply in replies.values() for rank in _RANKS_DECODER.decode(reply)]
         return estimate_device_count(ranks) if ranks else math.inf
 

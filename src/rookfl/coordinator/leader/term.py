@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from rookfl.coordinator.leader.driver import JobDriver
+from rookfl.coordinator.leader.fleet_collector import FleetCollector
 from rookfl.coordinator.leader.steering import PaceSteering
 from rookfl.coordinator.leader.supervisor import JobSupervisor
 from rookfl.core.rounds.jobs import Job
@@ -37,8 +38,9 @@ class LeaderTerm:
         """Return once this node is deposed, or once another coordinator should replace it."""
         view, events = self._view, self._view.events
         async with self._task_group:
-            probe_task = self._task_group.create_task(self._probe_peers())
-            steering_task = self._task_group.create_task(self._steering.run())
+            fleet = FleetCollector(view, self._transport)
+            coroutines = self._probe_peers(), self._steering.run(), fleet.run()
+            tasks = list(map(self._task_group.create_task, coroutines))
             for job_id, job in view.snapshot.jobs.items():
                 self._update_supervisor(job_id, None, job)
             events.job_listeners.append(self._update_supervisor)
@@ -49,9 +51,7 @@ class LeaderTerm:
             finally:
                 events.job_listeners.remove(self._update_supervisor)
                 events.listeners.remove(self._wake_supervisors)
-            probe_task.cancel()
-            steering_task.cancel()
-            for _, task in self._supervisors.values():
+            for task in tasks + [task for _, task in self._supervisors.values()]:
                 task.cancel()
 
     async def _probe_peers(self) -> None:

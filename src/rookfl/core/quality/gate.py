@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from statistics import NormalDist
 
 from rookfl.core.config import JobConfig
+from rookfl.core.quality.fleet_sample import WINDOW_SECONDS
 from rookfl.core.records.quality import (
     ALL_DEVICES,
     UNCOUNTED_GROUP,
@@ -121,11 +122,12 @@ def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
     if gate.min_locale_share == 1:
         # The cohort is a part of the fleet, so no missing group can have that share.
         return []
-    if any(group.name == UNCOUNTED_GROUP for group in evaluation.underrepresented_groups):
+    if (first := evaluation.underrepresented_groups[0]).name == UNCOUNTED_GROUP:
+        minutes = math.ceil((first.missing_seconds or WINDOW_SECONDS) / 60)
         return [
-            "the share of offline, untargeted and secure devices is unknown, because each "
-            "aggregator that counted them has restarted or failed; repeat the evaluation 20 "
-            "minutes after that, or after two check-in periods if that is longer"
+            "the fleet's groups are unknown, because the job was restored or upgraded, or an "
+            "aggregator has restarted, failed or not answered; "
+            f"repeat the evaluation {minutes} min after this one"
         ]
     invited_count = next(iter(evaluation.metrics.values())).counts[ALL_DEVICES].invited_count
     min_size = max(1, _compute_min_size(gate.min_locale_share, invited_count))

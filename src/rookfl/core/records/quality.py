@@ -17,7 +17,7 @@ LOCALE_DIMENSION = "locale"
 JOB_DIMENSION = "job"
 # The group of the devices that no evaluation can invite. Its value lists their `omission_cause`.
 OMITTED_DIMENSION = "omitted"
-# It has the `fleet_share` 1, and shows that the census lacked sleeping devices.
+# It has the `fleet_share` 1, and shows that the sample of the fleet was incomplete.
 UNCOUNTED_GROUP = f"{OMITTED_DIMENSION}=unknown"
 
 
@@ -97,11 +97,13 @@ class MetricScores(Struct, frozen=True):
         return {format_group(LOCALE_DIMENSION, key): item for key, item in locales} | self.groups
 
 
-class FleetGroup(Struct, frozen=True):
+class FleetGroup(Struct, frozen=True, omit_defaults=True):
     name: str
     # Of the devices that had recently checked in when the cohort was selected.
     fleet_share: float
     invited_count: int
+    # For `UNCOUNTED_GROUP`: the time from the selection until the sample can be complete.
+    missing_seconds: int = 0
 
 
 class FleetEvaluation(ExtensibleRecord, frozen=True):

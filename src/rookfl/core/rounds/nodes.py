@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from typing import NamedTuple
 from urllib.parse import urlsplit
 
 from msgspec import Struct
@@ -38,7 +37,7 @@ class Node(Struct, frozen=True):
         return "localhost" if host.startswith("127.") or host == "::1" else host
 
 
-class ReturnTimes(NamedTuple):
+class ReturnTimes(Struct, frozen=True, array_like=True):
     """The cluster times by which the devices that an aggregator sent away return to one job."""
 
     # See `Absences`.
@@ -46,12 +45,6 @@ class ReturnTimes(NamedTuple):
     continued: float = 0.0
     # The devices that no evaluation can invite, and that sleep longer than the others.
     omitted: float = 0.0
-    # Those of them that an earlier process sent away. The census lacks them until they return.
-    uncounted: float = 0.0
-    # The expiry of the census entries that no other aggregator has.
-    unreplicated: float = 0.0
-    # The same for the entries of an earlier process.
-    lost: float = 0.0
 
 
 class Heartbeat(Struct, frozen=True):

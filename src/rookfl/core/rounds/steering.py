@@ -12,7 +12,7 @@ from rookfl.core.devices.slots import (
     Pacing,
     PeriodDecrease,
 )
-from rookfl.core.quality.census import CENSUS_SAMPLE_SIZE
+from rookfl.core.quality.fleet_sample import SAMPLE_SIZE
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
 
@@ -67,11 +67,11 @@ def estimate_cohort_seconds(job: Job) -> float:
 
 
 def estimate_device_count(ranks: Iterable[float]) -> float:
-    """`ranks` has each aggregator's lowest census ranks. Below the sample size, it is exact."""
+    """`ranks` has each aggregator's lowest fleet ranks. Below the sample size, it is exact."""
     distinct_ranks = sorted(set(ranks))
-    if len(distinct_ranks) < CENSUS_SAMPLE_SIZE:
+    if len(distinct_ranks) < SAMPLE_SIZE:
         return len(distinct_ranks)
-    return CENSUS_SAMPLE_SIZE / distinct_ranks[CENSUS_SAMPLE_SIZE - 1]
+    return SAMPLE_SIZE / distinct_ranks[SAMPLE_SIZE - 1]
 
 
 class PeriodController:

@@ -45,6 +45,7 @@ _MAX_VALUE_SIZES = {
     "cohorts/": MAX_TRANSACTION_SIZE,
     "invitations/": MAX_TRANSACTION_SIZE,
     "evaluations/": 256 * 1024,
+    "fleets/": 256 * 1024,
     "receipts/": MAX_TRANSACTION_SIZE,
     "": 128 * 1024,
 }
@@ -145,6 +146,11 @@ def format_version_prefix(job_id: str) -> str:
 
 def format_version_key(job_id: str, version: int) -> str:
     return f"{format_version_prefix(job_id)}{version:016}"
+
+
+def format_fleet_key(job_id: str) -> str:
+    """This key holds the job's `FleetSummary`."""
+    return f"fleets/{job_id}/"
 
 
 def format_outbox_prefix(job_id: str) -> str:

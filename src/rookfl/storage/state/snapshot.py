@@ -131,6 +131,11 @@ class Snapshot:
         return shares.compute_device_limits(self.weights)
 
     @cached_property
+    def aggregator_instances(self) -> frozenset[str]:
+        """The live ones, whether they are ready or not."""
+        return frozenset(key for key, node in self.live_nodes.items() if node.role == "aggregator")
+
+    @cached_property
     def set_aside_instances(self) -> frozenset[str]:
         """The ready aggregators that get work only if no other can do it."""
         return frozenset(self.get_ready_nodes("aggregator").keys() - self.weights.keys())

@@ -4,7 +4,8 @@ The sample does not depend on slots, routing or the selection, so it shows what 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
+from typing import TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -16,34 +17,35 @@ from rookfl.core.records.evaluation import POOLED_STRATUM
 from rookfl.core.records.quality import JOB_DIMENSION, OMITTED_DIMENSION, FleetGroup, format_group
 
 # The standard error of a 5% share is then 0.7 percentage points.
-CENSUS_SAMPLE_SIZE = 1024
+SAMPLE_SIZE = 1024
+# A gate needs the check-ins of this long. It exceeds the delay of a device that no job can use.
+WINDOW_SECONDS = 1200.0
+# A sample has the devices with the lowest ranks, which are keyed hashes of this many bytes.
+RANK_SIZE = 6
+RANK_COUNT = 1 << 8 * RANK_SIZE
 SECURE_JOB_CAUSE, TARGETING_CAUSE, OLD_APP_CAUSE = "secure_job", "not_targeted", "cannot_evaluate"
 
 # An evaluation's result is one etcd value.
 _MAX_GROUP_COUNT = 32
+# No sample is truncated to fewer devices.
+_MIN_TRUNCATED_SIZE = 32
+
+Value = TypeVar("Value")
 
 
-class SampledDevice(Struct, frozen=True, array_like=True):
-    # On the cluster clock.
-    checked_in_at: float
+class SampledDevice(Struct, frozen=True):
     profile: Candidate
     omission_cause: str | None = None
     # Proportional to the inverse of its sampling rate.
     weight: float = 1.0
 
 
-class CensusReport(Struct, frozen=True):
-    # By rank.
-    devices: dict[int, SampledDevice]
-    # False if the aggregator lacks recent check-ins from before its start.
-    is_complete: bool
+def select_lowest_ranks(sample: Mapping[int, Value], count: int = SAMPLE_SIZE) -> dict[int, Value]:
+    return {rank: sample[rank] for rank in sorted(sample)[:count]}
 
 
-def merge_samples(samples: Iterable[Mapping[int, SampledDevice]]) -> list[SampledDevice]:
-    """Each aggregator has its lowest ranks, so the lowest ranks of all are a uniform sample."""
-    items = (item for sample in samples for item in sample.items())
-    devices = dict(sorted(items, key=lambda item: item[1].checked_in_at))
-    return [devices[rank] for rank in sorted(devices)[:CENSUS_SAMPLE_SIZE]]
+def estimate_sampling_rate(ranks: Collection[int]) -> float:
+    return max(ranks) / RANK_COUNT if len(ranks) >= _MIN_TRUNCATED_SIZE else 1.0
 
 
 def list_underrepresented_groups(

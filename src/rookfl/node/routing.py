@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec import structs
 
 from rookfl.core.rounds.jobs import Job
+from rookfl.core.rounds.routed_evaluations import has_conditions
 from rookfl.core.settings.targeting import TargetingConfig, is_targeted
 from rookfl.protocol.device import MASKED_ENCODING, CheckIn
 
@@ -69,3 +70,35 @@ def matches_check_in(targeting: TargetingConfig, device_id: str, request: CheckI
     return is_targeted(
         targeting, device_id, request.locale, request.app_version, request.attributes or {}
     )
+
+
+def matches_conditions(job: Job, request: CheckIn) -> bool:
+    """Return whether `job` targets the device in some arm. Arms are random samples."""
+    if job.targeting is None:
+        return True
+    return matches_check_in(structs.replace(job.targeting, experiment=None, arm=None), "", request)
+
+
+def can_be_routed(job: Job, request: CheckIn) -> bool:
+    """Return whether a check-in at the entry job of `job` reaches it in some arm."""
+    return request.routed_round_ids is not None and matches_conditions(job, request)
+
+
+def is_outside_sample(
+    entry: Job, routed: Job, routed_jobs: list[Job], device_id: str, request: CheckIn
+) -> bool:
+    """An entry job invites only its arm, so all devices of a route would be overrepresented.
+
+    A route without conditions is a random sample itself. In another experiment, it must have the
+    sampling rate of any of `routed_jobs` that has conditions.
+    """
+    if not (entry.targeting and entry.targeting.arm):
+        return False
+    if not any(map(has_conditions, [routed] if is_same_experiment(entry, routed) else routed_jobs)):
+        return False
+    arm = TargetingConfig(experiment=entry.targeting.experiment, arm=entry.targeting.arm)
+    return not matches_check_in(arm, device_id, request)
+
+
+def is_same_experiment(first: Job, second: Job) -> bool:
+    return len({job.targeting and job.targeting.experiment for job in (first, second)}) == 1

@@ -1,18 +1,14 @@
 """A gate compares its cohort with the devices that check in, on a real cluster."""
 
 import asyncio
-import itertools
 import signal
 
 import pytest
-from msgspec import UNSET, json, msgpack, structs
+from msgspec import UNSET, json, structs
 
-from rookfl.auth.secret_files import Secret
 from rookfl.cli.job.evaluations import print_evaluation
 from rookfl.client import Gate, RefusalError, TrainingResult
 from rookfl.core.config import TargetingConfig
-from rookfl.core.rounds.routed_evaluations import MAX_RETURN_SECONDS
-from rookfl.node.peers import PEER_PATH, GetCensusRanks
 from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, CheckIn
 from rookfl.protocol.disclosure import redact_evaluation
 from testkit.jobs import Device, Job, send_request
@@ -73,41 +69,6 @@ async def test_gate_refuses_a_cohort_that_omits_half_of_the_fleet(create_job, ca
     assert status.releases[-1].evaluation_id == 1
 
 
-async def test_gate_refuses_while_untargeted_devices_sleep_through_a_restart(cluster, create_job):
-    targeting = TargetingConfig(excluded_app_versions=("2",))
-    entry = await create_job(
-        2,
-        2,
-        {"b": [0]},
-        min_metric_group_size=2,
-        targeting=targeting,
-        check_in_period_seconds=UNSET,
-    )
-    await entry.operator.pause_job(entry.job_id)
-    await refresh_aggregators(entry)
-    url = f"{cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
-    body = json.encode(CheckIn(app_version="2"))
-    async with asyncio.timeout(120):
-        for start in itertools.count(step=32):
-            tokens = [Device(entry, str(index)).token for index in range(start, start + 32)]
-            *_, response = await asyncio.gather(
-                *(send_request(entry.transport, "POST", url, token, body=body) for token in tokens)
-            )
-            if response.json["retry"]["max_seconds"] > 3 * MAX_RETURN_SECONDS:
-                break
-    name = next(name for name in cluster.node_names if cluster.get_role(name) == "aggregator")
-    await asyncio.to_thread(cluster.stop_node, name)
-    await asyncio.to_thread(cluster.start)
-
-    def score_model(model, settings):
-        return TrainingResult(model, 1, metrics={"loss": 2})
-
-    rounds = asyncio.gather(*(device.client.run_round(score_model) for device in entry.devices))
-    with pytest.raises(RefusalError, match=r"gate_failed.* has restarted or failed"):
-        await entry.operator.release_version(entry.job_id, 0, gate=Gate())
-    await rounds
-
-
 async def test_gate_refuses_after_all_aggregators_were_killed_at_once(cluster, create_job):
     entry = await create_job(2, 2, {"b": [0]}, min_metric_group_size=2)
     await entry.operator.pause_job(entry.job_id)
@@ -119,42 +80,8 @@ async def test_gate_refuses_after_all_aggregators_were_killed_at_once(cluster, c
         return TrainingResult(model, 1, metrics={"loss": 2})
 
     rounds = asyncio.gather(*(device.client.run_round(score_model) for device in entry.devices))
-    with pytest.raises(RefusalError, match=r"gate_failed.* has restarted or failed"):
+    with pytest.raises(RefusalError, match=r"gate_failed.* repeat the evaluation 20 min"):
         await entry.operator.release_version(entry.job_id, 0, gate=Gate())
     await rounds
     gate = Gate(min_locale_share=1)
     await entry.operator.release_version(entry.job_id, 0, gate=gate, evaluation_id=1)
-
-
-async def test_gate_knows_the_offline_devices_of_a_killed_aggregator(cluster, create_job):
-    entry = await create_job(2, 2, {"b": [0]}, min_metric_group_size=2)
-    await entry.operator.pause_job(entry.job_id)
-    await refresh_aggregators(entry)
-    url = f"{cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
-    body = json.encode(CheckIn("de", can_evaluate=True))
-    for token in (Device(entry, name).token for name in "ab"):
-        await send_request(entry.transport, "POST", url, token, body=body)
-
-    async def count_sampled_devices(name):
-        peer_url = cluster.read_node_config(name).peer_listener.url + PEER_PATH
-        token, request = cluster.read_active_key(Secret.PEER_TOKEN), GetCensusRanks(entry.job_id)
-        reply = await send_request(
-            entry.transport, "POST", peer_url, token, body=msgpack.encode(request)
-        )
-        return len(msgpack.decode(reply.body))
-
-    for name in cluster.aggregator_names:
-        async with asyncio.timeout(30):
-            for other in cluster.aggregator_names:
-                while await count_sampled_devices(other) < 2:  # noqa: ASYNC110
-                    await asyncio.sleep(0.1)
-        await asyncio.to_thread(cluster.stop_node, name, signal.SIGKILL)
-        await asyncio.to_thread(cluster.start)
-
-    def score_model(model, settings):
-        return TrainingResult(model, 1, metrics={"loss": 2})
-
-    rounds = asyncio.gather(*(device.client.run_round(score_model) for device in entry.devices))
-    with pytest.raises(RefusalError, match=r"gate_failed.* locale=de has 50.0% of the fleet"):
-        await entry.operator.release_version(entry.job_id, 0, gate=Gate())
-    await rounds
