@@ -50,6 +50,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [evaluation-weights](evaluation-weights.md): Whom an evaluation represents
 - [releases](releases.md): Releases, gates and the webhook
 - [gate-groups](gate-groups.md): A gate for every large group
+- [fleet-sample](fleet-sample.md): The fleet sample: one stored summary instead of replicated memory
 - [regression-guard](regression-guard.md): The regression guard
 
 ## Privacy and security
@@ -168,7 +169,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [guard-misses-small-noisy-group](bugs/guard-misses-small-noisy-group.md): The guard misses a fivefold loss of a group with few, widely spread reports
-- [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
@@ -189,7 +189,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
 - [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
-- [stopped-aggregator-blocks-gate-of-recreated-job](bugs/stopped-aggregator-blocks-gate-of-recreated-job.md): An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 - [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
@@ -332,6 +331,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [heavy-outliers-lengthen-secure-step](bugs/heavy-outliers-lengthen-secure-step.md): A few faulty devices with more examples lengthened a normalized secure step by a third
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [holder-restarts-hide-combination](bugs/holder-restarts-hide-combination.md): Key holders that were down in turn released four sums that isolated a device
+- [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
 - [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
@@ -513,6 +513,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [stable-locales-hide-shift](bugs/stable-locales-hide-shift.md): Constant locales hide a shift, which then pauses a healthy secure job
 - [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
 - [start-of-old-release-makes-disk-foreign](bugs/start-of-old-release-makes-disk-foreign.md): After one start with release 0.5.0, a coordinator's own disk was refused as another cluster's
+- [stopped-aggregator-blocks-gate-of-recreated-job](bugs/stopped-aggregator-blocks-gate-of-recreated-job.md): An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
 - [stopped-peer-fails-multi-job-check-in](bugs/stopped-peer-fails-multi-job-check-in.md): A check-in with many jobs times out while the other aggregator is stopped
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn
 - [storage-wait-uses-up-fetch-timeout](bugs/storage-wait-uses-up-fetch-timeout.md): After a long wait for storage, one failed fetch abandoned the round

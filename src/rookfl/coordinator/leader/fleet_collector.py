@@ -45,7 +45,9 @@ class FleetCollector:
         """Add the check-ins up to the cluster time `now`, and store the result."""
         view = self._view
         stored = await fleet_summaries.read_summary(view.store, job)
-        summary = stored or FleetSummary(job.salt_digest, now, ())
+        summary = stored or FleetSummary(
+            job.salt_digest, now, tuple(view.snapshot.aggregator_instances)
+        )
         routed_jobs = list_routed_jobs(view.snapshot.jobs.values(), job.job_id)
         names = _list_attribute_names([job, *routed_jobs])
         request = peers.GetFleetSample(job.job_id, job.salt_digest, names)
