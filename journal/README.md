@@ -262,6 +262,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-stored-update-is-published](bugs/damaged-stored-update-is-published.md): A damaged stored update was uploaded and published
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
+- [dashboard-shows-one-figure-as-another](bugs/dashboard-shows-one-figure-as-another.md): The dashboard shows one figure as another
 - [dashboard-shows-private-strata](bugs/dashboard-shows-private-strata.md): The dashboard showed a private job's strata to viewers
 - [decay-fit-error-is-amplified](bugs/decay-fit-error-is-amplified.md): The error of the weight decay's fit was amplified in unused rows
 - [decay-of-narrow-tables](bugs/decay-of-narrow-tables.md): The default optimizer amplified the devices' weight decay where it could not recognize it

@@ -1,10 +1,12 @@
 """The dashboard in Chromium, against real clusters."""
 
 import asyncio
+import contextlib
 import math
 import re
 import signal
 
+import aiohttp
 import pytest
 from playwright.async_api import expect
 
@@ -77,8 +79,9 @@ async def test_abandoned_attempt_is_explained_after_a_failover_and_a_restart(
     old_leader = (await job.operator.get_cluster()).leader
     follower = next(name for name in cluster.coordinator_names if name != old_leader)
     await open_job(page, job, cluster.read_node_config(follower).listener.url)
-    counts = {"Invited": 8, "Downloaded": 7, "Accepted": 2, "Refused: non_finite_update": 4}
+    counts = {"Invited": 8, "Accepted": 2, "Refused: non_finite_update": 4}
     await expect_funnel(page, counts | {"Aborted": 1, "Outstanding": 5})
+    await expect(page.locator("#download-count")).to_contain_text("sent 7 files")
     await expect(page.locator("#strata")).to_contain_text("2 of 8")
 
     for name, event in (("aggregator-0", "moved from aggregator-0"), (old_leader, "the leader")):
@@ -92,6 +95,7 @@ async def test_abandoned_attempt_is_explained_after_a_failover_and_a_restart(
         await expect(funnel).to_contain_text("Abandoned: 2 updates arrived; the quorum is 5.")
         await expect_funnel(page, counts | {"Aborted": 6, "No accepted report": 0})
         await expect(funnel.get_by_text("aggregator-0 stopped sending heartbeats")).to_have_count(1)
+        await expect(page.locator("#download-count")).to_contain_text("sent 7 files")
         await expect(page.locator("#strata")).to_contain_text("2 of 8")
 
     await expect_explanation()
@@ -137,6 +141,33 @@ async def test_page_loads_without_a_majority_and_says_so(create_cluster, page):
     await expect(alerts).not_to_contain_text("majority")
 
 
+async def test_restarted_coordinator_shows_no_node_as_down_before_it_knows(
+    create_cluster, transport
+):
+    cluster = create_cluster(aggregator_count=2)
+    job = Job(cluster, transport)
+    await job.create(create_config(cohort_size=1, quorum=1))
+    leader = (await job.operator.get_cluster()).leader
+    name = next(name for name in cluster.coordinator_names if name != leader)
+    url = cluster.read_node_config(name).listener.url + "/dashboard/content"
+    # The coordinator cannot classify this node until its timeout has passed.
+    await asyncio.to_thread(cluster.stop_node, "aggregator-0")
+    await asyncio.to_thread(cluster.stop_node, name)
+    await asyncio.to_thread(cluster.start_node, name)
+    pages = [""]
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS), aiohttp.ClientSession() as session:
+        while ">4 of 5<" not in pages[-1]:
+            with contextlib.suppress(aiohttp.ClientError):
+                headers = {"Authorization": f"Bearer {cluster.monitoring_token}"}
+                async with session.get(url, headers=headers, ssl=False) as response:
+                    pages.append(await response.text())
+            await asyncio.sleep(0.02)
+    assert any("has just started" in page for page in pages)
+    assert not any(
+        "There is no leader" in page or re.search(">[0-2] of 5<", page) for page in pages
+    )
+
+
 async def test_versions_strata_rollback_and_job_state(create_job, page):
     job = await create_job(2, 2, min_metric_group_size=1)
     for version, accuracies in enumerate([(0.1, 0.5), (0.5, 0.9)], 1):
@@ -165,6 +196,9 @@ async def test_versions_strata_rollback_and_job_state(create_job, page):
     await expect(chart.locator("output")).to_have_text("version 1: 0.6")
     await chart.get_by_role("spinbutton").fill("0")
     await expect(chart.locator("output")).to_have_text("version 0: 0.2")
+    for version in (2, 3, 99):
+        await chart.get_by_role("spinbutton").fill(str(version))
+        await expect(chart.locator("output")).to_have_text(f"version {version}: no value")
     await expect(chart.locator(".rollbacks")).to_have_text("Dashed: version 3 restored version 1")
     await expect(page.locator("#charts")).to_contain_text("No published round has loss")
     await expect(page.locator("#summary")).to_contain_text("Paused")

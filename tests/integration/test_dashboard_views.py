@@ -78,6 +78,58 @@ async def test_selected_version_stays_in_every_chart_and_the_url(create_job, pag
     assert "version=" not in page.url
 
 
+async def test_readout_returns_to_the_latest_version_after_a_pointer_or_a_scroll(create_job, pages):
+    job = await create_job(1, 1)
+    await job.operator.pause_job(job.job_id)
+    desktop, phone = pages
+    for page in pages:
+        await open_job(page, job)
+        await serve_series(page, 95)
+        await locate_chart(page).locator("canvas").scroll_into_view_if_needed()
+    await locate_chart(desktop).locator("canvas").hover()
+    await expect(locate_chart(desktop).locator("output")).not_to_contain_text("version 94")
+    await desktop.mouse.move(0, 0)
+    box = await locate_chart(phone).locator("canvas").bounding_box()
+    x, y = box["x"] + box["width"] / 2, box["y"] + box["height"] / 2
+    session = await phone.context.new_cdp_session(phone)
+    for kind, offset in [("Start", 0), ("Move", 5), ("Move", 40), ("Move", 80), ("End", None)]:
+        points = [] if offset is None else [{"x": x, "y": y - offset}]
+        await session.send(
+            "Input.dispatchTouchEvent", {"type": f"touch{kind}", "touchPoints": points}
+        )
+    for page in pages:
+        await wait_for_refresh(page)
+        await expect(locate_chart(page).locator("output")).to_have_text("version 94: 0.0094")
+        assert "version=" not in page.url
+
+
+async def test_chart_is_marked_while_only_its_request_fails(create_job, page):
+    await open_job(page, await create_job(1, 1))
+    await serve_series(page, 5)
+    await page.route("**/series?*", lambda route: route.fulfill(status=502))
+    await expect(locate_chart(page).locator(".status")).to_contain_text("may be stale")
+    await expect(locate_chart(page)).to_have_class("stale")
+    await serve_series(page, 6)
+    await expect(locate_chart(page).locator(".status")).to_be_empty()
+
+
+async def test_jump_of_a_restore_takes_one_step_of_the_axis(create_job, page):
+    await open_job(page, await create_job(1, 1))
+    first = 1_800_000_000_000
+    summaries = [VersionSummary(first, None, 9, {})] + [
+        VersionSummary(version, None, None, {"accuracy": MetricPoint(version % 100 / 100, {})})
+        for version in [*range(1, 10), *range(first + 1, first + 10)]
+    ]
+    body = msgspec.json.encode(SeriesPage("restored", summaries, 0))
+    await page.route("**/series?*", lambda route: route.fulfill(body=body))
+    canvas, output = (locate_chart(page).locator(name) for name in ("canvas", "output"))
+    await expect(output).to_have_text(f"version {first + 8}: 0.09")
+    for position, expected in [(4, "version 4: 0.05"), (12, f"version {first + 2}: 0.03")]:
+        script = f"(canvas) => Chart.getChart(canvas).scales.x.getPixelForValue({position})"
+        await canvas.hover(position={"x": round(await canvas.evaluate(script)), "y": 20})
+        await expect(output).to_have_text(expected)
+
+
 async def test_row_with_selected_text_does_not_stay_in_another_job(create_job, page):
     job, other_job = await create_job(1, 1), await create_job(1, 1)
     await job.open_round()

@@ -132,6 +132,7 @@ class DashboardPage:
         view, monitor, access = self._view, self._monitor, await self._describe_access(role)
         snapshot, now = view.snapshot, view.clock.get_time()
         age = None if monitor.observed_at is None else time.monotonic() - monitor.observed_at
+        has_majority = age is not None and age <= view.timeout_seconds
         jobs = list_job_health(snapshot, now)
         health = next((item for item in jobs if query.job in (None, item.job_id)), None)
         job = snapshot.jobs.get(health.job_id) if health else None
@@ -139,7 +140,8 @@ class DashboardPage:
             node=view.node,
             snapshot=snapshot,
             state_age_seconds=age,
-            is_stale=age is None or age > view.timeout_seconds,
+            has_majority=has_majority,
+            is_stale=not (has_majority and view.has_classified_nodes),
             ready_nodes=snapshot.get_ready_nodes(),
             reachable_instances=monitor.reachable_instances,
             low_disk_names=list_low_disk_names(snapshot),

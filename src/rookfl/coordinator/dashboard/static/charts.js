@@ -4,6 +4,8 @@
 const COLORS = ["#d9822b", "#2a9d6f", "#c455b5", "#2aa3c2", "#d9534f", "#8c72dd", "#96961f", "#a5765a"];
 const OVERALL_COLOR = "#3b7be8";
 const OVERALL_LABEL = "All devices";
+// Only a restore skips more version numbers. The axis draws its jump as one step.
+const MAX_DRAWN_GAP = 1e7;
 
 Chart.defaults.animation = false;
 Chart.defaults.maintainAspectRatio = false;
@@ -38,6 +40,8 @@ export class VersionSeries {
   seriesId = "";
   summaries = new Map();
   remainingCount = null;
+  // Whether the last request for it failed.
+  hasFailed = false;
 
   constructor(jobId) {
     this.jobId = jobId;
@@ -61,6 +65,8 @@ class MetricChart extends HTMLElement {
   #renderedQuery;
   #versions = [];
   #rollbackVersions = [];
+  // The first version of each part of the axis, and the numbers skipped before it.
+  #segments = [{ firstVersion: 0, offset: 0 }];
   // The version that the pointer was last on. A selected version takes precedence.
   #previewedVersion = null;
   // By label: the dataset, and its value's element in the legend.
@@ -71,34 +77,38 @@ class MetricChart extends HTMLElement {
     this.replaceChildren(cloneTemplate("metric-chart-template"));
     const canvas = this.querySelector("canvas");
     canvas.ariaLabel = `${this.dataset.metric} by version. The arrow keys select a version.`;
+    const ticks = { precision: 0, maxRotation: 0, callback: (x) => this.#convertToVersion(x).toLocaleString("en-US") };
     this.#chart = new Chart(canvas, {
       type: "line",
       options: {
         parsing: false,
         events: [],
-        scales: { x: { type: "linear", bounds: "data", ticks: { precision: 0, maxRotation: 0 } } },
+        scales: { x: { type: "linear", bounds: "data", ticks } },
         plugins: { decimation: { enabled: true }, tooltip: { enabled: false } },
       },
       plugins: [{ id: "markers", afterDatasetsDraw: () => this.#drawMarkers() }],
     });
-    for (const type of ["pointermove", "pointerdown"]) {
-      canvas.addEventListener(type, (event) => {
-        const x = event.clientX - canvas.getBoundingClientRect().left;
-        const version = this.#clampVersion(Math.round(this.#chart.scales.x.getValueForPixel(x)));
-        if (event.buttons) selectVersion(version);
-        else this.previewVersion(version < this.#versions.at(-1) ? version : null);
-      });
-    }
+    const getPointedVersion = (event) => {
+      const x = this.#chart.scales.x.getValueForPixel(event.clientX - canvas.getBoundingClientRect().left);
+      return this.#findMeasuredVersion(this.#convertToVersion(Math.round(x)));
+    };
+    // A finger that scrolls the page sends pointer events too, but no click.
+    canvas.addEventListener("click", (event) => selectVersion(getPointedVersion(event)));
+    canvas.addEventListener("pointermove", (event) => {
+      if (event.buttons && event.pointerType === "mouse") selectVersion(getPointedVersion(event));
+      else this.previewVersion(getPointedVersion(event));
+    });
+    canvas.addEventListener("pointerleave", () => this.previewVersion(null));
     canvas.addEventListener("keydown", (event) => {
       const steps = { ArrowLeft: -1, ArrowRight: 1, PageDown: -10, PageUp: 10, Home: -Infinity, End: Infinity };
       if (!(event.key in steps)) return;
       event.preventDefault();
       const step = steps[event.key];
-      selectVersion(event.key === "End" ? null : this.#clampVersion(this.#getVersion() + step, step > 0));
+      selectVersion(event.key === "End" ? null : this.#findMeasuredVersion(this.#getVersion() + step, step > 0));
     });
     const input = this.querySelector("input");
     input.addEventListener("input", () => {
-      selectVersion(Number.isInteger(input.valueAsNumber) ? this.#clampVersion(input.valueAsNumber) : null);
+      selectVersion(Number.isInteger(input.valueAsNumber) && input.valueAsNumber >= 0 ? input.valueAsNumber : null);
     });
     input.addEventListener("blur", () => this.#renderSelection());
   }
@@ -119,17 +129,24 @@ class MetricChart extends HTMLElement {
     let status = hasValues ? "" : this.dataset.emptyText;
     // A few unread versions are normal while a job publishes.
     if ((series.remainingCount ?? Infinity) > (hasValues ? 10 : 0)) status = "Reading the manifests.";
+    if (series.hasFailed) status = "The request for this chart failed, so it may be stale.";
     this.querySelector(".status").textContent = status;
+    this.classList.toggle("stale", series.hasFailed);
   }
 
   #renderLines() {
     const points = new Map([[OVERALL_LABEL, []]]);
     const deviceCounts = new Map([[OVERALL_LABEL, Infinity]]);
     const summaries = [...this.#series.summaries.values()].sort((a, b) => a.version - b.version);
-    for (const { version } of summaries) {
-      const x = version - 1;
-      const metric = this.#getMetric(x);
+    this.#segments = [{ firstVersion: 0, offset: 0 }];
+    this.#versions = [];
+    for (const [index, { version }] of summaries.entries()) {
+      const gap = version - (summaries[index - 1]?.version ?? 0);
+      if (gap > MAX_DRAWN_GAP) this.#segments.push({ firstVersion: version, offset: this.#segments.at(-1).offset + gap - 1 });
+      const metric = this.#getMetric(version - 1);
       if (!metric) continue;
+      const x = this.#convertToPosition(version) - 1;
+      this.#versions.push(version - 1);
       points.get(OVERALL_LABEL).push({ x, y: metric.mean });
       for (const [locale, [y, deviceCount]] of Object.entries(metric.locales)) {
         if (!points.has(locale)) points.set(locale, []);
@@ -137,7 +154,6 @@ class MetricChart extends HTMLElement {
         deviceCounts.set(locale, (deviceCounts.get(locale) ?? 0) + deviceCount);
       }
     }
-    this.#versions = points.get(OVERALL_LABEL).map((point) => point.x);
     this.#rollbackVersions = summaries.filter((s) => s.rollback_version !== null).map((s) => s.version);
     // A new job with the same ID may lack the locales of the deleted one.
     if ([...this.#lines.keys()].some((label) => !points.has(label))) {
@@ -157,7 +173,7 @@ class MetricChart extends HTMLElement {
       .map((v) => `version ${v} restored version ${this.#series.summaries.get(v).rollback_version}`);
     this.querySelector(".rollbacks").textContent = rollbacks.length ? `Dashed: ${rollbacks.join(", ")}` : "";
     this.querySelector(".values").hidden = this.#versions.length === 0;
-    this.#chart.options.scales.x.max = summaries.at(-1)?.version;
+    this.#chart.options.scales.x.max = this.#convertToPosition(summaries.at(-1)?.version ?? 0);
     this.#chart.resize();
     this.#chart.update();
   }
@@ -183,7 +199,15 @@ class MetricChart extends HTMLElement {
 
   #getVersion() {
     if (!this.#versions.length) return undefined;
-    return this.#clampVersion(getSelectedVersion() ?? this.#previewedVersion ?? Infinity);
+    return getSelectedVersion() ?? this.#previewedVersion ?? this.#versions.at(-1);
+  }
+
+  #convertToPosition(version) {
+    return version - this.#segments.findLast((segment) => segment.firstVersion <= version).offset;
+  }
+
+  #convertToVersion(x) {
+    return x + (this.#segments.findLast(({ firstVersion, offset }) => firstVersion - offset <= x)?.offset ?? 0);
   }
 
   #getMetric(version) {
@@ -191,11 +215,10 @@ class MetricChart extends HTMLElement {
     return Object.hasOwn(metrics, this.dataset.metric) ? metrics[this.dataset.metric] : undefined;
   }
 
-  #clampVersion(version, isForward = false) {
-    const clamped = Math.min(Math.max(this.#versions[0], version), this.#versions.at(-1));
-    if (this.#series?.summaries.has(clamped + 1)) return clamped;
-    // A long history has only a sample of its early versions.
-    return isForward ? this.#versions.find((v) => v >= clamped) : this.#versions.findLast((v) => v <= clamped);
+  /** Only the pointer and the arrow keys move to such a version. A typed or linked one is shown as it is. */
+  #findMeasuredVersion(version, isForward = false) {
+    if (isForward) return this.#versions.find((v) => v >= version) ?? this.#versions.at(-1) ?? null;
+    return this.#versions.findLast((v) => v <= version) ?? this.#versions[0] ?? null;
   }
 
   previewVersion(version) {
@@ -228,7 +251,7 @@ class MetricChart extends HTMLElement {
     for (const [version, color, dashes] of [...markers, [this.#getVersion(), Chart.defaults.color, []]]) {
       context.strokeStyle = color;
       context.setLineDash(dashes);
-      context.stroke(new Path2D(`M${scales.x.getPixelForValue(version)} ${chartArea.top}V${chartArea.bottom}`));
+      context.stroke(new Path2D(`M${scales.x.getPixelForValue(this.#convertToPosition(version))} ${chartArea.top}V${chartArea.bottom}`));
     }
     context.restore();
   }

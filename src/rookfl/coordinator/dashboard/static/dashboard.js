@@ -141,6 +141,7 @@ async function refreshSeries() {
     .then((response) => response.json())
     .catch(() => null);
   isFetchingSeries = false;
+  requested.hasFailed = page === null;
   if (page) requested.addPage(page);
   for (const chart of main.querySelectorAll("metric-chart")) chart.renderSeries(series);
 }
