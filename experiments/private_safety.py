@@ -12,7 +12,6 @@ from benchmarks.generality.runs import create_job, run_job
 from benchmarks.generality.task import CaseTask
 from benchmarks.generality.variants import FAULTS, FaultyTask
 from benchmarks.privacy import create_job_table
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.versions.publication import derive_rollback
 from rookfl.protocol.job_config import convert_job_config
 from testkit.virtual_job import VirtualJob
@@ -35,20 +34,16 @@ class UnlimitedJob(VirtualJob):
 
 
 def run_case(case, epsilon, arm, round_count):
-    fine_tune = False if case.start == "random" and arm != "upgrade" else None
+    fine_tune = False if case.start == "random" else None
     config = convert_job_config(
         create_job_table(6000, fine_tune, epsilon=epsilon, round_count=round_count)
     )
-    if arm in ("format-2", "upgrade"):
-        config = downgrade_config(config, 2)
     task = FaultyTask(case, "test", arm) if arm in FAULTS else CaseTask(case, "test")
     job = create_job(case, config, task, UnlimitedJob)
-    if arm in ("rollback", "upgrade"):
+    if arm == "rollback":
         round_count //= 2
         run_job(job, round_count)
-        job.config = upgrade_config(config)
-        if arm == "rollback":
-            job.restore_latest_model()
+        job.restore_latest_model()
     run = run_job(job, round_count)
     start = run.accuracies[0]
     result = {"start": start, "max_drop": start - min(run.accuracies), "accuracy": run.accuracy}
@@ -59,14 +54,12 @@ def run_case(case, epsilon, arm, round_count):
 def run_experiment(
     patterns: list[str],
     epsilons: Annotated[list[float], typer.Option("--epsilon")],
-    arms: Annotated[
-        list[str], typer.Option("--arm", help="default, format-2, rollback, upgrade or a fault.")
-    ],
+    arms: Annotated[list[str], typer.Option("--arm", help="default, rollback or a fault.")],
     seed: int = 2,
     round_count: int = 200,
     process_count: int | None = None,
 ) -> None:
-    """A rollback or an upgrade happens halfway, and is then the start."""
+    """A rollback happens halfway, and is then the start."""
     runs = itertools.product(generate_cases(seed, patterns), epsilons, arms)
     with create_worker_pool(process_count) as executor:
         for future in [executor.submit(run_case, *run, round_count) for run in runs]:

@@ -83,7 +83,6 @@ def create_recipe(name, settings, cohort_size):
             "max_step_count": settings.pop("max_step_count"),
         },
         optimizer=WhitenedConfig(**settings),
-        format_version=2,
     )
 
 

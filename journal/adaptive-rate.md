@@ -44,7 +44,7 @@ high for it, and tuned FedAvg dips by 4.0.
 
 ## The next-word model
 
-`python -m experiments.warm_start`, one seed. A cell is the accuracy at round 60, and the lowest.
+`python -m experiments.warm_start` (at d4def0b), one seed. A cell is the accuracy at round 60, and the lowest.
 
 | Start | Cohort | Fixed rate | Default |
 |---|---|---|---|
@@ -62,7 +62,7 @@ At full size from random parameters, both reach 57.6 in 50 rounds (3 seeds).
 
 ## PyTorch models
 
-`python -m experiments.torch_models`, one seed, 60 rounds. A cell is the mean accuracy of the last 5
+`python -m experiments.torch_models` (at d4def0b), one seed, 60 rounds. A cell is the mean accuracy of the last 5
 versions, and for a pretrained start the lowest of any version. FedAvg is the best of 4 settings and
 FedAdam of 5 rates, chosen *per row* on the reported figure; FedAdam's best rate ranges from 0.001 to
 0.1. The CNN's rows predate the scaling of normalization statistics; three repeats with it agreed

@@ -103,7 +103,7 @@ resuming costs no extra round trip. Stochastic rounding makes every encoding of 
 so the SDK encodes once and keeps the bytes.
 
 Phones of the reference scenario that drop out never return, so resuming gains nothing there.
-`python -m experiments.resumed_transfers` cuts connections at random on the virtual clock, with 1 s to
+`python -m experiments.resumed_transfers` (at d4def0b) cuts connections at random on the virtual clock, with 1 s to
 reconnect, and applies the close rule of a full round. A cell is the round's seconds, and the
 percentage of the four slowest dialects' finishers that it counts (means of 10 rounds).
 

@@ -32,7 +32,7 @@ The second left a quarter of the cores idle. A larger model needs more cores or 
 
 ## Released SDKs
 
-`python -m benchmarks.released_clients 3d137c9=0.05 89660e7=0.05 current=0.9` runs each release's own simulator against
+`python -m benchmarks.released_clients 3d137c9=0.05 89660e7=0.05 current=0.9` (at d4def0b) runs each release's own simulator against
 the servers of 1d34101, for 10 rounds of about 400 phones with default settings and links paced as for an 8 MB model.
 
 | Fleet | Finishers counted: 3d137c9 | 89660e7 | Current | Round (s): first | Last five |

@@ -93,7 +93,7 @@ digest, which is the same with AVX-512 and with `NUMBA_CPU_NAME=generic`.
 ## Trained initial models
 
 The first version of the defaults destroyed a trained model, which is the usual start in production.
-`python -m experiments.warm_start` pretrains with Adam and then runs 40 rounds (one seed).
+`python -m experiments.warm_start` (at d4def0b) pretrains with Adam and then runs 40 rounds (one seed).
 
 | Initial model | Invited | Schedule | Version 0 | Lowest | Round 40 |
 |---|---|---|---|---|---|

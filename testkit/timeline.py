@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import numpy as np
 from msgspec import structs
@@ -15,13 +15,11 @@ from rookfl.core.records import rounds
 from rookfl.core.records.budgets import (
     GroupArrivals,
     RoundArrivals,
-    RoundBudget,
     estimate_late_arrival,
 )
 from rookfl.core.rounds.budget import MAX_HISTORY_LENGTH, choose_budget
 from rookfl.core.rounds.close_rule import is_close_due
 from rookfl.core.rounds.downloads import add_copy_spacing
-from rookfl.core.rounds.legacy_close import ArrivalHistory, is_round_due
 from rookfl.core.secure.parameters import estimate_upload_size
 from rookfl.simulator.population import DropoutPhase, EarlyPhase
 from testkit.codecs import count_encoded_bytes
@@ -31,7 +29,6 @@ from testkit.virtual_downloads import VirtualDownloads
 PARAMETER_COUNT = 2**21
 # Added to every round of every recipe for the last commit, the publication and the selection.
 ROUND_OVERHEAD_SECONDS = 5.0
-_TICK_SECONDS = 0.5
 # The leader checks a round with a budget again after this fraction of the round's age.
 _POLL_FRACTION = 0.02
 # As in the simulator's default group, a link's speed is drawn again at this interval.
@@ -70,9 +67,7 @@ class Timeline:
 
     def create_phone(self, round_id, phone, behavior, config, deviates):
         can_prefetch = self.invites_ahead and phone.can_prefetch
-        return VirtualPhone(
-            phone, behavior, can_prefetch and config.rules.has_time_budget, deviates
-        )
+        return VirtualPhone(phone, behavior, can_prefetch, deviates)
 
     def get_transfer_sizes(self, config):
         encodings = config.download_encoding, config.assigned_upload_encoding
@@ -194,13 +189,11 @@ class VirtualRound:
             Member(stratum, phone.can_prefetch, phone.report)
             for phone, stratum in zip(self._phones, strata, strict=True)
         ]
-        self.budget = RoundBudget()
-        if config.rules.has_time_budget:
-            level, history = get_work_level(config, parent), timeline.get_history()
-            sizes = download.slow_size, upload_size
-            slow_arguments = should_cover_slow_groups(parent), plain_size
-            budget = choose_budget(config, self.members, level, history, *sizes, *slow_arguments)
-            self.budget = add_copy_spacing(config, budget, self.members, level, download.model_size)
+        level, history = get_work_level(config, parent), timeline.get_history()
+        sizes = download.slow_size, upload_size
+        slow_arguments = should_cover_slow_groups(parent), plain_size
+        budget = choose_budget(config, self.members, level, history, *sizes, *slow_arguments)
+        self.budget = add_copy_spacing(config, budget, self.members, level, download.model_size)
         for phone in self._phones:
             catch_up_size, size = download.get_sizes(phone.can_prefetch, phone.report)
             phone.run_catch_up(catch_up_size)
@@ -221,9 +214,6 @@ class VirtualRound:
         """A rejected update does not fill the quorum."""
         config, invited_count = self._config, len(self._phones)
         accepted = {i: time for i, time in self.arrival_times.items() if i not in rejected_indices}
-        if not config.rules.has_time_budget:
-            arrivals = [(time, self._strata[index]) for index, time in accepted.items()]
-            return find_close_time(config, plan, invited_count, arrivals)
         update_times, report_times = sorted(accepted.values()), sorted(self.arrival_times.values())
         if len(update_times) < config.quorum:
             has_all_reports = len(report_times) == invited_count
@@ -295,22 +285,3 @@ class VirtualRound:
             GroupArrivals(*key, len(indices), sorted(times[i] for i in indices if i in times))
             for key, indices in self._groups.items()
         ]
-
-
-def find_close_time(config, plan, invited_count, arrivals):
-    """Apply the close rule of formats 2 and 3 to the (time, stratum) pairs in `arrivals`."""
-    round_ = rounds.Round(
-        1, rounds.Phase.OPEN, 0, deadline=config.deadline_seconds, invited_count=invited_count
-    )
-    history, counts, now = ArrivalHistory(plan), Counter(), 0.0
-    pending = sorted(arrivals, reverse=True)
-    while True:
-        now = min(now + _TICK_SECONDS, config.deadline_seconds)
-        while pending and pending[-1][0] <= now:
-            counts[pending.pop()[1]] += 1
-        history.add_sample(now, counts)
-        progress = rounds.Progress(counts.total())
-        if is_round_due(
-            round_, config, progress, now, history.get_tail_fraction(), plan.min_open_seconds
-        ):
-            return now

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from benchmarks.generality.runs import ROUND_COUNT, create_job, run_job
 from benchmarks.generality.task import CaseTask
 from rookfl.core.config import AdamConfig, JobConfig
-from rookfl.core.records.migrations import downgrade_config
 from testkit.cache import cache_on_disk
 
 _MAX_LINE_SEARCH_STEP_COUNT = 5
@@ -28,16 +27,16 @@ class ControlSettings(Struct, frozen=True):
 def create_control_config(settings, round_count):
     """No update is quantized, clipped or rejected, and the deadline admits every finisher."""
     beta1, beta2 = settings.betas
-    return replace(
-        # The rules of format 2 are fixed, so no change to the defaults reaches the control.
-        downgrade_config(JobConfig(), 2),
+    return JobConfig(
         cohort_size=settings.cohort_size,
         max_cohort_size=settings.cohort_size,
         quorum=1,
         goal_count=settings.goal_count,
         deadline_seconds=400.0,
         close_tail_fraction=0.0,
+        short_round_count=0,
         correct_dropout=False,
+        reject_outliers=False,
         max_example_count=512,
         clip_norm=1e3,
         adaptive_clipping=False,

@@ -10,13 +10,12 @@ from benchmarks.generality import variants
 from benchmarks.generality.centralized import compute_baseline, create_initial_model
 from benchmarks.generality.dataset import get_dataset
 from benchmarks.generality.task import CaseTask
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.protocol.job_config import convert_job_config
 from testkit.virtual_job import VirtualJob
 
 ROUND_COUNT = 60
 LAST_VERSION_COUNT = 10
-ARMS = ("default", "format-2", "format-3", *variants.FAULTS, *variants.ORACLES, "central-oracle")
+ARMS = ("default", *variants.FAULTS, *variants.ORACLES, "central-oracle")
 
 
 class Run(Struct, frozen=True):
@@ -73,7 +72,4 @@ def run_arm(case, arm="default", settings=None, round_count=ROUND_COUNT, split="
         settings, task = variants.ORACLE_SETTINGS | settings, variants.OracleTask(case, split, arm)
     elif arm not in ARMS:
         raise ValueError(f"arm is {arm!r}; expected one of {', '.join(ARMS)}")
-    config = convert_job_config(settings)
-    if arm.startswith("format-"):
-        config = downgrade_config(config, int(arm.removeprefix("format-")))
-    return run_job(create_job(case, config, task), round_count)
+    return run_job(create_job(case, convert_job_config(settings), task), round_count)

@@ -1,4 +1,4 @@
-"""Compares the default job with 0.3.0's defaults, tuned FedAdam and centralized training.
+"""Compares the default job with tuned FedAdam and centralized training.
 
     python -m benchmarks.real_text [--corpus FILE] [--set optimizer.learning_rate=0.1]
 
@@ -25,7 +25,7 @@ from rookfl.simulator.text.corpus import BUILT_IN_CORPUS
 from testkit.workers import create_worker_pool
 
 PRESETS = tuple(FEDADAM_SETTINGS)
-CONTROLS = ("release", "fedadam")
+CONTROLS = ("fedadam",)
 
 
 def select_baseline(candidates):
@@ -93,11 +93,11 @@ def run_benchmark(
         for preset in PRESETS:
             baseline = baselines[preset] = select_baseline(c.result() for c in candidates[preset])
             print(f"{preset} centralized: {np.mean(baseline):.2f} {baseline}", flush=True)
-            for arm, settings in zip(CONTROLS, (None, FEDADAM_SETTINGS[preset]), strict=True):
-                futures[preset, arm] = [
-                    pool.submit(run_control, case, settings, "test", baseline, round_count)
-                    for case in cases[preset]
-                ]
+            settings = FEDADAM_SETTINGS[preset]
+            futures[preset, "fedadam"] = [
+                pool.submit(run_control, case, settings, "test", baseline, round_count)
+                for case in cases[preset]
+            ]
         arms, curves = {}, {}
         for preset, arm in sorted(futures):
             runs = curves[f"{preset}/{arm}"] = [future.result() for future in futures[preset, arm]]

@@ -4,15 +4,12 @@ import itertools
 from unittest import mock
 
 import numpy as np
-from msgspec import structs
 
 from rookfl.core.config import AdamConfig, JobConfig
 from rookfl.core.optimizers.dispatch import AdamOptimizer
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.tensors import flatten_tensors
 from testkit.virtual_job import VirtualJob
 
-RELEASE_CONFIG = downgrade_config(JobConfig(), 2)
 # Epochs, learning rate and weight decay. The run that is best on validation authors counts.
 BASELINE_SETTINGS = [(24, 0.02, 0.03), (48, 0.01, 0.01)]
 # Each key's value for the LSTM, then for the transformer.
@@ -37,16 +34,19 @@ FEDADAM_SETTINGS = {
 
 
 def create_fedadam_job(task, settings):
-    """The rounds are those of `RELEASE_CONFIG`, with its dropout correction and clipping."""
+    """Devices do their full work and upload all rows, with dropout correction and clipping."""
     settings = dict(settings)
     embedding_factor, vector_factor = (
         settings.pop("embedding_factor"),
         settings.pop("vector_factor"),
     )
     task.compute_accuracies = _create_average_scorer(task, settings.pop("average_power"))
-    training = {"max_step_count": settings.pop("max_step_count")}
-    config = structs.replace(
-        RELEASE_CONFIG,
+    training = {"max_step_count": settings.pop("max_step_count"), "proximal_mu": 0.1}
+    config = JobConfig(
+        short_round_count=0,
+        min_row_fraction=1.0,
+        download_differences=False,
+        reject_outliers=False,
         training=training | {"learning_rate": settings.pop("local_rate")},
         max_example_count=settings.pop("max_example_count"),
         optimizer=AdamConfig(**settings),

@@ -7,7 +7,7 @@ from msgspec import Struct
 
 from benchmarks.accuracy.metrics import summarize_run
 from benchmarks.real_text.centralized import train_centrally
-from benchmarks.real_text.controls import RELEASE_CONFIG, create_fedadam_job
+from benchmarks.real_text.controls import create_fedadam_job
 from benchmarks.real_text.tasks import TextTask
 from rookfl.simulator.text.corpus import BUILT_IN_CORPUS
 from testkit.cache import cache_on_disk
@@ -43,9 +43,8 @@ def run_baseline(case, settings):
 
 @cache_on_disk
 def run_control(case, settings, split, baseline, round_count):
-    """Run FedAdam with `settings` or, if that is None, the defaults of 0.3.0."""
     task, attempts = case.create_task(split), []
-    job = create_fedadam_job(task, settings) if settings else task.create_job(RELEASE_CONFIG)
+    job = create_fedadam_job(task, settings)
     for round_id in range(1, round_count + 1):
         attempts.append(job.run_attempt(round_id))
         if summarize_run(attempts, baseline).rounds_to_target + _KEPT_ROUND_COUNT - 1 <= round_id:

@@ -19,7 +19,6 @@ from rookfl.cluster.inventory import Inventory
 from rookfl.simulator.model import create_model
 from rookfl.tensors import encode_tensors
 from testkit.jobs import Job, create_config
-from testkit.releases import create_release_prefix
 
 
 @pytest.fixture
@@ -43,19 +42,6 @@ def test_many_jobs_verifies_every_active_job(run_benchmark):
     sizes = "--stored-count 6 --active-count 2 --round-count 2"
     _, summary = run_benchmark("many_jobs", f"{sizes} --training-seconds 0 --settling-seconds 0.5")
     assert summary["mean_round_seconds"] > 0
-
-
-def test_released_clients_reports_each_release(run_benchmark):
-    shares = {"3d137c9": 0.5, "89660e7": 0.5}
-    for commit in shares:
-        create_release_prefix(commit)
-    arguments = " ".join(f"{commit}={share}" for commit, share in shares.items())
-    options = "--rounds 1 --cohort-size 100 --time-scale 5"
-    (line,), _ = run_benchmark("released_clients", f"{arguments} {options}")
-
-    counts = [json.loads(line)[commit] for commit in shares]
-    assert sum(item["counted_count"] for item in counts) >= 50
-    assert all(item["counted_count"] <= item["finisher_count"] for item in counts)
 
 
 def test_scaling_round_is_verified_on_limited_links(run_benchmark):

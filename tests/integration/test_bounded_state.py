@@ -25,9 +25,8 @@ from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.records import format_head_key
 from testkit.jobs import Job, create_config, encode_values
-from testkit.releases import create_release_prefix
+from testkit.releases import create_release_prefix, run_release
 from tests.integration.test_isolation import check_job_publishes, connect_store
-from tests.integration.test_rolling_upgrade import run_release
 from tests.integration.test_state_replica import Reader
 
 MODEL = encode_values({"w": [0]})

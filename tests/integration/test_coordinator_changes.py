@@ -5,13 +5,10 @@ import contextlib
 import copy
 import shutil
 import signal
-import tomllib
 
 import pytest
-import tomli_w
 
 from rookfl.client import OperatorClient
-from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import choose_loopback_address
 from rookfl.etcd_supervisor.admin import EtcdAdmin
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
@@ -21,9 +18,7 @@ from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import UnavailableError
 from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, Training
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
-from testkit.releases import create_release_prefix
 from testkit.waiting import wait_until
-from tests.integration.test_rolling_upgrade import run_released_job
 
 
 async def set_coordinator_host(deployment, name, host, copied_names=None):
@@ -252,22 +247,3 @@ async def test_removal_waits_for_a_ready_coordinator_that_lacks_a_version(tmp_pa
         version_path.unlink()
         assert (await send_request(*request)).status == 200
         assert {path.stem for path in version_path.iterdir()} >= set(record.permanent_digests)
-
-
-async def test_removal_is_refused_during_an_upgrade(tmp_path, transport):
-    async with run_released_job(create_release_prefix(), tmp_path, transport) as job:
-        cluster = job.cluster
-        upgraded_name, _, removed_name = cluster.coordinator_names
-        await asyncio.to_thread(cluster.stop_node, removed_name, signal.SIGKILL)
-        await asyncio.to_thread(cluster.stop_node, upgraded_name, signal.SIGKILL)
-        node_file = cluster.directory / upgraded_name / NODE_FILE
-        config = tomllib.loads(node_file.read_text())
-        del config["coordinators"][removed_name], config["etcd_member"]["members"][removed_name]
-        node_file.write_text(tomli_w.dumps(config))
-        del cluster.command_prefixes[upgraded_name]
-        cluster.start_node(upgraded_name)
-        await asyncio.to_thread(cluster.wait_until_ready, [upgraded_name])
-
-        url = f"{cluster.operator_urls[0]}/v1/cluster/nodes/{removed_name}"
-        reply = await send_request(transport, "DELETE", url, cluster.operator_token)
-        reply.assert_refusal(400, "invalid_request", "other coordinators are upgraded")

@@ -34,13 +34,11 @@ from rookfl.system.file_lock import lock_file
 from testkit.clusters import create_operator
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config
-from testkit.releases import RELEASE_COMMITS, create_release_prefix
 from testkit.waiting import wait_until
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
 from tests.integration.test_disk_space import change_node_files, read_log, wait_for_metric
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_retention import run_command
-from tests.integration.test_rolling_upgrade import run_released_job
 from tests.unit.test_restore import create_history
 
 
@@ -250,21 +248,6 @@ async def test_restore_omits_a_coordinator_with_a_full_disk(create_job, transpor
             await asyncio.sleep(0.05)
         assert (await restore_job(operator, job.job_id, directory, 1, 99)).latest == records[1]
         assert (await operator.verify_version(job.job_id, 1)).is_rederived
-
-
-async def test_restore_into_release_0_4_serves_the_named_release(transport, tmp_path):
-    prefix, directory = create_release_prefix(RELEASE_COMMITS[3]), tmp_path / "backup"
-    async with run_released_job(prefix, tmp_path, transport) as job:
-        await job.operator.roll_back_job(job.job_id, 0)
-        for version in (0, 1):
-            await job.operator.release_version(job.job_id, version)
-        await back_up_job(job.operator, job.job_id, directory)
-        await delete_job(job)
-        status = await restore_job(
-            job.operator, job.job_id, directory, 1, 99, (), 10, served_release=0
-        )
-    assert status.releases[-1].number > 10
-    assert status.releases[-1].model is None
 
 
 async def test_failed_addition_of_an_authority_keeps_the_old_one(tmp_path):

@@ -23,6 +23,7 @@ from rookfl.protocol.evaluations import VersionReference
 from rookfl.simulator.model import create_model
 from rookfl.storage.state.records import decode_job
 from rookfl.tensors import encode_tensors
+from testkit import released_devices
 from testkit.deployment import run_rookfl
 from testkit.jobs import (
     WAIT_TIMEOUT_SECONDS,
@@ -31,12 +32,10 @@ from testkit.jobs import (
     encode_values,
     send_request,
 )
-from testkit.releases import create_release_prefix
-from tests.integration import released_devices
+from testkit.releases import SETTINGS, create_release_prefix, run_released_devices
 from tests.integration.browser import assert_no_horizontal_overflow, expect, open_job
 from tests.integration.test_javascript import EXAMPLE, start_node
 from tests.integration.test_job_deletion import delete_job
-from tests.integration.test_rolling_upgrade import SETTINGS, run_released_devices
 
 
 async def wait_for_result(job, evaluation_id=1):

@@ -4,9 +4,8 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from rookfl.client import RefusalError
+from rookfl.client import OperatorClient, RefusalError, RetryableError
 from rookfl.cluster.backup import back_up_job, restore_job
-from rookfl.protocol.job_config import convert_job_config
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import LEADER_KEY
 from rookfl.tensors import decode_tensors, encode_tensors
@@ -94,47 +93,22 @@ async def test_creation_is_idempotent_and_never_replaces_a_job(create_job):
     assert await job.wait_for_values(1) == {"a": [2, 3], "b": [11]}
 
 
-async def test_state_that_would_overflow_the_reply_to_a_format_2_node_is_refused(
-    create_cluster, create_job, transport, tmp_path
-):
+async def test_no_job_is_added_until_every_node_is_upgraded(create_cluster, transport, tmp_path):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2, domain_count=2)
-    config = create_config(2, 2, training={"notes": "x" * 15_000})
-    first_job = Job(cluster, transport)
-    await first_job.create(config)
+    job, config = Job(cluster, transport), create_config(2, 2)
+    await job.create(config)
+    await back_up_job(job.operator, job.job_id, tmp_path)
     async with connect_store(cluster) as store:
-        await store.transact(Transaction(LEADER_KEY, puts=create_registration("old", 2)))
-    with pytest.raises(RefusalError, match="until every node is upgraded"):
-        for _ in range(300):
-            await Job(cluster, transport).create(config)
-    other_job, directory = await create_job(cohort_size=1, quorum=1), tmp_path / "backup"
-    await back_up_job(other_job.operator, other_job.job_id, directory)
-    with pytest.raises(RefusalError, match="until every node is upgraded"):
-        await first_job.operator.update_config(first_job.job_id, {"training": {"more": "x"}})
-    with pytest.raises(RefusalError, match="every node"):
-        await restore_job(first_job.operator, other_job.job_id, directory, 0, last_round_id=10)
-    assert (await first_job.operator.stop_job(first_job.job_id)).state == "stopped"
-
-
-async def test_job_whose_format_would_shorten_its_private_steps_is_refused(
-    create_cluster, transport
-):
-    cluster = create_cluster(
-        coordinator_count=1, aggregator_count=2, domain_count=2, use_key_holders=True
+        await store.transact(Transaction(LEADER_KEY, puts=create_registration("old")))
+    await job.create(config)
+    await job.operator.stop_job(job.job_id)
+    await job.operator.delete_job(job.job_id)
+    operator = OperatorClient(
+        cluster.operator_urls, cluster.operator_token, transport, retry_timeout_seconds=1
     )
-
-    async def create_private_job(slice_count, **optimizer):
-        table = {
-            "privacy": {"epsilon": 8, "delta": 1e-6},
-            "secure_aggregation": {"slice_count": slice_count},
-            "optimizer": optimizer,
-            "clip_norm": 1.0,
-        }
-        await Job(cluster, transport).create(convert_job_config(table))
-
-    await create_private_job(2, kind="average")
-    async with connect_store(cluster) as store:
-        await store.transact(Transaction(LEADER_KEY, puts=create_registration("old", 4)))
-    with pytest.raises(RefusalError, match="slice_count of 2"):
-        await create_private_job(2, kind="average")
-    await create_private_job(1, kind="average")
-    await create_private_job(2, fine_tune=False)
+    with pytest.raises(RetryableError, match="waiting for the upgrade of node;"):
+        await operator.create_job("other", config, encode_values(INITIAL_MODEL))
+    with pytest.raises(RetryableError, match="waiting for the upgrade of node;"):
+        await restore_job(operator, job.job_id, tmp_path, 0, last_round_id=10)
+    await operator.remove_node("node")
+    await operator.create_job("other", config, encode_values(INITIAL_MODEL))

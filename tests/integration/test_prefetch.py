@@ -17,13 +17,12 @@ from rookfl.client import (
 from rookfl.core.config import JobConfig
 from rookfl.protocol.device import SPEED_TEST_PATH
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job
-from testkit.releases import RELEASE_COMMITS, create_release_prefix
-from tests.integration.released_devices import TARGET
-from tests.integration.test_rolling_upgrade import (
+from testkit.released_devices import TARGET
+from testkit.releases import (
     DEVICE_COUNT,
     SETTINGS,
+    create_release_prefix,
     run_released_devices,
-    run_released_job,
     verify_versions,
 )
 
@@ -74,9 +73,8 @@ async def wait_for_update_ids(job):
     return {entry.update_id for manifest in manifests for entry in manifest.updates}
 
 
-@pytest.mark.parametrize("commit", RELEASE_COMMITS.values())
-async def test_released_sdk_trains_beside_the_current_one(cluster, transport, commit):
-    prefix, job = create_release_prefix(commit), Job(cluster, transport)
+async def test_sdk_that_cannot_prefetch_trains_beside_the_current_one(cluster, transport):
+    prefix, job = create_release_prefix(), Job(cluster, transport)
     # The quorum needs devices of both releases.
     counts = {"cohort_size": 2 * DEVICE_COUNT, "quorum": 2 * DEVICE_COUNT - 2}
     await job.create(JobConfig(**SETTINGS | counts), {"weight": np.zeros_like(TARGET)})
@@ -91,17 +89,3 @@ async def test_released_sdk_trains_beside_the_current_one(cluster, transport, co
     assert counting_transport.speed_test_count > 0
     weight = (await job.wait_for_values(VERSION_COUNT))["weight"]
     assert np.mean((weight - TARGET) ** 2) < np.mean(TARGET**2)
-
-
-@pytest.mark.parametrize("commit", RELEASE_COMMITS.values())
-async def test_current_sdk_trains_on_a_released_cluster(tmp_path, transport, commit):
-    counting_transport = CountingTransport(transport)
-    async with (
-        run_released_job(create_release_prefix(commit), tmp_path, transport) as job,
-        run_current_devices(job, counting_transport) as receipts,
-    ):
-        update_ids = await wait_for_update_ids(job)
-    assert len(update_ids) >= VERSION_COUNT * SETTINGS["quorum"]
-    assert update_ids <= {receipt.update_id for receipt in receipts}
-    # Only a cluster of format 4 invites ahead.
-    assert (counting_transport.speed_test_count > 0) == (commit == RELEASE_COMMITS[4])

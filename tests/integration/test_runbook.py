@@ -32,7 +32,6 @@ from testkit.jobs import (
 )
 from testkit.releases import create_release_prefix
 
-RELEASED_COMMITS = ["e2a6589", "e039980"]
 RELEASED_JOB = f"""
 cohort_size = {DEVICE_COUNT}
 max_cohort_size = {DEVICE_COUNT}
@@ -295,9 +294,8 @@ async def test_external_etcd_with_its_own_authority(tmp_path):
         await asyncio.wait([etcd])
 
 
-@pytest.mark.parametrize("commit", RELEASED_COMMITS)
-async def test_rolling_upgrade_from_the_released_commit(tmp_path, commit):
-    prefix = create_release_prefix(commit)
+async def test_directory_of_the_first_release_opens_after_a_full_stop(tmp_path):
+    prefix = create_release_prefix("e2a6589")
 
     async def run_released(*arguments):
         return await run_rookfl(*arguments, f"--cluster={tmp_path}/cluster", command_prefix=prefix)
@@ -310,17 +308,13 @@ async def test_rolling_upgrade_from_the_released_commit(tmp_path, commit):
         await run_released("cluster", "up")
         files = (f"--model={tmp_path}/model.safetensors", f"--config={tmp_path}/job.toml")
         await run_released("job", "create", *files)
+        await asyncio.to_thread(cluster.stop)
+        await asyncio.to_thread(cluster.start)
         async with HttpTransport(cluster.ca_file) as transport:
             job = Job(cluster, transport)
             job.job_id = "model"
             async with Training(job, tolerated_codes=["round_abandoned"]) as training:
-                leader = (await job.operator.get_cluster()).leader
-                followers = [name for name in cluster.coordinator_names if name != leader]
-                for name in [*cluster.aggregator_names, *followers, leader]:
-                    await asyncio.to_thread(cluster.stop_node, name)
-                    cluster.start_node(name)
-                    await asyncio.to_thread(cluster.wait_until_ready, [name])
-                    await training.wait_for_rounds(3)
+                await training.wait_for_rounds(3)
             assert await training.check_history() == 0
             assert (await job.operator.pause_job("model")).state == "paused"
         await run_rookfl("verify", f"--cluster={cluster.directory}")

@@ -38,9 +38,9 @@ async def store(cluster):
         yield private_store
 
 
-def create_registration(instance, format_version):
+def create_registration(instance):
     node = Node("node", instance, "aggregator", "", "", "")
-    heartbeat = Heartbeat(instance, 0.0, False, [], format_version=format_version)
+    heartbeat = Heartbeat(instance, 0.0, False, [])
     puts = {records.NODE_PREFIX + "node": node, records.HEARTBEAT_PREFIX + "node": heartbeat}
     return {key: records.encode_record(record) for key, record in puts.items()}
 
@@ -63,13 +63,8 @@ def draw_writes(rng):
 @pytest.mark.parametrize("seed", range(2))
 async def test_replicas_match_a_full_read_after_any_writes(store, seed):
     rng, readers = random.Random(seed), [Reader(store) for _ in range(3)]
-    await readers[0].commit(puts=create_registration("first", 3))
-    for index in range(250):
-        if rng.random() < 0.03:
-            # A node of format 2 writes without a log, and is upgraded before anyone reads.
-            for puts in (create_registration("old", 2), None, create_registration(str(index), 3)):
-                writes = {"puts": puts} if puts else draw_writes(rng)
-                await store.transact(Transaction(records.LEADER_KEY, **writes))
+    await readers[0].commit(puts=create_registration("first"))
+    for _ in range(250):
         [reader] = rng.choices(readers, [20, 5, 1])
         await reader.commit(**draw_writes(rng))
         if reader is not readers[0]:
@@ -81,7 +76,7 @@ async def test_replicas_match_a_full_read_after_any_writes(store, seed):
 
 async def test_heartbeat_reads_no_unchanged_job(store):
     writer, reader = Reader(store), Reader(store)
-    await writer.commit(puts=create_registration("first", 3))
+    await writer.commit(puts=create_registration("first"))
     for start in range(0, 400, 20):
         keys = (f"{records.JOB_PREFIX}job-{index}" for index in range(start, start + 20))
         await writer.commit(puts=dict.fromkeys(keys, bytes(15_000)))
@@ -104,13 +99,15 @@ async def test_replica_follows_revisions_that_move_backward(cluster, store):
         reader = Reader(store)
         await reader.commit(puts={key: b"lost", key + "-2": b"lost"})
         reader.store = restored_store
-        await reader.commit()
+        # Both stores are one etcd, so only the periodic scan can notice the change.
+        for _ in range(41):
+            await reader.commit()
         await reader.check_values()
 
 
 async def test_write_compares_the_revision_of_a_record_that_the_node_has_read(store):
     reader, other, key = Reader(store), Reader(store), records.JOB_PREFIX + "job"
-    await reader.commit(puts=create_registration("first", 5) | {key: b"1"})
+    await reader.commit(puts=create_registration("first") | {key: b"1"})
     await other.commit()
     await other.commit(expected={key: b"1"}, puts={key: b"1"})
     await reader.commit(expected={key: b"1"}, puts={key: b"2"})

@@ -26,16 +26,19 @@ def outdated_names(monkeypatch):
     return names
 
 
-def test_job_that_always_has_invited_rounds_is_upgraded(outdated_names):
+def test_job_waits_for_the_last_node_and_names_it(outdated_names, monkeypatch):
     async def check_fleet(fleet):
-        fleet.prefetch_seconds.default_factory = lambda: 5.0
         fleet.add_devices(6 * PIPELINED_CONFIG.cohort_size)
-        job = await fleet.wait_until(lambda job: job.latest.version >= 4 and job.invited_rounds)
-        assert job.format_version == FORMAT_VERSION - 1
+        await asyncio.sleep(60)
+        job = await fleet.wait_until(lambda job: job.state == "blocked")
+        assert job.blocked_reason.startswith("waiting for the upgrade of aggregator-0;")
+        assert (job.format_version, job.last_used_round_id) == (FORMAT_VERSION - 1, 0)
         outdated_names.clear()
-        job = await fleet.wait_for_version(job.latest.version + 6)
-        assert job.format_version == FORMAT_VERSION
+        job = await fleet.wait_for_version(2)
+        assert (job.format_version, job.state) == (FORMAT_VERSION, "running")
 
+    # A coordinator of the earlier release would have created the job.
+    monkeypatch.setattr("rookfl.coordinator.api.commands.check_upgraded", lambda snapshot: None)
     outdated_names.add("aggregator-0")
     run_fleet(check_fleet, downgrade_config(PIPELINED_CONFIG, FORMAT_VERSION - 1))
 

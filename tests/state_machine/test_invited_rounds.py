@@ -5,7 +5,6 @@ import contextlib
 import itertools
 from collections import defaultdict
 
-import numpy as np
 import pytest
 from msgspec import structs
 
@@ -15,7 +14,6 @@ from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.core.config import AverageConfig
 from rookfl.core.devices.readiness import ReadyReport
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.core.rounds.pipeline import MAX_INVITED_ROUND_COUNT
@@ -190,25 +188,6 @@ def test_one_straggler_does_not_delay_the_opening(planned_members):
         assert all(member.report for member in planned_members[0])
 
     run_fleet(check_fleet)
-
-
-@pytest.mark.parametrize("can_prefetch", [False, True])
-def test_small_fleet_waits_less_between_rounds_than_in_format_3(can_prefetch):
-    gaps = []
-
-    async def check_fleet(fleet):
-        fleet.prefetch_seconds.default_factory = lambda: 0.01
-        fleet.add_devices(CONFIG.cohort_size, can_prefetch=can_prefetch)
-        job = await fleet.wait_for_version(5)
-        assert job.format_version == (3 if gaps else config.format_version)
-        gaps.append(np.mean(list_gaps(job)))
-
-    config = structs.replace(PIPELINED_CONFIG, selection_window_seconds=1)
-    run_fleet(check_fleet, config)
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("rookfl.storage.state.snapshot.Snapshot.format_version", 3)
-        run_fleet(check_fleet, downgrade_config(config, 3))
-    assert gaps[0] < gaps[1]
 
 
 def test_old_clients_are_invited_ahead_without_an_invitation(planned_members):

@@ -19,7 +19,7 @@ from rookfl.core.records.migrations import (
     have_equal_settings,
     upgrade_config,
 )
-from rookfl.core.records.rounds import Phase, advance_round
+from rookfl.core.records.rounds import Phase, Round, advance_round
 from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 from rookfl.protocol.job_config import change_job_config, convert_job_config
@@ -82,22 +82,39 @@ def test_unknown_fields_move_with_their_round():
 
 
 @pytest.mark.parametrize("config", CONFIGS)
-@pytest.mark.parametrize(("format_version", "key_count"), [(2, 28), (3, 41), (4, 45)])
-def test_job_created_during_an_upgrade_ends_with_its_requested_settings(
-    config, format_version, key_count
-):
+@pytest.mark.parametrize(("format_version", "key_count"), [(2, 28), (3, 41), (4, 45), (5, 45)])
+def test_stored_job_is_upgraded_to_the_settings_of_its_request(config, format_version, key_count):
     job = create_job(downgrade_config(config, format_version))
     content = encode_record(job)
     fields = msgspec.msgpack.decode(content)
     assert (fields["format_version"], len(fields["config"])) == (format_version, key_count)
-    assert decode_job(content) == job
-    upgraded = decode_job(encode_record(transitions.upgrade_job(job, FORMAT_VERSION)))
+    # Nodes of format 5 may still be running, so only the leader upgrades such a job.
+    assert (decode_job(content) == job) == (format_version == 5)
+    upgraded = decode_job(encode_record(transitions.upgrade_job(decode_job(content))))
     expected = structs.replace(
         config, initial_format_version=format_version, averaged_tensors=job.config.averaged_tensors
     )
     assert (upgraded.format_version, upgraded.config) == (FORMAT_VERSION, expected)
     assert have_equal_settings(job.config, config)
     assert not have_equal_settings(job.config, structs.replace(config, max_version=3))
+
+
+@pytest.mark.parametrize("format_version", [2, 3, 4])
+def test_open_round_of_an_earlier_format_is_abandoned_when_it_is_read(format_version):
+    job = create_job(downgrade_config(JobConfig(), format_version))
+    job = structs.replace(
+        job,
+        active_round=Round(1, Phase.OPEN, 3.0, shard_count=2),
+        invited_rounds=(Round(2, Phase.INVITED, 4.0),),
+        last_invited_round_id=2,
+        selecting_round=None,
+        next_config=structs.replace(job.config, deadline_seconds=9.0),
+    )
+    loaded = decode_job(encode_record(job))
+    assert (loaded.live_rounds, loaded.selecting_round.round_id) == ((), 3)
+    assert "upgraded" in loaded.ended_rounds[-1].abandon_reason
+    assert (loaded.format_version, loaded.config.deadline_seconds) == (FORMAT_VERSION, 9.0)
+    assert decode_job(encode_record(loaded)) == loaded
 
 
 @pytest.mark.parametrize("config", CONFIGS)
@@ -139,19 +156,13 @@ def test_upgraded_job_still_equals_its_request(config):
     assert have_equal_settings(upgrade_config(downgrade_config(config, 4)), config)
 
 
-@pytest.mark.parametrize("config", CONFIGS)
-def test_upgrade_can_stop_at_the_format_of_the_oldest_node(config):
-    upgraded = upgrade_config(downgrade_config(config, 2), 3)
-    assert upgraded == downgrade_config(config, 3)
-
-
 def test_nested_setting_of_a_later_format_is_implied_and_not_stored(monkeypatch):
-    monkeypatch.setitem(format_settings.FORMAT_4_SETTINGS, "optimizer.adam.warmup_rounds", 1)
-    job = create_job(downgrade_config(JobConfig(optimizer=AdamConfig(warmup_rounds=1)), 3))
+    monkeypatch.setitem(format_settings.FORMAT_6_SETTINGS, "optimizer.adam.warmup_rounds", 1)
+    job = create_job(downgrade_config(JobConfig(optimizer=AdamConfig(warmup_rounds=1)), 5))
     assert "warmup_rounds" not in export_record(job)["config"]["optimizer"]
     assert decode_job(encode_record(job)) == job
     with pytest.raises(ValueError, match=r"optimizer\.adam\.warmup_rounds cannot be set"):
-        downgrade_config(JobConfig(optimizer=AdamConfig(warmup_rounds=2)), 3)
+        downgrade_config(JobConfig(optimizer=AdamConfig(warmup_rounds=2)), 5)
 
 
 @pytest.mark.parametrize(

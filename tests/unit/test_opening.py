@@ -3,7 +3,6 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.core.config import JobConfig
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import blocking, opening
 
@@ -41,8 +40,6 @@ def test_selection_timeout_restarts_when_the_quorum_is_lost():
         (CONFIG, 2, 1, True),
         (CONFIG, 2, 0, False),
         (CONFIG, 1, 1, False),
-        (downgrade_config(CONFIG, 2), 2, 1, False),
-        (downgrade_config(CONFIG, 2), 3, 2, True),
     ],
 )
 def test_round_opens_while_a_registered_domain_is_down(

@@ -32,16 +32,15 @@ def summarize_rounds(**rounds_by_arm):
 
 
 def test_ratios_are_geometric_means_over_the_architectures():
-    summary = summarize_rounds(default=(10, 20), release=(10, 80), fedadam=(18, 101))
-    assert summary["rounds_ratio_to_release"] == (1 * 4) ** 0.5
+    summary = summarize_rounds(default=(10, 20), fedadam=(18, 101))
     assert summary["rounds_ratio_to_fedadam"] == (1.8 * 100 / 20) ** 0.5
     assert (summary["max_final_gap"], summary["max_worst_source_gap"]) == ((0.5 + 2) / 2, 2)
     assert summary["missed_count"] == 1
 
 
 def test_default_that_misses_the_target_has_no_ratio():
-    summary = summarize_rounds(default=(10, 101), release=(90, 90), fedadam=(90, 90))
-    assert summary["rounds_ratio_to_release"] == summary["rounds_ratio_to_fedadam"] == 0
+    summary = summarize_rounds(default=(10, 101), fedadam=(90, 90))
+    assert summary["rounds_ratio_to_fedadam"] == 0
 
 
 def test_training_processes_do_not_change_the_model(corpus):
@@ -75,5 +74,5 @@ def test_command_prints_the_summary_last(corpus, pytestconfig):
     command += ["--rounds", "1", "--seeds", "1", "--core-count", "2"]
     output = subprocess.check_output(command, cwd=pytestconfig.rootpath)
     summary = json.loads(output.splitlines()[-1])
-    assert summary["missed_count"] == len(summary["rounds"]) == 2 * 3
-    assert {"rounds_ratio_to_release", "rounds_ratio_to_fedadam", "max_final_gap"} < set(summary)
+    assert summary["missed_count"] == len(summary["rounds"]) == 2 * 2
+    assert {"rounds_ratio_to_fedadam", "max_final_gap"} < set(summary)

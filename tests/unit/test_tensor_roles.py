@@ -13,7 +13,6 @@ from rookfl.core.records.manifest import decode_manifest, encode_manifest
 from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.tensor_roles import (
-    check_downgraded_roles,
     list_role_warnings,
     list_unlisted_average_warnings,
     resolve_roles,
@@ -215,16 +214,6 @@ def test_upgraded_job_no_longer_bounds_a_parameter_named_scale():
     second, values = publish_delta(create_initial_version("job", config, model), [-0.25])
     assert values == {"output_scale": 0.5}
     assert publish_delta(second, [-0.75], upgrade_config(config))[1] == {"output_scale": -0.25}
-
-
-@pytest.mark.parametrize(
-    ("format_version", "values"), [(2, {"m": MASK}), (2, {"bn._mean": 0}), (3, {"a.scale": 0})]
-)
-def test_job_that_would_start_with_other_roles_waits_for_the_upgrade(format_version, values):
-    downgraded, model = downgrade_config(JobConfig(), format_version), create_model({"w": 0})
-    check_downgraded_roles(JobConfig(), downgraded, model, {})
-    with pytest.raises(InvalidModelError, match="until every node is upgraded"):
-        check_downgraded_roles(JobConfig(), downgraded, model | create_model(values), {})
 
 
 def test_unfrozen_tensor_restarts_the_optimizer():

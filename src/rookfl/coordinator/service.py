@@ -19,6 +19,7 @@ from rookfl.coordinator.releases.commands import ReleaseCommands
 from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.coordinator.replication.recovery import BlobRecovery
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.coordinator.rolling_upgrade import find_unupgraded_coordinator, yield_leadership
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.rounds.nodes import Leader
 from rookfl.node import peers
@@ -73,6 +74,7 @@ class Coordinator:
             task_group.create_task(self._recovery.run())
             task_group.create_task(JobMaintenance(self.view, self.replicator).run())
             task_group.create_task(self._run_elections())
+            task_group.create_task(yield_leadership(self.view))
             task_group.create_task(
                 monitor_resignation(self.view, self._transport, self.replicator.count_coordinators)
             )
@@ -129,7 +131,8 @@ class Coordinator:
                         snapshot.get_expected(records.LEADER_KEY),
                         {records.LEADER_KEY: Leader(snapshot.leader.term + 1, view.node.instance)},
                     )
-                if snapshot.leader.instance == view.node.instance:
+                is_leader = snapshot.leader.instance == view.node.instance
+                if is_leader and not find_unupgraded_coordinator(snapshot):
                     await self._drive_jobs(snapshot.leader)
 
     async def _drive_jobs(self, leader: Leader) -> None:

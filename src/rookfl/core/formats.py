@@ -12,6 +12,8 @@ from msgspec import Struct, structs
 
 # The version of manifests and job records, and of the rules by which a round is computed.
 FORMAT_VERSION = 6
+# A rolling upgrade can start from this format. A job of an earlier one is upgraded when it is read.
+MIN_LIVE_FORMAT_VERSION = 5
 
 
 class FormatRules(Struct, frozen=True, kw_only=True):

@@ -108,19 +108,6 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
         raise InvalidModelError("the model has only frozen tensors; name some in trained_tensors")
 
 
-def check_downgraded_roles(
-    requested: JobConfig, downgraded: JobConfig, model: Tensors, metadata: Metadata
-) -> None:
-    """A job keeps its roles through an upgrade, so it must not start with other ones."""
-    roles = resolve_roles(downgraded, model, metadata)
-    for name, role in resolve_roles(requested, model, metadata).items():
-        if roles[name] != role:
-            raise InvalidModelError(
-                f"tensor {name!r} would be {roles[name]}, and cannot be {role} until every node "
-                "is upgraded"
-            )
-
-
 def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
     """Like `check_roles`. `averaged_tensors` may list the spellings of several frameworks."""
     check_roles(config, model, metadata)

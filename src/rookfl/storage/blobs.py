@@ -33,7 +33,6 @@ class BlobStore:
     """A job that reuses a deleted job's ID has the directory `<job>.<generation>`."""
 
     def __init__(self, directory: Path, disk_space: DiskSpace | None = None) -> None:
-        self.compresses_json = True
         self._directory = directory
         self._disk_space = disk_space
         self._temporary_directory = directory / ".temporary"
@@ -54,7 +53,7 @@ class BlobStore:
             raise OSError(f"the content does not have digest {blob_id.digest}")
         path = self._get_path(blob_id, blob_id.generation)
         other_path = path.with_suffix(COMPRESSED_SUFFIX)
-        if self.compresses_json and _is_json(content):
+        if _is_json(content):
             path, other_path = other_path, path
             content = gzip.compress(content, compresslevel=6, mtime=0)
         space = self._disk_space

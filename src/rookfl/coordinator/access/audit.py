@@ -62,7 +62,7 @@ class AuditedRequest:
     async def commit_writes(self, writes: Transaction, run: TransactionRunner) -> Snapshot:
         """A `CommitInterceptor`. It retries while only other entries precede this one."""
         snapshot, subject = self.view.snapshot, self._find_subject(writes)
-        if subject is None or snapshot.format_version < 3:
+        if subject is None:
             return await run(writes)
         key = "".join(subject)
         for _ in range(_MAX_ATTEMPT_COUNT):

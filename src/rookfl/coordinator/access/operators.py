@@ -65,7 +65,6 @@ def identify_operator(snapshot: Snapshot, token_digest: str) -> Identity:
 async def create_operator(view: ClusterView, request: NewOperator) -> None:
     """Repeating the call succeeds. A revoked name can be given a new token."""
     snapshot, name = await view.read(), request.name
-    snapshot.check_format("creating an operator")
     operators, digest = get_operators(snapshot), compute_token_digest(request.token)
     previous = operators.get(name)
     if previous and (previous.valid_digest, previous.role) == (digest, request.role):

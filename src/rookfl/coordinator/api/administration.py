@@ -9,7 +9,6 @@ import msgspec
 from aiohttp import web
 from msgspec import UNSET, structs
 
-from rookfl.coordinator.api.commands import check_job_capacity
 from rookfl.coordinator.api.dependencies import RelatedWrites, prepare_job_write
 from rookfl.coordinator.api.retention_commands import discard_uploads
 from rookfl.coordinator.releases.flags import restore_flags
@@ -21,6 +20,7 @@ from rookfl.coordinator.releases.restoration import (
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.replication.restored_blobs import check_restored_blobs
 from rookfl.coordinator.restore_bounds import log_restore_bounds
+from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
@@ -110,12 +110,9 @@ class AdministrationRoutes:
         ready_names = {node.name for node in snapshot.get_ready_nodes().values()}
         if unready_names := sorted(config.coordinators.keys() - ready_names):
             raise UnavailableError(f"{name} cannot be removed until {unready_names} are ready")
-        if any(snapshot.heartbeats[other].format_version < 3 for other in config.coordinators):
-            message = f"{name} cannot be removed until the other coordinators are upgraded"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
-        # They would admit it again. One of format 3 does not report its table.
+        # They would admit it again.
         for other in sorted(set(snapshot.find_listing_coordinators(name)) - {name}):
-            if other in config.coordinators and snapshot.heartbeats[other].coordinator_names:
+            if other in config.coordinators:
                 raise UnavailableError(
                     f"{name} is in [coordinators] of {other}; copy its node file"
                 )
@@ -181,9 +178,6 @@ class AdministrationRoutes:
 
     async def _post_restored_page(self, request: web.Request) -> web.Response:
         job_id, content = parse_job_id(request.match_info["job_id"]), await request.read()
-        if (await self._read_snapshot()).format_version < 3:
-            message = "restoring a page needs every node to be upgraded"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         await asyncio.to_thread(_check_page, content)
         digest = compute_digest(content)
         await self._store_restored_blob(job_id, PAGES_VERSION, digest, content)
@@ -237,8 +231,7 @@ class AdministrationRoutes:
 
     async def _restore_job(self, job_id: str, restore: Restore) -> None:
         snapshot = await self._read_snapshot()
-        # A coordinator of format 2 would drop `pseudonym_salt`.
-        key_id = snapshot.get_cluster_key_id() if snapshot.format_version >= 3 else None
+        key_id = snapshot.get_cluster_key_id()
         tombstone, expected = await read_tombstone(self._view.store, job_id)
         try:
             job = _create_restored_job(
@@ -254,16 +247,13 @@ class AdministrationRoutes:
         except (ValueError, KeyError, TypeError, RecursionError) as error:
             message = f"the backup is invalid: {error}"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
-        if snapshot.format_version < job.format_version:
-            message = f"the backup has format {job.format_version}; upgrade every node first"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         if job_id not in (await self._read_snapshot()).jobs:
-            check_job_capacity(self._view.snapshot)
+            check_upgraded(self._view.snapshot)
             if key_id is None and _depends_on_cluster_key(job, restore, tombstone):
                 message = (
                     f"private job {job_id!r} continues only with its cluster.key, and this "
-                    "cluster's is unknown; start the aggregators, remove those with another key "
-                    "or a release before 0.4.0, and repeat the restore"
+                    "cluster's is unknown; start the aggregators, remove those with another key, "
+                    "and repeat the restore"
                 )
                 raise RefusalError(ErrorCode.INVALID_REQUEST, message)
             if restore.generation not in (None, job.generation):

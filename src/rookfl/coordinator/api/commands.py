@@ -32,6 +32,7 @@ from rookfl.coordinator.releases.flags import (
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.restore_bounds import log_restore_bounds
+from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm, restore_expected_norms
@@ -42,27 +43,24 @@ from rookfl.core.privacy.floor import PrivacyFloor, find_floor_violation
 from rookfl.core.privacy.rules import (
     find_forbidden_change,
     find_undeclared_start,
-    find_unscaled_slices,
 )
 from rookfl.core.records.evaluation import find_unresolved_range
 from rookfl.core.records.manifest import LearningState, VersionRecord, decode_manifest
 from rookfl.core.records.migrations import (
     check_config_format,
-    downgrade_config,
     have_equal_settings,
 )
 from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles, check_downgraded_roles
+from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
 from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
 from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary
-from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.serialization.config_files import ConfigError
@@ -81,10 +79,6 @@ logger = logging.getLogger(__name__)
 # Every transition of a round writes the configuration.
 MAX_CONFIG_SIZE = 16 * 1024
 
-# A node of format 2 reads all job records in one reply, which etcd 3.4.16 limits to 4 MiB.
-_MAX_TOTAL_RECORD_SIZE = 3 * 2**20
-# A new record grows to almost this size with its recent versions and rounds.
-_RESERVED_RECORD_SIZE = 8 * 1024
 _IDEMPOTENCY_KEY_COUNT = 8
 _MAX_ATTEMPT_COUNT = 10
 
@@ -124,12 +118,6 @@ class JobCommands:
                 "none; see `rookfl cluster init --key-holders` or key_holders in the inventory",
             )
         await self._check_plugin(config)
-        requested = config
-        if snapshot.format_version < config.format_version:
-            try:
-                config = downgrade_config(config, snapshot.format_version)
-            except ValueError as error:
-                raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
         try:
             publication = await asyncio.to_thread(
                 create_initial_version, job_id, config, model, metadata, model_age
@@ -140,8 +128,8 @@ class JobCommands:
         if reason := snapshot.unreadable_jobs.get(job_id):
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists, but {reason}")
         if job_id not in snapshot.jobs:
-            await asyncio.to_thread(_check_new_job, requested, config, model, metadata or {})
-            check_job_capacity(snapshot)
+            _check_new_job(config)
+            check_upgraded(snapshot)
             if reason := self._replicator.find_disk_shortage(config, publication.record.model_size):
                 raise UnavailableError(reason)
             record = await asyncio.to_thread(
@@ -149,7 +137,7 @@ class JobCommands:
             )
             tombstone, expected = await read_tombstone(self._view.store, job_id)
             now = self._view.clock.get_time()
-            record = transitions.set_publication_time(record, config, self._view.get_unix_time())
+            record = transitions.set_publication_time(record, self._view.get_unix_time())
             job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
             if tombstone.next_generation:
                 releases = skip_release_numbers((), tombstone.last_release)
@@ -241,8 +229,6 @@ class JobCommands:
             except (ConfigError, ValueError) as error:
                 raise RefusalError(ErrorCode.INVALID_CONFIG, str(error)) from error
             _check_config(config, self._view.snapshot.privacy_floor)
-            if _get_config_size(config) > _get_config_size(job.config):
-                check_job_capacity(self._view.snapshot)
             if "metrics" in changes and (reason := find_unresolved_range(config)):
                 raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
             if reason := find_forbidden_change(job.config, config):
@@ -325,7 +311,7 @@ class JobCommands:
             reason = f"an operator rolled back to version {version}"
             job = self.abandon_active_round(job, reason)
             record = transitions.set_publication_time(
-                publication.record, job.config, self._view.get_unix_time()
+                publication.record, self._view.get_unix_time()
             )
             if job.is_flagged(version):
                 job = transitions.flag_versions(job, record.version, record.version)
@@ -402,7 +388,6 @@ class JobCommands:
             if await self.is_applied(job, command):
                 logger.info("job %s: %s", job_id, description)
                 return
-            puts |= await self._list_unstored_keys(job)
             job, snapshot = await self._view.get_job(job_id), self._view.snapshot
             if key in job.idempotency_keys:
                 continue
@@ -431,40 +416,12 @@ class JobCommands:
             )
         raise UnavailableError(f"job {job_id!r} changed during each attempt to update it")
 
-    async def _list_unstored_keys(self, job: Job) -> dict[str, object]:
-        """A coordinator of format 2 stores its keys only in the record, which drops the oldest."""
-        if len(job.idempotency_keys) < _IDEMPOTENCY_KEY_COUNT:
-            return {}
-        command_key = records.format_command_key(job.job_id, job.idempotency_keys[0])
-        return {} if await self._view.store.read_value(command_key) else {command_key: True}
 
-
-def check_job_capacity(snapshot: Snapshot) -> None:
-    if snapshot.format_version >= 3:
-        return
-    sizes = (len(snapshot.values[records.JOB_PREFIX + job_id]) for job_id in snapshot.jobs)
-    total_size = sum(max(size, _RESERVED_RECORD_SIZE) for size in sizes)
-    if total_size >= _MAX_TOTAL_RECORD_SIZE:
-        raise RefusalError(
-            ErrorCode.INVALID_REQUEST,
-            f"the records of the cluster's {len(snapshot.jobs)} jobs reserve {total_size} bytes; "
-            f"the limit is {_MAX_TOTAL_RECORD_SIZE} until every node is upgraded from 0.3.0",
-        )
-
-
-def _check_new_job(
-    requested: JobConfig, config: JobConfig, model: Tensors, metadata: Metadata
-) -> None:
+def _check_new_job(config: JobConfig) -> None:
     """These checks omit a repeated request, whose job an earlier release may have accepted."""
-    if reason := find_undeclared_start(requested) or find_precision_violation(requested):
-        raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-    if reason := find_unresolved_range(requested) or find_unscaled_slices(config):
-        raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-    if config is not requested:
-        try:
-            check_downgraded_roles(requested, config, model, metadata)
-        except InvalidModelError as error:
-            raise RefusalError(ErrorCode.INVALID_MODEL, str(error)) from error
+    for find_violation in (find_undeclared_start, find_precision_violation, find_unresolved_range):
+        if reason := find_violation(config):
+            raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
 
 
 def _get_role_inputs(job: Job) -> list[object]:
@@ -476,13 +433,9 @@ def _refuse_stopped_job(job: Job) -> None:
         raise RefusalError(ErrorCode.JOB_FINISHED, f"job {job.job_id!r} is stopped")
 
 
-def _get_config_size(config: JobConfig) -> int:
-    return len(msgspec.json.encode(config))
-
-
 def _check_config(config: JobConfig, floor: PrivacyFloor) -> None:
     if reason := find_floor_violation(config, *floor):
         raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
-    if (size := _get_config_size(config)) > MAX_CONFIG_SIZE:
+    if (size := len(msgspec.json.encode(config))) > MAX_CONFIG_SIZE:
         message = f"config has {size} bytes; the limit is {MAX_CONFIG_SIZE}"
         raise RefusalError(ErrorCode.OVERSIZED_BODY, message)

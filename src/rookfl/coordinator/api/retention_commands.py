@@ -84,7 +84,6 @@ class RetentionCommands:
 
     async def pin_version(self, job_id: str, key: str, version: int) -> None:
         record = await self._versions.read_version(await self._view.read_job(job_id), version)
-        self._view.snapshot.check_format("pinning a version")
 
         def change(job: Job) -> Job:
             if record.is_lost or not job.retained.has_model(version):
@@ -110,7 +109,6 @@ class RetentionCommands:
 
     async def archive_manifests(self, job_id: str, key: str, archive: Archive) -> None:
         checked, before_version = await self._view.read_job(job_id), archive.before_version
-        self._view.snapshot.check_format("archiving manifests")
         _check_before_version(checked, before_version)
         record = await self._versions.read_version(checked, before_version - 1)
 
@@ -135,7 +133,6 @@ class RetentionCommands:
             return False
         if not await self._replicator.has_local_generation(job_id, generation):
             return False
-        snapshot.check_format("deleting a job")
         await discard_uploads(self._view, job_id, generation)
         return job_key not in self._view.snapshot.values
 
@@ -161,7 +158,6 @@ class RetentionCommands:
                     return
                 await self._view.read_job(job_id)
                 continue
-            snapshot.check_format("deleting a job")
             if not job.is_finished or job.active_round:
                 message = f"job {job_id!r} is {job.state}; stop it first with `rookfl job stop`"
                 raise RefusalError(ErrorCode.INVALID_REQUEST, message)
@@ -215,8 +211,7 @@ class RetentionCommands:
 async def discard_uploads(view: ClusterView, job_id: str, generation: int) -> None:
     """Have every coordinator delete what restores have stored in `generation` for an absent job."""
     tombstone, expected = await read_tombstone(view.store, job_id)
-    # A node of format 2 knows no generations.
-    if tombstone.next_generation == generation and view.snapshot.format_version >= 3:
+    if tombstone.next_generation == generation:
         tombstone = structs.replace(tombstone, next_generation=generation + 1)
         await view.commit(
             expected | {records.JOB_PREFIX + job_id: None},

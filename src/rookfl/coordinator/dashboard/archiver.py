@@ -136,9 +136,7 @@ class AttemptArchiver:
         fetches = [
             self._fetch_records(node)
             for node in snapshot.live_nodes.values()
-            if node.role == "coordinator"
-            and node.name != self._view.node.name
-            and snapshot.heartbeats[node.name].format_version >= 3
+            if node.role == "coordinator" and node.name != self._view.node.name
         ]
         return not fetches or any(await asyncio.gather(*fetches))
 

@@ -65,10 +65,7 @@ def _find_model_changes(previous: Job, job: Job) -> Iterator[tuple[str, str]]:
 def _find_job_changes(before: Snapshot, after: Snapshot, job_id: str) -> Iterator[Change]:
     previous, job = before.jobs[job_id], after.jobs[job_id]
     if job.state != previous.state or job.state_change_count > previous.state_change_count:
-        key = f"job/{job_id}/{job.state}/{job.last_round_id}"
-        # A node of format 2 drops the count, and derives the key above.
-        if after.format_version >= 3:
-            key = f"job/{job_id}/{job.state}/{job.salt_digest[:16]}/{job.state_change_count}"
+        key = f"job/{job_id}/{job.state}/{job.salt_digest[:16]}/{job.state_change_count}"
         message = f"job {job_id} is {job.state} at version {job.latest.version}"
         if job.blocked_reason:
             message += f": {job.blocked_reason}"

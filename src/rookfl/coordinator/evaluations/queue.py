@@ -11,7 +11,6 @@ from rookfl.storage.state.evaluations import format_evaluation_key
 from rookfl.storage.state.snapshot import Snapshot
 
 MAX_PENDING_EVALUATION_COUNT = 8
-UPGRADE_REASON = "cannot evaluate until every node is upgraded"
 
 _MAX_ABANDONED_ROUND_COUNT = 3
 
@@ -28,7 +27,6 @@ def add_evaluation(
         message = f"job {job.job_id!r} is stopped; evaluate its versions on another job's devices"
         raise RefusalError(ErrorCode.JOB_FINISHED, message)
     for is_refused, reason in (
-        (not job.config.rules.has_evaluation_rounds, UPGRADE_REASON),
         (job.is_secure, "has [secure_aggregation], so its devices send no scores"),
         (not job.config.metrics, "has no metrics to evaluate"),
         (
@@ -66,8 +64,6 @@ def list_cancellations(before: Job, after: Job, unix_time: float) -> dict[str, F
 def find_evaluation_failure(snapshot: Snapshot, job: Job) -> str | None:
     """Return why the first pending evaluation gets no further round."""
     evaluation = job.pending_evaluations[0]
-    if not job.config.rules.has_evaluation_rounds:
-        return f"the job {UPGRADE_REASON}"
     for model in evaluation.models:
         source = snapshot.jobs.get(model.job_id)
         if source is None or not source.retained.has_model(model.version):

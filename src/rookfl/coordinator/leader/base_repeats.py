@@ -39,7 +39,7 @@ class BaseRepeater:
         publication = await asyncio.to_thread(derive_base_repeat, base, blobs, job.config)
         expected = await self._replicator.store_publication(job, publication)
         unix_time, progress = view.get_unix_time(), snapshot.get_progress(job.job_id)
-        record = transitions.set_publication_time(publication.record, job.config, unix_time)
+        record = transitions.set_publication_time(publication.record, unix_time)
         reason = f"{cause}; version {record.version} repeats the model for another attempt"
 
         def add_repeat(current: Job) -> Job | None:

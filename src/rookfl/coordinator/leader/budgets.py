@@ -108,11 +108,8 @@ class BudgetPlanner:
 
     async def choose_budget(
         self, job: Job, parent: Manifest, members: list[Member], is_evaluation: bool
-    ) -> RoundBudget | None:
-        """Return None for a job in a format without budgets."""
+    ) -> RoundBudget:
         config = job.config
-        if not config.rules.has_time_budget:
-            return None
         if is_evaluation:
             return create_evaluation_budget(config)
         if job.ended_rounds and not self._collector.has_collected:

@@ -7,7 +7,6 @@ from collections.abc import Callable
 import msgspec
 
 from rookfl.core.devices.selection import Candidate
-from rookfl.core.formats import get_format_rules
 from rookfl.core.records.rounds import Round, format_candidate_shortage
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
@@ -26,7 +25,7 @@ from rookfl.storage.state.view import ClusterView
 
 # In multiples of node_timeout_seconds.
 _CALL_TIMEOUT_FACTOR = 0.5
-_CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate | str])
+_CANDIDATE_DECODER = msgspec.msgpack.Decoder(dict[bytes, Candidate])
 
 
 async def call_aggregators(
@@ -88,8 +87,7 @@ class CandidateCollector:
             purpose = get_selection_purpose(job)
             request = peers.GetCandidates(self._job_id, round_id, is_evaluation, active_id, purpose)
             for reply in (await call_aggregators(self._view, self._transport, request)).values():
-                for pseudonym, item in _CANDIDATE_DECODER.decode(reply).items():
-                    candidates[pseudonym] = Candidate(item) if isinstance(item, str) else item
+                candidates |= _CANDIDATE_DECODER.decode(reply)
         # A running job without evaluators may still have other candidates.
         if candidates or not (is_evaluation and job.is_running):
             self._had_candidates = bool(candidates)
@@ -97,11 +95,9 @@ class CandidateCollector:
 
     async def gather_absences(self, snapshot: Snapshot, job: Job) -> tuple[list[Job], float]:
         """Return the jobs that share the devices of `job`, and when the last sleeper returns."""
-        reports = []
-        if get_format_rules(snapshot.format_version).reports_absences:
-            request = peers.GetAbsences(self._job_id)
-            replies = await call_aggregators(self._view, self._transport, request)
-            reports = [msgspec.msgpack.decode(reply, type=Absences) for reply in replies.values()]
+        request = peers.GetAbsences(self._job_id)
+        replies = await call_aggregators(self._view, self._transport, request)
+        reports = [msgspec.msgpack.decode(reply, type=Absences) for reply in replies.values()]
         named_ids = {job_id for report in reports for job_id in report.job_ids}
         jobs = list_sharing_jobs(snapshot.jobs, job, named_ids)
         times = [report.retargeted_return_time for report in reports]

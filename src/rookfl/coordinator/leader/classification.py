@@ -65,7 +65,7 @@ class EarlyClassifier:
         self._budgets = budgets
         self._inputs: _Inputs | None = None
         self._started_at = 0.0
-        self._task: asyncio.Task[ClassifiedCohort | None] | None = None
+        self._task: asyncio.Task[ClassifiedCohort] | None = None
 
     def start_if_due(self, job: Job, active: Round) -> None:
         """Call while `active` is open."""
@@ -102,7 +102,7 @@ class EarlyClassifier:
             return None
         with contextlib.suppress(UnavailableError):
             result = await asyncio.shield(task)
-            if result and result.budget.work_level == get_work_level(job.config, latest):
+            if result.budget.work_level == get_work_level(job.config, latest):
                 pairs = zip(result.members, cohort.list_members(), strict=True)
                 count = sum(old.report is None and new.report is not None for old, new in pairs)
                 return result if count <= _MAX_NEW_REPORT_SHARE * len(result.members) else None
@@ -112,9 +112,7 @@ class EarlyClassifier:
         instances = frozenset(self._view.snapshot.set_aside_instances)
         return _Inputs(previous_round_id, job.config, job.invited_rounds[:1], instances)
 
-    async def _classify_cohort(
-        self, job: Job, active: Round, invited: Round
-    ) -> ClassifiedCohort | None:
+    async def _classify_cohort(self, job: Job, active: Round, invited: Round) -> ClassifiedCohort:
         digest = job.latest.manifest_digest
         blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])
         latest = await asyncio.to_thread(decode_manifest, blobs[digest])
@@ -123,7 +121,5 @@ class EarlyClassifier:
         record = structs.replace(job.latest, version=job.latest.version + 1)
         next_job = transitions.add_version(job, set_copy_spacing(record, active.budget))
         budget = await self._budgets.choose_budget(next_job, latest, timed_members, False)
-        if budget is None:
-            return None
         classes = await asyncio.to_thread(classify_members, job.config, members, budget)
         return ClassifiedCohort(members, budget, classes)

@@ -5,7 +5,6 @@ import logging
 from collections.abc import Sequence
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector, BudgetMonitor
-from rookfl.coordinator.leader.legacy_close import ArrivalMonitor
 from rookfl.coordinator.leader.secure_attempts import SecureAttempts, format_attempt_loss
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.records.budgets import RoundBudget
@@ -33,7 +32,6 @@ class RoundCloser:
         writer: JobWriter,
         collector: ArrivalCollector,
         attempts: SecureAttempts,
-        job_id: str,
     ) -> None:
         self.budget_monitor = BudgetMonitor(view, collector)
         self._view = view
@@ -41,29 +39,22 @@ class RoundCloser:
         self._writer = writer
         self._attempts = attempts
         self._loop = asyncio.get_running_loop()
-        self._arrivals = ArrivalMonitor(view, job_id)
         self._holders_missing_since: float | None = None
 
     def discard_observations(self) -> None:
         """Call after a failed step, which leaves a gap in the observations."""
-        self._arrivals.discard_samples()
         if not self._view.is_connected:
             self.budget_monitor.record_outage()
             self._holders_missing_since = None
 
     async def monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
-        if active.budget:
-            await self.budget_monitor.wait_for_imminent_close(active)
-            current = self._view.snapshot
-            job = current.get_job(job.job_id)
-            if current.leader != snapshot.leader or job.active_round != active:
-                return
-            snapshot = current
-        heads, is_selection_due = snapshot.shard_heads[job.job_id], False
-        if active.budget:
-            is_due = await self.budget_monitor.is_close_due(snapshot, job, active)
-        else:
-            is_due, is_selection_due = await self._arrivals.check_round(snapshot, job, active)
+        await self.budget_monitor.wait_for_imminent_close(active)
+        leader, snapshot = snapshot.leader, self._view.snapshot
+        job = snapshot.get_job(job.job_id)
+        if snapshot.leader != leader or job.active_round != active:
+            return
+        heads = snapshot.shard_heads[job.job_id]
+        is_due = await self.budget_monitor.is_close_due(snapshot, job, active)
         now = self._view.clock.get_time()
         is_complete = snapshot.get_progress(job.job_id).report_count >= active.invited_count
         if is_due and now < active.deadline and not is_complete:
@@ -84,8 +75,6 @@ class RoundCloser:
                 ),
                 *(now - active.opened_at, self._view.clock.get_time() - now),
             )
-        elif is_selection_due:
-            await self._writer.commit_job(snapshot, transitions.update_selection(job, now))
         else:
             await self._reassign_shards(snapshot, job, heads)
             if holder_error:
@@ -146,9 +135,8 @@ class RoundCloser:
         drain_seconds = _DRAIN_TIMEOUT_FACTOR * self._view.timeout_seconds
         if is_drained or now >= active.phase_started_at + drain_seconds:
             await self._advance_round(snapshot, job.job_id, active, Phase.SEALED)
-            if active.budget:
-                # The uploads that the close has interrupted count toward the next budget.
-                self._collector.start_collection()
+            # The uploads that the close has interrupted count toward the next budget.
+            self._collector.start_collection()
 
 
 def _has_live_majority(snapshot: Snapshot) -> bool:

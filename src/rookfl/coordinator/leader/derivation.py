@@ -84,7 +84,7 @@ class _SharedDerivation:
 def allows_early_derivation(job: Job) -> bool:
     """A private job's secrets must not be stored before the seal, and a plugin runs only once."""
     is_plugin = isinstance(job.config.optimizer, PluginConfig)
-    return job.config.rules.overlaps_publication and not (job.is_private or is_plugin)
+    return not (job.is_private or is_plugin)
 
 
 class VersionDeriver:

@@ -25,9 +25,11 @@ from rookfl.coordinator.leader.selection import CohortSelector
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.coordinator.rolling_upgrade import find_upgrade_wait
 from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import transitions
+from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.version_reports import must_pause
 from rookfl.node import peers
@@ -40,7 +42,7 @@ from rookfl.storage.state.view import ClusterView
 
 _FAST_POLL_SECONDS = 0.05
 _DRAIN_POLL_SECONDS = 0.015
-# The leader notices that an open round is due within this fraction of the round's age.
+# The leader notices that an invited round is due within this fraction of the round's age.
 _POLL_FRACTION = 0.1
 # In multiples of node_timeout_seconds: how long invited devices wait for a blocked job.
 _BLOCKED_TIMEOUT_FACTOR = 30
@@ -77,7 +79,7 @@ class JobDriver:
         self._opener = RoundOpener(
             view, writer, replicator, self._selector, cohorts, budgets, attempts
         )
-        self._closer = RoundCloser(view, writer, arrivals, attempts, job_id)
+        self._closer = RoundCloser(view, writer, arrivals, attempts)
         plugin_process = PluginProcess(plugin_timeout_seconds)
         self._preparer = VersionPreparer(
             view, transport, replicator, deriver, plugin_process, arrivals, self._opener
@@ -122,11 +124,8 @@ class JobDriver:
                 if self._collector.expects_candidates(snapshot, job)
                 else math.inf
             )
-        if active.phase is Phase.OPEN and active.budget:
+        if active.phase is Phase.OPEN:
             return self._closer.budget_monitor.get_poll_seconds(active)
-        if active.phase is Phase.OPEN and not job.selecting_round:
-            age_seconds = self._view.clock.get_time() - active.opened_at
-            return max(_FAST_POLL_SECONDS, _POLL_FRACTION * age_seconds)
         return _DRAIN_POLL_SECONDS if active.phase is Phase.DRAINING else _FAST_POLL_SECONDS
 
     async def run_step(self, snapshot: Snapshot, job: Job) -> None:
@@ -136,11 +135,13 @@ class JobDriver:
         active = job.active_round
         if must_pause(job):
             await self.writer.pause_restored_job(snapshot, job)
+        elif job.invited_rounds and not job.is_upgraded:
+            round_ids = [round_.round_id for round_ in job.invited_rounds]
+            await self.writer.cancel_invitations(snapshot, job, round_ids, "the job is upgraded")
         elif active is None:
             self._preparer.discard_version()
-            if job.format_version < snapshot.format_version and not job.invited_rounds:
-                upgraded = transitions.upgrade_job(job, snapshot.format_version)
-                await self.writer.commit_job(snapshot, upgraded)
+            if not job.is_upgraded:
+                await self._upgrade_job(snapshot, job)
             elif job.selecting_round or job.invited_rounds:
                 await self._opener.open_round(snapshot, job)
             else:
@@ -153,8 +154,14 @@ class JobDriver:
         else:
             await self._publisher.publish_round(snapshot, job, active)
 
+    async def _upgrade_job(self, snapshot: Snapshot, job: Job) -> None:
+        if (reason := find_upgrade_wait(snapshot)) is None:
+            await self.writer.commit_job(snapshot, transitions.upgrade_job(job))
+        elif job.selecting_round:
+            raise JobBlockedError(reason)
+
     def _update_background_tasks(self, job: Job) -> None:
-        if not (job.live_rounds and job.config.rules.invites_ahead):
+        if not (job.live_rounds and job.is_upgraded):
             self._stop_background_tasks()
         elif not self._background_tasks:
             self._background_tasks = [

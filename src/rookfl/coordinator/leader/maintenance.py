@@ -60,8 +60,7 @@ class JobMaintenance:
         view = self._view
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
-            snapshot = view.snapshot
-            if snapshot.leader.instance != view.node.instance or snapshot.format_version < 3:
+            if view.snapshot.leader.instance != view.node.instance:
                 continue
             for job_id in list(self._job_ids):
                 job = view.snapshot.jobs.get(job_id)

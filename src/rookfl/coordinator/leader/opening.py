@@ -52,7 +52,7 @@ _ABSENCE_TIMEOUT_FACTOR = 5
 _SETTLING_SECONDS = 0.3
 
 
-_Plan = tuple[RoundPlan, list[int], RoundBudget | None]
+_Plan = tuple[RoundPlan, list[int], RoundBudget]
 
 
 class _EarlyPlan(NamedTuple):
@@ -141,7 +141,7 @@ class RoundOpener:
             _block_job(snapshot, job, reason)
             return
         is_early = self._view.clock.get_time() < _get_earliest_time(job, bool(job.next_evaluation))
-        if job.config.rules.invites_ahead and (cohort.prefetch_flags or is_early):
+        if cohort.prefetch_flags or is_early:
             await self._selector.invite_cohort(snapshot, job, selecting, cohort)
         else:
             await self._commit_opening(snapshot, job, selecting, TrackedCohort(cohort), cohort)
@@ -278,8 +278,6 @@ def _place_shards(snapshot: Snapshot, job: Job, cohort: TrackedCohort) -> tuple[
     # Jobs that open at the same moment do not see each other's shards.
     rotation = job.latest.version + sum(key < job.job_id for key in snapshot.jobs)
     owners = choose_owners(instances, weights, other_rounds, job.config.max_shard_count, rotation)
-    if not job.config.rules.places_by_capacity:
-        return owners, b""
     holders = [cohort.holders.get(pseudonym) for pseudonym in cohort.strata]
     return owners, assign_shards(holders, owners, weights)
 

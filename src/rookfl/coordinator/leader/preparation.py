@@ -174,12 +174,11 @@ class VersionPreparer:
                 job, heads, value_count, self._plugin_process
             )
             timer.end_step("derive")
-            unix_time = self._view.get_unix_time()
-            record = transitions.set_publication_time(publication.record, job.config, unix_time)
+            record = transitions.set_publication_time(
+                publication.record, self._view.get_unix_time()
+            )
             record = set_copy_spacing(record, active.budget)
-            if job.config.rules.overlaps_publication:
-                manifest = publication.blobs[record.manifest_digest]
-                self._prepare_next_round(job, heads, record, manifest)
+            self._prepare_next_round(job, heads, record, publication.blobs[record.manifest_digest])
             expected = await self._replicator.store_publication(job, publication, confirmations)
         finally:
             for task in confirmations.values():

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 
 from msgspec import structs
 
-from rookfl.coordinator.evaluations.queue import UPGRADE_REASON, has_private_devices
+from rookfl.coordinator.evaluations.queue import has_private_devices
 from rookfl.coordinator.leader.base_repeats import BaseRepeater
 from rookfl.coordinator.leader.closing import RoundCloser, has_live_holder
 from rookfl.coordinator.leader.derivation import VersionDeriver
@@ -159,8 +159,6 @@ class RoundPublisher:
     async def _complete_evaluation(
         self, snapshot: Snapshot, job: Job, active: Round, heads: Sequence[ShardHead]
     ) -> None:
-        if not job.config.rules.has_evaluation_rounds:
-            return await self._writer.abandon_round(snapshot, job, active, UPGRADE_REASON)
         accumulator = await self._deriver.reducer.sum_shards(heads, 0)
         cohort = await read_cohort(self._view.store, job.job_id, active)
         planned = await read_planned_round(self._view.store, job.job_id, active.round_id)

@@ -15,7 +15,6 @@ from rookfl.coordinator.leader.fleet_groups import gather_underrepresented_group
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.devices.selection import Candidate, Cohort, select_cohort
 from rookfl.core.devices.slots import SlotSet
-from rookfl.core.formats import get_format_rules
 from rookfl.core.quality.fleet_sample import encode_fleet_groups
 from rookfl.core.quality.groups import create_dimensions, encode_dimensions
 from rookfl.core.records.quality import FleetEvaluation
@@ -91,7 +90,7 @@ class CohortSelector:
         wait_seconds = self._quorum_timer.observe_candidates(config, count, now)
         reached_at = self._quorum_timer.reached_at
         reason = opening.find_candidate_shortage(config, job.cohort_size, count, reached_at, now)
-        if reason and wait_seconds != stored_seconds and config.rules.stores_quorum_wait:
+        if reason and wait_seconds != stored_seconds:
             selecting = structs.replace(selecting, quorum_wait_seconds=wait_seconds)
             await self._writer.commit_job(snapshot, structs.replace(job, selecting_round=selecting))
             return None
@@ -107,9 +106,6 @@ class CohortSelector:
         """
         selecting = job.selecting_round
         if selecting is None or job.blocked_reason:
-            return math.inf
-        if job.format_version < snapshot.format_version:
-            # The leader upgrades a job only while it has no live round.
             return math.inf
         if (delay_seconds := _get_selection_end(job, selecting) - self._view.clock.get_time()) > 0:
             return delay_seconds
@@ -153,7 +149,7 @@ class CohortSelector:
     ) -> Cohort:
         """The cohort of an evaluation also gets the groups of the fleet that it underrepresents."""
         cohort = _create_cohort(job, candidates)
-        if not (job.next_evaluation and get_format_rules(snapshot.format_version).reports_absences):
+        if not job.next_evaluation:
             return cohort
         members = [candidates[pseudonym] for pseudonym in cohort.decode_members()]
         now = self._view.clock.get_time()
@@ -191,7 +187,7 @@ class CohortSelector:
             timer = self._get_shortage_timer(job, selecting, evaluation.evaluation_id, now)
             if timer.observe_shortage(shortage[1] if shortage else None, now) and shortage:
                 reason = shortage[0]
-            elif job.config.rules.stores_quorum_wait:
+            else:
                 start_time = timer.stored_time
                 wait = UNSET if start_time is None else (evaluation.evaluation_id, start_time)
                 if wait != selecting.evaluator_wait:

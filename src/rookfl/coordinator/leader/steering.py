@@ -14,7 +14,6 @@ from msgspec import structs
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.driver import JobDriver
 from rookfl.core.devices.slots import Pacing, SlotSet
-from rookfl.core.formats import get_format_rules
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots, has_shared_evaluation
 from rookfl.core.rounds.steering import PeriodController, estimate_device_count
@@ -93,8 +92,6 @@ class PaceSteering:
 
     async def _count_devices(self, job_id: str) -> float:
         """Return the number of the job's distinct devices, or infinity if it is unknown."""
-        if not get_format_rules(self._view.snapshot.format_version).reports_absences:
-            return math.inf
         replies = await call_aggregators(self._view, self._transport, peers.GetFleetRanks(job_id))
         ranks = [rank for reply in replies.values() for rank in _RANKS_DECODER.decode(reply)]
         return estimate_device_count(ranks) if ranks else math.inf

@@ -65,8 +65,6 @@ class BlobReplicator:
         return len(self._coordinator_urls)
 
     async def write_local_blob(self, blob_id: BlobId, content: Buffer) -> None:
-        # Until all nodes are upgraded, this one may return to a release without compression.
-        self._store.compresses_json = self._view.snapshot.format_version >= 3
         try:
             await asyncio.to_thread(self._store.write_blob, blob_id, content)
         except OSError as error:
@@ -154,13 +152,10 @@ class BlobReplicator:
             reply = await self._transport.call(url, request)
             return msgspec.msgpack.decode(reply, type=StoredVersion)
 
-        # Below format 5, a coordinator has a list endorsed even if one key holder refuses it.
-        heartbeats = self._view.snapshot.heartbeats
-        upgraded_names = {name for name, item in heartbeats.items() if item.format_version >= 5}
         return {
             name: start_task(request_derivation(url))
             for name, url in self._coordinator_urls.items()
-            if name != self._view.node.name and (name in upgraded_names or not job.is_secure)
+            if name != self._view.node.name
         }
 
     async def store_publication(

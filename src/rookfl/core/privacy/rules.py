@@ -2,7 +2,6 @@
 
 from rookfl import tensors
 from rookfl.core.config import JobConfig, WhitenedConfig
-from rookfl.core.settings.optimizer import AdamConfig
 from rookfl.tensors import InvalidModelError, Tensors
 
 # The state holds 8 bytes per value, and must fit in one request between coordinators.
@@ -26,21 +25,6 @@ def find_undeclared_start(config: JobConfig) -> str | None:
             "trained tensor is random, or fine_tune = true for a pretrained model or its adapters"
         )
     return None
-
-
-def find_unscaled_slices(config: JobConfig) -> str | None:
-    """Return why a new job's format would shorten its steps, also after an upgrade."""
-    secure = config.secure_aggregation
-    if not (config.privacy and secure) or config.initial_rules.scales_private_slices:
-        return None
-    slice_count = secure.get_slice_count(config.quorum, is_private=True)
-    # These optimizers normalize the mean.
-    if slice_count == 1 or isinstance(config.optimizer, AdamConfig | WhitenedConfig):
-        return None
-    return (
-        f"this optimizer's private steps would be divided by a slice_count of {slice_count}, so "
-        "the job cannot be created until every node is upgraded"
-    )
 
 
 def find_forbidden_change(previous: JobConfig, config: JobConfig) -> str | None:

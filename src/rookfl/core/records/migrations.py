@@ -1,7 +1,7 @@
 """Conversion of records and configurations between stored formats (journal/stored-formats.md).
 
-A job's record and manifests have the `format_version` of its configuration. A job in an earlier
-format follows the rules of that format's release, whose nodes can take over any of its rounds.
+A job's record and manifests have the `format_version` of its configuration. Manifests are never
+rewritten, and `transitions.upgrade_job` converts a job.
 """
 
 from collections.abc import Callable, Iterator
@@ -31,13 +31,10 @@ _FIXED_PRIVATE_KEYS = _FIXED_KEYS | {"max_example_count"}
 _CONFIG_KEYS = ("config", "next_config")
 
 
-def upgrade_config(config: JobConfig, format_version: int = FORMAT_VERSION) -> JobConfig:
-    """Return `config` in a later format. A setting that has its default gets that format's.
-
-    From format 4 on, every tensor keeps its role.
-    """
-    upgraded = _upgrade_settings(config, format_version)
-    if upgraded is config or "initial_format_version" in get_later_settings(format_version):
+def upgrade_config(config: JobConfig) -> JobConfig:
+    """A setting that has its format's default gets the current one. Tensors keep their roles."""
+    upgraded = _upgrade_settings(config)
+    if upgraded is config:
         return upgraded
     return structs.replace(
         upgraded,
@@ -49,21 +46,21 @@ def upgrade_config(config: JobConfig, format_version: int = FORMAT_VERSION) -> J
 def have_equal_settings(first: JobConfig, second: JobConfig) -> bool:
     """Return whether one request could have created both, in whatever formats."""
     first, second = (
-        structs.replace(_upgrade_settings(config, FORMAT_VERSION), initial_format_version=None)
+        structs.replace(_upgrade_settings(config), initial_format_version=None)
         for config in (first, second)
     )
     return first == second
 
 
-def _upgrade_settings(config: JobConfig, format_version: int) -> JobConfig:
-    if config.format_version >= format_version:
+def _upgrade_settings(config: JobConfig) -> JobConfig:
+    if config.format_version >= FORMAT_VERSION:
         return config
     default_tables = [_create_defaults(config, config.format_version)]
     if config.format_version == 2:
         # A private job that Python created has the defaults of a job without privacy.
         stored_tables = create_stored_defaults(2), {"optimizer": FORMAT_1_OPTIMIZER}
         default_tables += [_convert_defaults(table, 2) for table in stored_tables]
-    return _convert_config(config, format_version, default_tables)
+    return _convert_config(config, FORMAT_VERSION, default_tables)
 
 
 def downgrade_config(config: JobConfig, format_version: int) -> JobConfig:

@@ -21,9 +21,6 @@ _ANNOUNCEMENT_SECONDS = 0.3
 # A device's latency does not depend on the window, so the arrival allowance has a minimum.
 _MIN_ALLOWANCE_SECONDS = 2.0
 _ALLOWANCE_WINDOW_FRACTION = 0.2
-# Candidates hold connections, so a selection overlaps at most this fraction of `deadline_seconds`
-# before the deadline, or `selection_window_seconds` if that is longer.
-_MAX_OVERLAP_FRACTION = 0.1
 
 
 class Phase(enum.StrEnum):
@@ -71,11 +68,10 @@ class Round(ExtensibleRecord, frozen=True):
     shard_count: int = 0
     # Set if the devices score models instead. Such a round produces no version.
     evaluation_id: int | None = None
-    # Release 0.3.0 records neither of these two, nor the three times that follow.
     quorum: int | None = None
     # The part of the selection and the prefetch that did not overlap the previous round.
     selection_seconds: float | None = None
-    # None in a format without time budgets.
+    # None until the round opens.
     budget: RoundBudget | None = None
     # When the round entered `DRAINING` and `SEALED`.
     closed_at: float | None = None
@@ -164,16 +160,6 @@ def get_next_cohort_size(config: JobConfig, invited_count: int, update_count: in
     else:
         size = config.invitation_limit
     return min(max(size, config.cohort_size), config.invitation_limit)
-
-
-def get_overlap_seconds(config: JobConfig) -> float:
-    """Return how long before a round's deadline the next selection starts."""
-    window_seconds = config.selection_window_seconds
-    if config.check_in_period_seconds == 0:
-        return window_seconds
-    slot_seconds = (1 - _ALLOWANCE_WINDOW_FRACTION) * window_seconds
-    total_seconds = _ANNOUNCEMENT_SECONDS + slot_seconds + get_allowance_seconds(config)
-    return max(window_seconds, min(total_seconds, _MAX_OVERLAP_FRACTION * config.deadline_seconds))
 
 
 def format_update_shortage(config: JobConfig, progress: Progress) -> str:

@@ -138,6 +138,11 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
         return self.state in ("running", "blocked")
 
     @property
+    def is_upgraded(self) -> bool:
+        """If not, a rolling upgrade is under way, and this release only ends the active round."""
+        return self.format_version == FORMAT_VERSION
+
+    @property
     def is_private(self) -> bool:
         return self.config.privacy is not None
 
@@ -216,9 +221,7 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     def earliest_selection_time(self) -> float:
         """The cluster time before which `round_interval_seconds` allows no next selection."""
         config = self.next_config or self.config
-        if not config.round_interval_seconds:
-            return 0.0
-        if self.next_evaluation or (self.pending_evaluations and not config.rules.invites_ahead):
+        if not config.round_interval_seconds or self.next_evaluation:
             return 0.0
         opens_at = get_interval_end(config, self.last_training_round)
         for round_ in self.invited_rounds:
@@ -284,9 +287,9 @@ class PlannedRound(Struct, frozen=True, omit_defaults=True):
     # None if the round was invited earlier, which stored its cohort under a key of its own.
     cohort: Cohort | None
     plan: RoundPlan
-    # In the cohort's order. Empty if a leader of an earlier release opened the round.
+    # In the cohort's order.
     device_classes: list[int] = []
-    # One byte per member. If it is empty, the shards follow from the pseudonyms.
+    # One byte per member.
     shard_indices: bytes = b""
     # In a secure job. Every node derives the round's descriptor from the keys and `plan`.
     attempt_keys: tuple[AttemptKey, ...] = ()

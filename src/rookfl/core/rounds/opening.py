@@ -71,10 +71,8 @@ def find_domain_shortage(config: JobConfig, registered_count: int, ready_count: 
     """The counts are of failure domains with a registered aggregator, and with a ready one.
 
     A domain that is down counts as one of the tolerated failures, so the round opens without it.
-    A shard owner of format 2 would wait for that domain.
     """
-    domain_count = registered_count if config.rules.skips_unavailable_domains else ready_count
-    if ready_count and domain_count > config.checkpoint_replica_count:
+    if ready_count and registered_count > config.checkpoint_replica_count:
         return None
     return (
         f"{ready_count} failure domains have a ready aggregator; "

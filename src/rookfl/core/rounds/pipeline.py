@@ -74,7 +74,7 @@ def get_selection_purpose(job: Job) -> SelectionPurpose:
 
 def needs_cohort(job: Job) -> bool:
     """Return whether a job with further rounds selects a cohort before its live rounds advance."""
-    if not job.live_rounds or not job.config.rules.invites_ahead:
+    if not job.live_rounds:
         return True
     if len(job.invited_rounds) >= MAX_INVITED_ROUND_COUNT or _is_selection_changing(job):
         return False
@@ -88,7 +88,7 @@ def needs_cohort(job: Job) -> bool:
 def get_selection_time(job: Job, now: float) -> float:
     """Return when the next selection must start, for its cohort to be ready in time."""
     config = job.config
-    if not job.live_rounds or not config.rules.invites_ahead:
+    if not job.live_rounds:
         return now
     max_seconds = config.selection_window_seconds + config.selection_timeout_seconds
     selection_seconds = min(max(job.selection_seconds, config.min_selection_seconds), max_seconds)

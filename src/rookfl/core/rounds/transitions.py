@@ -80,8 +80,7 @@ def apply_requests(job: Job, now: float) -> Job:
         job = job.replace_retained(retained)
     job = structs.replace(job, invited_rounds=pipeline.list_valid_invitations(job))
     if job.active_round is not None:
-        is_unchanged = job.next_round_id and not job.config.rules.invites_ahead
-        return job if is_unchanged else update_selection(job, now)
+        return update_selection(job, now)
     if config := job.next_config:
         is_resized = config.cohort_size != job.config.cohort_size
         size = config.cohort_size if is_resized else min(job.cohort_size, config.invitation_limit)
@@ -91,9 +90,25 @@ def apply_requests(job: Job, now: float) -> Job:
     return update_selection(job, now)
 
 
-def upgrade_job(job: Job, format_version: int) -> Job:
-    """Convert a job that has no active round to the rules and defaults of `format_version`."""
-    return structs.replace(job, config=upgrade_config(job.config, format_version))
+def upgrade_job(job: Job) -> Job:
+    """Convert a job to the current format. Its active round is abandoned, and no cohort is kept.
+
+    The result depends only on `job`, so every node that reads the record gets the same one.
+    """
+    if job.is_upgraded:
+        return job
+    rounds = filter(None, (*job.ended_rounds[-1:], *job.live_rounds, job.selecting_round))
+    now = min((round_.phase_started_at for round_ in rounds), default=0.0)
+    job = structs.replace(
+        job,
+        config=upgrade_config(job.config),
+        next_config=job.next_config and upgrade_config(job.next_config),
+        invited_rounds=(),
+    )
+    if active := job.active_round:
+        reason = "the round was open when the cluster was upgraded"
+        return abandon_round(job, active, reason, Progress(), active.phase_started_at, None)
+    return update_selection(job, now)
 
 
 def count_state_change(before: Job, after: Job) -> Job:
@@ -101,12 +116,7 @@ def count_state_change(before: Job, after: Job) -> Job:
     return structs.replace(after, state_change_count=count)
 
 
-def set_publication_time(
-    record: VersionRecord, config: JobConfig, unix_time: float
-) -> VersionRecord:
-    """A leader of format 2 would drop the time from one of the record's two stored copies."""
-    if not config.rules.has_publication_times:
-        return record
+def set_publication_time(record: VersionRecord, unix_time: float) -> VersionRecord:
     return structs.replace(record, published_unix_time=unix_time)
 
 
@@ -180,7 +190,7 @@ def open_round(
         for index, owner in enumerate(owners)
     ]
     job = structs.replace(job, active_round=round_, invited_rounds=job.invited_rounds[1:])
-    return update_selection(job, now) if job.config.rules.invites_ahead else job, heads
+    return update_selection(job, now), heads
 
 
 def advance_active_round(job: Job, active: Round, phase: Phase, now: float) -> Job:
@@ -239,7 +249,7 @@ def reset_guard(job: Job, accepts_regression: bool = False) -> Job:
 
 
 def abandon_round(
-    job: Job, active: Round, reason: str, progress: Progress, now: float, unix_time: float
+    job: Job, active: Round, reason: str, progress: Progress, now: float, unix_time: float | None
 ) -> Job:
     round_ = advance_round(
         active, Phase.ABANDONED, now, abandon_reason=reason, ended_unix_time=unix_time

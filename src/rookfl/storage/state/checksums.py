@@ -6,8 +6,6 @@ import msgspec
 
 from rookfl.system.serialization.unknown_fields import Fields
 
-MIN_FORMAT_VERSION = 5
-
 # The last field of the map: the CRC-32 of all bytes before its value.
 _FIELD_NAME = "checksum"
 _SIZE = 4

@@ -8,11 +8,13 @@ from typing import cast
 
 import msgspec
 
+from rookfl.core.formats import MIN_LIVE_FORMAT_VERSION
 from rookfl.core.records.migrations import (
     decode_stored_record,
     export_record,
 )
 from rookfl.core.rounds.jobs import Job, ShardHead
+from rookfl.core.rounds.transitions import upgrade_job
 from rookfl.storage.state.checksums import decode_fields
 from rookfl.system.serialization.unknown_fields import (
     ExtensibleRecord,
@@ -62,11 +64,7 @@ def get_max_value_size(key: str) -> int:
 def encode_record(record: object) -> bytes:
     if not isinstance(record, ExtensibleRecord):
         return msgspec.msgpack.encode(record)
-    fields = export_record(record)
-    if isinstance(record, ShardHead) and not record.outlier_counts:
-        # An owner of format 2 compares its own encoding of the head, so a new key stops it.
-        del fields["outlier_counts"]
-    return msgspec.msgpack.encode(fields)
+    return msgspec.msgpack.encode(export_record(record))
 
 
 def decode_record(content: bytes, record_type: type[Record]) -> Record:
@@ -83,12 +81,15 @@ def decode_record(content: bytes, record_type: type[Record]) -> Record:
 
 
 def decode_job(content: bytes) -> Job:
+    """A job of the previous format keeps it, because nodes of that format may still need it."""
+
     def get_added_fields(fields: Fields) -> Fields:
         latest_version = fields["recent_versions"][-1]["version"]
         expired_count = latest_version - fields["config"]["verifiable_version_count"]
         return {"first_sum_version": max(0, expired_count)}
 
-    return decode_stored_record(decode_fields, content, Job, get_added_fields)
+    job = decode_stored_record(decode_fields, content, Job, get_added_fields)
+    return upgrade_job(job) if job.format_version < MIN_LIVE_FORMAT_VERSION else job
 
 
 def list_obsolete_prefixes(before: Job, after: Job) -> list[str]:
@@ -100,8 +101,9 @@ def list_obsolete_prefixes(before: Job, after: Job) -> list[str]:
         if round_.round_id not in live_ids and round_.invited_at is not None
     ]
     if before.active_round and not after.active_round:
-        plan_key = format_plan_key(job_id, before.active_round.round_id)
-        prefixes += [format_gate_key(job_id), format_shard_prefix(job_id), plan_key]
+        # This includes the plan of a round that `decode_job` has abandoned.
+        plan_prefix = _format_plan_prefix(job_id)
+        prefixes += [format_gate_key(job_id), format_shard_prefix(job_id), plan_prefix]
     return prefixes
 
 
@@ -130,9 +132,13 @@ def format_cohort_key(job_id: str, round_id: int) -> str:
     return f"{format_cohort_prefix(job_id)}{round_id}/"
 
 
+def _format_plan_prefix(job_id: str) -> str:
+    return f"invitations/{job_id}/"
+
+
 def format_plan_key(job_id: str, round_id: int) -> str:
     """This key holds the active round's `PlannedRound`."""
-    return f"invitations/{job_id}/{round_id}/"
+    return f"{_format_plan_prefix(job_id)}{round_id}/"
 
 
 def format_endorsement_key(job_id: str, round_id: int) -> str:

@@ -18,7 +18,7 @@ from rookfl.storage.etcd.transactions import (
     Transaction,
     get_prefix_end,
 )
-from rookfl.storage.state import checksums, records
+from rookfl.storage.state import records
 from rookfl.storage.state.records import CHANGE_PREFIX, HEARTBEAT_PREFIX, JOB_PREFIX, STATE_PREFIX
 from rookfl.storage.state.snapshot import Snapshot
 
@@ -64,8 +64,7 @@ class StateReplica:
         writes.check_size()
         # A failure leaves this at 0, because etcd may be restored or restarted meanwhile.
         remaining_count, self._transactions_until_scan = self._transactions_until_scan, 0
-        # A node of format 2 writes no log.
-        if remaining_count and snapshot.format_version >= 3:
+        if remaining_count:
             reply = await self._store.run_transaction(self._add_log_reads(writes))
             if self._is_log_complete(reply):
                 self._transactions_until_scan = remaining_count - 1
@@ -81,8 +80,6 @@ class StateReplica:
 
     def _add_revisions(self, writes: Transaction, snapshot: Snapshot) -> Transaction:
         """Each member compares its own copy, and one with a flipped bit would skip the write."""
-        if snapshot.format_version < checksums.MIN_FORMAT_VERSION:
-            return writes
         revisions = {
             key: self._revisions[key]
             for key, value in writes.expected.items()
@@ -126,14 +123,12 @@ class StateReplica:
         return dataclasses.replace(writes, read_keys=ranges)
 
     def _is_log_complete(self, reply: Reply) -> bool:
-        # The previous instance of a node that has registered again may have been of format 2.
-        gap_prefixes = _TRUNCATION_KEY, records.NODE_PREFIX
         return (
             reply.is_applied
             and not reply.disputed_keys
             and reply.origin == self._origin
             and reply.revision >= self._revision
-            and not any(entry.key.startswith(gap_prefixes) for entry in reply.entries)
+            and not any(entry.key == _TRUNCATION_KEY for entry in reply.entries)
         )
 
     def _apply_log(self, reply: Reply) -> Changes:

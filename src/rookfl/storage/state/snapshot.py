@@ -8,12 +8,11 @@ from typing import TypeVar, cast
 
 from msgspec import structs
 
-from rookfl.core.formats import FORMAT_VERSION, get_format_rules
+from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.placement import shares
 from rookfl.core.privacy.floor import PrivacyFloor
 from rookfl.core.records.health import LOSSY, SLOW, NodeHealth
 from rookfl.core.records.identifiers import Role
-from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.records.rounds import Progress
 from rookfl.core.rounds.blocking import format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead, sum_progress
@@ -45,7 +44,7 @@ class Snapshot:
     def format_version(self) -> int:
         """The highest format that every registered node has. A dead node may return."""
         versions = (heartbeat.format_version for heartbeat in self.heartbeats.values())
-        return min(versions, default=MIN_NODE_FORMAT_VERSION)
+        return min(versions, default=FORMAT_VERSION)
 
     @property
     def privacy_floor(self) -> PrivacyFloor:
@@ -90,8 +89,7 @@ class Snapshot:
     @property
     def compares_hosts(self) -> bool:
         """Whether the nodes measure their health. On one host they share a link and its cores."""
-        has_hosts = len({node.host for node in self.nodes.values()}) > 1
-        return has_hosts and get_format_rules(self.format_version).places_by_capacity
+        return len({node.host for node in self.nodes.values()}) > 1
 
     def get_healths(self, role: Role) -> dict[str, NodeHealth]:
         """Return what the ready nodes have reported, with `get_impairment`, by instance."""

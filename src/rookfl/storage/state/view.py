@@ -189,7 +189,7 @@ class ClusterView:
         delete_keys: Sequence[str] = (),
     ) -> Snapshot:
         """Run a `Transaction`, and return the snapshot that shows its outcome."""
-        encoded = {key: self._encode_value(record) for key, record in puts.items()}
+        encoded = {key: _encode_value(record) for key, record in puts.items()}
         writes = Transaction((), expected, encoded, delete_prefixes, delete_keys)
         async with self.lock_commits():
             if intercept_commit := self.commit_interceptors.get(asyncio.current_task()):
@@ -211,16 +211,6 @@ class ClusterView:
                 yield
             finally:
                 self._commit_lock_owner = None
-
-    def _encode_value(self, record: object) -> bytes:
-        """A node of an earlier format would write a changed record back with its old checksum."""
-        content, format_version = encode_record(record), 0
-        if isinstance(record, Job):
-            format_version = record.format_version
-        elif isinstance(record, VersionRecord):
-            format_version = self.snapshot.format_version
-        has_checksum = format_version >= checksums.MIN_FORMAT_VERSION
-        return checksums.add_checksum(content) if has_checksum else content
 
     async def _run_transaction(self, writes: Transaction) -> Snapshot:
         async with self._lock:
@@ -275,3 +265,8 @@ class ClusterView:
         self.snapshot = dataclasses.replace(snapshot, live_nodes=live_nodes)
         self._snapshot_number = self._started_count
         self.events.publish_snapshot(previous, self.snapshot)
+
+
+def _encode_value(record: object) -> bytes:
+    content = encode_record(record)
+    return checksums.add_checksum(content) if isinstance(record, Job | VersionRecord) else content

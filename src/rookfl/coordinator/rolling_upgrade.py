@@ -1,0 +1,62 @@
+"""A coordinator's part in a rolling upgrade (journal/stored-formats.md).
+
+This release opens no round of an earlier format, and upgrades no job before every node can read it.
+Training goes on meanwhile only under a leader of the earlier release.
+"""
+
+import contextlib
+import logging
+
+from rookfl.core.config import FORMAT_VERSION
+from rookfl.core.rounds.nodes import Leader, Node
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state import records
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+logger = logging.getLogger(__name__)
+
+_MAX_LISTED_NODE_COUNT = 4
+
+
+def find_upgrade_wait(snapshot: Snapshot) -> str | None:
+    """Return why no job may get the current format yet. A dead node counts, since it may return."""
+    names = [name for name in snapshot.heartbeats if not _is_upgraded(snapshot, name)]
+    if not names:
+        return None
+    listed = ", ".join(names[:_MAX_LISTED_NODE_COUNT])
+    if (omitted_count := len(names) - _MAX_LISTED_NODE_COUNT) > 0:
+        listed += f" and {omitted_count} more"
+    return f"waiting for the upgrade of {listed}; `rookfl node remove` removes a retired node"
+
+
+def check_upgraded(snapshot: Snapshot) -> None:
+    """Call before a job is added. The client then tries another coordinator, and repeats."""
+    if reason := find_upgrade_wait(snapshot):
+        raise UnavailableError(reason)
+
+
+def find_unupgraded_coordinator(snapshot: Snapshot) -> Node | None:
+    """Return one that can lead. None can once a job has the current format."""
+    for node in snapshot.get_ready_nodes("coordinator").values():
+        if not (_is_upgraded(snapshot, node.name) or snapshot.is_unfit_to_lead(node)):
+            return node
+    return None
+
+
+async def yield_leadership(view: ClusterView) -> None:
+    while True:
+        await view.events.changed.wait()
+        snapshot = view.snapshot
+        is_leader = snapshot.leader.instance == view.node.instance
+        if is_leader and (successor := find_unupgraded_coordinator(snapshot)):
+            logger.info("handing the leadership to %s until it is upgraded", successor.name)
+            with contextlib.suppress(UnavailableError):
+                await view.commit(
+                    snapshot.get_expected(records.LEADER_KEY),
+                    {records.LEADER_KEY: Leader(snapshot.leader.term + 1, successor.instance)},
+                )
+
+
+def _is_upgraded(snapshot: Snapshot, name: str) -> bool:
+    return snapshot.heartbeats[name].format_version >= FORMAT_VERSION
