@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from benchmarks.generality import cases
 from benchmarks.generality.runs import run_arm
-from rookfl.core.weighting.legacy import arrival_times
-from rookfl.core.weighting.legacy import format_3 as dropout_correction
+from rookfl.core.legacy.weighting import arrival_times
+from rookfl.core.legacy.weighting import format_3 as dropout_correction
 from rookfl.simulator.scenario import Distribution, DropoutConfig
 from testkit.cache import ensure_cache_directory
 from testkit.virtual_job import VirtualJob

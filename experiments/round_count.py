@@ -52,9 +52,9 @@ def patch_work_ratios(_):
     """With a higher `max_example_count`, divide a group's share by its capped counts too."""
     advance_state = measured_weights.advance_state
 
-    def advance_patched_state(config, state, plan, entries):
+    def advance_patched_state(config, state, plan, entries, *inputs):
         entries = [replace(e, step_count=e.step_count * e.example_count) for e in entries]
-        return advance_state(config, state, plan, entries)
+        return advance_state(config, state, plan, entries, *inputs)
 
     return patch.object(measured_weights, "advance_state", advance_patched_state)
 

@@ -69,7 +69,7 @@ def generate_adverse_cases(seed):
 @contextlib.contextmanager
 def patch_ratios(name, transform):
     """Apply `transform` to the ratios of `GroupStatistics.name` in every plan."""
-    compute_weights = measured_weights._compute_weights
+    compute_weights = measured_weights.compute_weights
 
     def compute_patched_weights(config, state, *arguments):
         predict_ratios = main_effects.predict_ratios
@@ -81,7 +81,7 @@ def patch_ratios(name, transform):
         with patch.object(main_effects, "predict_ratios", predict_patched_ratios):
             return compute_weights(config, state, *arguments)
 
-    with patch.object(measured_weights, "_compute_weights", compute_patched_weights):
+    with patch.object(measured_weights, "compute_weights", compute_patched_weights):
         yield
 
 

@@ -9,9 +9,9 @@ from rookfl.core.aggregation.tensor_scales import (
     count_sum_values,
     expand_tensor_scales,
 )
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.records.manifest import LearningState, decode_manifest
 from rookfl.core.tensor_roles import decode_model
-from rookfl.core.versions.publication import derive_version
 from rookfl.tensors import get_schema
 
 STRATUM = "en/0"
@@ -37,7 +37,8 @@ def publish_updates(parent, updates, config=None, evaluation=None):
     """Return the publication after `parent` for a list of (flat delta, example count)."""
     manifest = decode_manifest(parent.blobs[parent.record.manifest_digest])
     config = config or manifest.config
-    plan = create_plan(config, manifest.learning_state, {STRATUM: config.cohort_size})
+    arithmetic, cell_counts = select_arithmetic(config), {(STRATUM, 0): config.cohort_size}
+    plan = arithmetic.derive_plan(config, manifest.learning_state, cell_counts, "none")
     model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
     plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
     is_summed = expand_tensor_scales(dict.fromkeys(plan.frozen_tensors or (), 0), schema) > 0
@@ -45,7 +46,7 @@ def publish_updates(parent, updates, config=None, evaluation=None):
     factors = expand_tensor_scales(plan.tensor_scales, schema)
     for index, (delta, example_count) in enumerate(updates):
         add_update(accumulator, config, index, (delta * factors)[is_summed], example_count, plan)
-    return derive_version(
+    return arithmetic.derive_version(
         parent.record,
         parent.blobs,
         round_id=parent.record.round_id + 1,

@@ -3,9 +3,11 @@
 from collections import Counter
 
 import numpy as np
+from msgspec import structs
 
 from rookfl.core.aggregation import planning
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import UpdateEntry
 
@@ -13,16 +15,21 @@ from rookfl.core.records.manifest import UpdateEntry
 class RoundSequence:
     def __init__(self, **settings):
         self.config = JobConfig(**settings)
+        self.arithmetic = select_arithmetic(self.config)
         self.state = planning.create_learning_state(self.config, {"w": np.ones(1, np.float32)})
 
     def create_plan(self, invited_counts):
-        return planning.create_plan(self.config, self.state, invited_counts)
+        cell_counts = {(name, 0): count for name, count in invited_counts.items()}
+        return self.arithmetic.derive_plan(self.config, self.state, cell_counts, "none")
 
     def compute_weights(self, invited_counts, arrivals):
         """`arrivals` has a (seconds, stratum) pair per update."""
         plan = self.create_plan(invited_counts)
         return np.array(
-            [planning.compute_weight(self.config, plan, name, 1, time) for time, name in arrivals]
+            [
+                self.arithmetic.compute_weight(self.config, plan, name, 1, time)
+                for time, name in arrivals
+            ]
         )
 
     def compute_shares(self, invited_counts, update_counts=None):
@@ -43,7 +50,7 @@ class RoundSequence:
         ]
         evaluation = {} if loss is None else {"loss": MetricSummary(loss, len(entries), {})}
         for _ in range(round_count):
-            self.state = planning.advance_learning_state(
+            self.state = self.arithmetic.advance_learning_state(
                 self.config, self.state, self.create_plan(invited_counts), entries, evaluation
             )
 
@@ -51,6 +58,8 @@ class RoundSequence:
 class Format3Sequence(RoundSequence):
     def __init__(self, **settings):
         super().__init__(**{"format_version": 3} | settings)
+        count = min(self.config.short_round_count, (self.config.max_version or 10**9) // 2)
+        self.state = structs.replace(self.state, remaining_short_round_count=count)
 
 
 def list_arrivals(update_counts):

@@ -11,6 +11,7 @@ from rookfl.core.aggregation.accumulator import Accumulator, NonFiniteUpdateErro
 from rookfl.core.aggregation.outliers import create_base_vector
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.secure import encoding as secure_encoding
@@ -74,7 +75,9 @@ class PlainJob:
         inputs = {"round_id": parent.record.round_id + 1, "config": config, "plan": plan}
         inputs |= {"entries": total.entries.values(), "outliers": total.outliers.values()}
         self.set_latest(
-            publication.derive_version(parent.record, parent.blobs, total=total.total, **inputs)
+            select_arithmetic(self.config).derive_version(
+                parent.record, parent.blobs, total=total.total, **inputs
+            )
         )
         blobs = parent.blobs | self.latest.blobs
         assert verify_version(self.latest.record, parent.record, blobs).is_rederived

@@ -5,8 +5,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from rookfl.core.config import JobConfig
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.weighting import measured_weights
 from tests.unit import test_direction_classes
 from tests.unit.test_measured_weights import Fleet, Group
@@ -51,16 +49,13 @@ def test_small_stratum_of_heavy_writers_reaches_the_weight_limit():
 
 
 @pytest.mark.parametrize(
-    ("format_version", "device_count", "text_class", "expected"),
-    [(5, 30, 11, 2048), (5, 29, 11, 512), (5, 90, 13, 512), (5, 90, 31, 512), (4, 90, 11, 512)],
+    ("device_count", "text_class", "expected"),
+    [(30, 11, 2048), (29, 11, 512), (90, 13, 512), (90, 31, 512)],
 )
-def test_only_a_plausible_count_of_many_devices_exceeds_the_cap(
-    format_version, device_count, text_class, expected
-):
+def test_only_a_plausible_count_of_many_devices_exceeds_the_cap(device_count, text_class, expected):
     classes = [6] * 1000 + [text_class] * device_count
-    config = downgrade_config(JobConfig(), format_version)
     entries = [SimpleNamespace(text_class=value) for value in classes]
-    counts = measured_weights.cap_example_counts(config, entries)
+    counts = measured_weights.cap_example_counts(entries)
     assert counts.tolist() == [64] * 1000 + [expected] * device_count
 
 

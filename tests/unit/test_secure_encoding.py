@@ -13,6 +13,7 @@ from rookfl.core.aggregation import planning
 from rookfl.core.aggregation.outliers import choose_relaxation
 from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.masking.policy import HolderPolicy, sum_weights
 from rookfl.core.privacy.rules import find_forbidden_change
@@ -83,7 +84,7 @@ class SecureJob:
         self.last_round = None
         try:
             self.set_latest(
-                publication.derive_version(
+                select_arithmetic(self.config).derive_version(
                     self.parent.record,
                     self.parent.blobs,
                     round_id=self.round_id,

@@ -1,14 +1,12 @@
-import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from rookfl.core.aggregation.planning import (
     advance_learning_state,
-    create_learning_state,
     create_plan,
 )
-from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig, WhitenedConfig
+from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
 from rookfl.core.devices.selection import MAX_STRATUM_COUNT
 from rookfl.core.records.manifest import LearningState, UpdateEntry
 
@@ -54,34 +52,6 @@ def test_small_locale_is_raised_toward_the_largest(max_boost, small_count, expec
     assert strata["a/0"].correction_weight == strata["a/3"].correction_weight
     ratio = strata["b/0"].correction_weight / strata["a/3"].correction_weight
     assert ratio == pytest.approx(expected, rel=0.02)
-
-
-@pytest.mark.parametrize(
-    ("changes", "is_trained", "expected"),
-    [
-        ({}, False, 15),
-        ({}, True, 0),
-        ({"optimizer": WhitenedConfig(fine_tune=True)}, False, 0),
-        ({"short_round_count": 0}, False, 0),
-        ({"max_version": 9}, False, 4),
-    ],
-)
-def test_format_2_has_short_rounds_only_for_a_random_model(changes, is_trained, expected):
-    matrix = np.random.default_rng(0).normal(size=(200, 20)).astype(np.float32)
-    model = {"w": matrix + is_trained * matrix[:, :1]}
-    config = JobConfig(**changes, format_version=2)
-    state, counts, flags = create_learning_state(config, model), {"a/3": 5}, []
-    for _ in range(20):
-        flags.append(create_plan(config, state, counts).is_short)
-        state = run_round(state, counts, counts, config=config)
-    assert flags == [True] * expected + [False] * (20 - expected)
-
-
-def test_configuration_update_ends_the_short_rounds():
-    state = LearningState(1.0, remaining_short_round_count=10)
-    assert not create_plan(
-        JobConfig(short_round_count=0, format_version=2), state, {"a/3": 5}
-    ).is_short
 
 
 def test_clip_norm_follows_the_90th_percentile_and_survives_zero_deltas():

@@ -44,7 +44,7 @@ def compute_cell_factors(
         return dict.fromkeys(completed_counts, _UNIT_FACTOR)
     invited_counts = Counter(plan.cell_counts) | completed_counts
     cells = sorted(invited_counts)
-    rows = completion.create_cell_rows(config.rules, cells)
+    rows = completion.create_cell_rows(cells)
     invited, completed = (
         np.array([counts[cell] for cell in cells], np.float64)
         for counts in (invited_counts, completed_counts)
@@ -87,7 +87,7 @@ def plan_metric_factors(
     cells = sorted(cell_counts)
     if not (config.correct_dropout and config.metrics and cells):
         return UNSET
-    rows = completion.create_cell_rows(config.rules, cells)
+    rows = completion.create_cell_rows(cells)
     statistics = state.groups.missing if state.groups else {}
     weights = [plan.strata[name].get_classes()[index].correction_weight for name, index in cells]
     ratios = completion.predict_represented_counts(statistics, rows) / weights

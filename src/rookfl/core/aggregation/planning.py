@@ -40,22 +40,15 @@ from rookfl.core.records.outliers import OutlierEntry, Relaxation
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.secure.encoding import MAX_EXACT_WEIGHT
 from rookfl.core.tensor_roles import resolve_roles
-from rookfl.core.weighting import direction_classes, measured_weights
+from rookfl.core.weighting import direction_classes, round_weights
 from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS, classify_members, classify_update
-from rookfl.core.weighting.legacy import format_2, format_3
 from rookfl.core.weighting.measured_weights import Cell
 from rookfl.tensors import Tensors
 
 
 def create_learning_state(config: JobConfig, initial_model: Tensors) -> LearningState:
-    """Allow short rounds only if full rounds will follow."""
-    count = config.short_round_count if config.rules.weighting == "arrival_times" else 0
-    if config.rules.weighting == "strata":
-        count = format_2.count_short_rounds(config, initial_model)
-    if config.max_version is not None:
-        count = min(count, config.max_version // 2)
     scales = compute_tensor_scales(config, initial_model, resolve_roles(config, initial_model, {}))
-    return LearningState(config.clip_norm, remaining_short_round_count=count, tensor_scales=scales)
+    return LearningState(config.clip_norm, tensor_scales=scales)
 
 
 def plan_round(
@@ -68,9 +61,7 @@ def plan_round(
     retry_norm: float | UnsetType = UNSET,
 ) -> tuple[RoundPlan, list[int]]:
     """Return the plan and each member's device class."""
-    device_classes = [OLD_CLIENT_CLASS] * len(members)
-    if config.rules.weighting == "reports":
-        device_classes = classify_members(config, members, budget)
+    device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
     plan = derive_plan(config, state, cell_counts, relaxation, supports_masked_exact, retry_norm)
     return plan, device_classes
@@ -117,15 +108,7 @@ def derive_plan(
         outlier_rule=rule,
         control_clip_norm=plan_control_clip_norm(config, state),
     )
-    match config.rules.weighting:
-        case "reports":
-            strata = measured_weights.plan_strata(config, state, cell_counts)
-            directions = direction_classes.plan_directions(config, state, strata)
-            plan = structs.replace(plan, strata=strata, directions=directions)
-        case "arrival_times":
-            plan = format_3.complete_plan(config, state, plan)
-        case "strata":
-            plan = format_2.complete_plan(config, state, plan)
+    plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
         # A private job of release 0.2.0 has stored other factors, which its plans do not use.
         scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
@@ -157,26 +140,16 @@ def compute_weight(
     device_class: int = OLD_CLIENT_CLASS,
     direction_class: int | None = None,
 ) -> int:
-    """Only a plan of format 3 depends on `arrival_seconds`.
-
-    Without a `direction_class`, the result is the weight of the update's metrics.
-    """
-    if classes := plan.strata[stratum].classes:
-        correction_weight = classes[device_class].correction_weight
-    else:
-        correction_weight = format_3.compute_correction_weight(plan, stratum, arrival_seconds)
+    """Without a `direction_class`, the result is the weight of the update's metrics."""
+    weight = plan.strata[stratum].get_classes()[device_class].correction_weight
     if plan.directions and direction_class is not None:
-        correction_weight = direction_classes.apply_factor(
-            plan.directions, correction_weight, stratum, direction_class
-        )
-    return correction_weight * min(example_count, config.max_example_count)
+        weight = direction_classes.apply_factor(plan.directions, weight, stratum, direction_class)
+    return weight * min(example_count, config.max_example_count)
 
 
 def estimate_work(config: JobConfig, example_count: int, device_class: int) -> tuple[int, int]:
     """Return the `step_count` and `text_class` of an update that declares `example_count`."""
-    if config.rules.weighting == "reports":
-        return classify_update(config, example_count, device_class)
-    return format_3.estimate_step_count(config, example_count), 0
+    return classify_update(config, example_count, device_class)
 
 
 def advance_learning_state(
@@ -190,13 +163,6 @@ def advance_learning_state(
     secure: SecureRecord | UnsetType = UNSET,
 ) -> LearningState:
     """Return `state` after a published round with `entries`."""
-    match config.rules.weighting:
-        case "reports":
-            state = measured_weights.advance_state(config, state, plan, entries)
-        case "arrival_times":
-            state = format_3.advance_state(state, plan, entries, evaluation or {})
-        case "strata":
-            state = format_2.advance_state(state, plan, entries)
     measured = list_measured_updates(config, entries, secure)
     references, outliers = select_reference_updates(
         config, state.outlier_limits, measured, outliers
@@ -215,5 +181,4 @@ def advance_learning_state(
         secure=advance_encoding(config, plan, measured, secure),
         convergence=advance_convergence(config, state.convergence, evaluation or {}),
     )
-    directions = direction_classes.advance_directions(config, state, plan, [*entries], sketch_sums)
-    return structs.replace(state, directions=directions)
+    return round_weights.advance_weights(config, state, plan, [*entries], sketch_sums)

@@ -25,6 +25,7 @@ from rookfl.core.aggregation.secure_scales import (
 )
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.weighting import format_2, format_3, format_4
 from rookfl.core.privacy.plan import bound_plan
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import Evaluation
@@ -32,9 +33,8 @@ from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, 
 from rookfl.core.records.outliers import OutlierEntry, Relaxation
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.secure.encoding import MAX_EXACT_WEIGHT
-from rookfl.core.weighting import direction_classes, measured_weights
+from rookfl.core.weighting import direction_classes
 from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS
-from rookfl.core.weighting.legacy import format_2, format_3
 from rookfl.core.weighting.measured_weights import Cell
 
 
@@ -66,9 +66,7 @@ def derive_plan(
     )
     match config.rules.weighting:
         case "reports":
-            strata = measured_weights.plan_strata(config, state, cell_counts)
-            directions = direction_classes.plan_directions(config, state, strata)
-            plan = structs.replace(plan, strata=strata, directions=directions)
+            plan = format_4.add_weights(config, state, plan, cell_counts)
         case "arrival_times":
             plan = format_3.complete_plan(config, state, plan)
         case "strata":
@@ -131,8 +129,6 @@ def advance_learning_state(
 ) -> LearningState:
     """Return `state` after a published round with `entries`."""
     match config.rules.weighting:
-        case "reports":
-            state = measured_weights.advance_state(config, state, plan, entries)
         case "arrival_times":
             state = format_3.advance_state(state, plan, entries, evaluation or {})
         case "strata":
@@ -155,5 +151,6 @@ def advance_learning_state(
         secure=advance_encoding(config, plan, measured, secure),
         convergence=advance_convergence(config, state.convergence, evaluation or {}),
     )
-    directions = direction_classes.advance_directions(config, state, plan, [*entries], sketch_sums)
-    return structs.replace(state, directions=directions)
+    if config.rules.weighting == "reports":
+        return format_4.advance_weights(config, state, plan, [*entries], sketch_sums)
+    return structs.replace(state, directions=UNSET)

@@ -10,7 +10,6 @@ from itertools import product, zip_longest
 import numpy as np
 
 from rookfl.core.devices.selection import split_stratum
-from rookfl.core.formats import FormatRules
 from rookfl.core.weighting import main_effects
 from rookfl.core.weighting.device_classes import (
     OLD_CLIENT_CLASS,
@@ -67,10 +66,10 @@ class Rows:
         self.is_unreported = np.array(device_classes) == UNREPORTED_CLASS
 
 
-def create_cell_rows(rules: FormatRules, cells: Sequence[tuple[str, int]]) -> Rows:
+def create_cell_rows(cells: Sequence[tuple[str, int]]) -> Rows:
     """Each of `cells` is a stratum and a device class."""
     strata, device_classes = zip(*cells, strict=True)
-    return Rows(strata, device_classes, has_interactions=rules.fits_completion_interactions)
+    return Rows(strata, device_classes, has_interactions=True)
 
 
 def update_missing_odds(

@@ -22,7 +22,7 @@ from rookfl.core.records.directions import (
 )
 from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
 from rookfl.core.weighting import completion, main_effects, measured_weights
-from rookfl.core.weighting.main_effects import Feature
+from rookfl.core.weighting.main_effects import Feature, Values
 from rookfl.core.weighting.weight_limit import compute_max_weight
 
 # With fewer updates, one device would have too much effect on the direction and on a class.
@@ -30,7 +30,8 @@ _MIN_QUORUM = 1000
 # The octiles of the standard normal distribution.
 _STANDARD_BOUNDS = (-1.15, -0.67, -0.32, 0.0, 0.32, 0.67, 1.15)
 _CLASS_COUNT = len(_STANDARD_BOUNDS) + 1
-# The stored factor of a class whose ratio is `max_direction_ratio`.
+_MAX_RATIO = 8
+# The stored factor of a class with the highest ratio.
 _FACTOR_UNIT = 256
 # The weight limit is a multiple of the lowest factor, so a lower one would cap the highest.
 _MIN_RATIO = 0.25
@@ -40,7 +41,10 @@ _SQUARE_OFFSET = 0.25
 
 
 def plan_directions(
-    config: JobConfig, state: LearningState, strata: Mapping[str, StratumPlan]
+    config: JobConfig,
+    state: LearningState,
+    strata: Mapping[str, StratumPlan],
+    max_ratio: int = _MAX_RATIO,
 ) -> DirectionPlan | UnsetType:
     if not (state.directions and strata and _has_direction_classes(config)):
         return UNSET
@@ -49,7 +53,6 @@ def plan_directions(
     ratios = main_effects.predict_ratios(
         directions.statistics, _create_features(rows), measured_weights.PRIOR_DEVICE_COUNT
     )
-    max_ratio = config.rules.max_direction_ratio
     ratios = np.clip(ratios, max(1 / max_ratio, _MIN_RATIO), max_ratio) / max_ratio
     table = np.rint(_FACTOR_UNIT * ratios).astype(np.int64).reshape(-1, _CLASS_COUNT).tolist()
     factors = dict(zip(names, map(tuple, table), strict=True))
@@ -81,8 +84,10 @@ def advance_directions(
     plan: RoundPlan,
     entries: Sequence[UpdateEntry],
     sums: SketchSums | UnsetType,
+    rows: completion.Rows,
+    example_counts: Values,
 ) -> DirectionState | UnsetType:
-    """The other fields of `state` already include the round."""
+    """`state` is the result of `measured_weights.advance_state` for the same arguments."""
     # Later rounds erase the bias of those in which the model still improves quickly.
     has_started = state.directions or not state.convergence or state.convergence.level > 0
     if not (has_started and _has_direction_classes(config)):
@@ -93,13 +98,15 @@ def advance_directions(
     means = {name: round(sum(v) / len(v)) for name, v in sorted(text_classes.items())}
     if not (state.directions and plan.directions and sums):
         return DirectionState(means)
-    earlier = state.directions
+    earlier, statistics = state.directions, {}
+    if earlier.bounds:
+        statistics = _update_statistics(earlier, state, plan, entries, rows, example_counts)
     return DirectionState(
         means,
         _add_decayed(earlier.products, sums.products),
         _add_decayed(earlier.squares, sums.squares),
         _compute_bounds(sums, len(entries)),
-        _update_statistics(config, earlier, state, plan, entries) if earlier.bounds else {},
+        statistics,
     )
 
 
@@ -108,9 +115,8 @@ def _has_direction_classes(config: JobConfig) -> bool:
 
     In a secure job, no server has an update to classify.
     """
-    is_measured = config.rules.weighting == "reports" and config.correct_dropout
     is_hidden = config.privacy or config.secure_aggregation
-    return is_measured and not is_hidden and config.quorum >= _MIN_QUORUM
+    return config.correct_dropout and not is_hidden and config.quorum >= _MIN_QUORUM
 
 
 def _multiply_weight(weight: int, factor: int) -> int:
@@ -147,20 +153,19 @@ def _compute_bounds(sums: SketchSums, update_count: int) -> tuple[int, ...]:
 
 
 def _update_statistics(
-    config: JobConfig,
     earlier: DirectionState,
     state: LearningState,
     plan: RoundPlan,
     entries: Sequence[UpdateEntry],
+    rows: completion.Rows,
+    example_counts: Values,
 ) -> dict[str, tuple[float, float]]:
     """Fit factors that give each class its share of the text, and leave each stratum's share."""
     assert state.groups
     cells = sorted(plan.cell_counts)
-    rows = completion.create_cell_rows(config.rules, cells)
     counts = completion.predict_represented_counts(state.groups.missing, rows).tolist()
     represented = dict(zip(cells, counts, strict=True))
-    text = measured_weights.cap_example_counts(config, entries)
-    text *= [represented[entry.stratum, entry.device_class] for entry in entries]
+    text = example_counts * [represented[entry.stratum, entry.device_class] for entry in entries]
     steps = np.array(
         [
             plan.strata[e.stratum].get_classes()[e.device_class].correction_weight

@@ -9,7 +9,7 @@ same under any time budget.
 
 import math
 from collections import Counter
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 import numpy as np
 from msgspec import structs
@@ -25,13 +25,15 @@ from rookfl.core.records.manifest import (
 )
 from rookfl.core.weighting import completion, main_effects, target_shares
 from rookfl.core.weighting.main_effects import Values
-from rookfl.core.weighting.weight_limit import limit_weights
 
 # A stratum and a device class.
 Cell = tuple[str, int]
+# By stratum.
+Shares = dict[str, float]
 
 # A group's step ratio is within this factor of 1, and its text ratio is at least the inverse.
 _MAX_RATIO = 4.0
+_MAX_TEXT_RATIO = 8
 # Example and step counts are capped at this multiple of their 90th percentile.
 _MAX_VALUE_RATIO = 8
 # Up to this multiple, an example count that a whole level's worth of devices reach is not capped.
@@ -42,32 +44,65 @@ _MIN_LEVEL_SIZE = 30
 PRIOR_DEVICE_COUNT = 50.0
 
 
-def plan_strata(
-    config: JobConfig, state: LearningState, cell_counts: Mapping[Cell, int]
+def create_strata(
+    cell_counts: Mapping[Cell, int], weights: Sequence[float]
 ) -> dict[str, StratumPlan]:
-    """Return the weight of every cell of a round's invited devices."""
-    cells = sorted(cell_counts)
-    counts = np.array([cell_counts[cell] for cell in cells])
-    weights = np.ones(len(cells))
-    if config.correct_dropout and cells:
-        weights = limit_weights(
-            _compute_weights(config, state, cells, counts), counts, config.quorum
-        )
+    """`weights` has one integer per cell, in the cells' sorted order."""
     classes: dict[str, dict[int, ClassPlan]] = {}
-    for (name, device_class), weight in zip(cells, weights.tolist(), strict=True):
+    for (name, device_class), weight in zip(sorted(cell_counts), weights, strict=True):
         planned = ClassPlan(cell_counts[name, device_class], int(weight))
         classes.setdefault(name, {})[device_class] = planned
     return {name: StratumPlan.from_classes(plans) for name, plans in classes.items()}
 
 
+def compute_weights(
+    config: JobConfig,
+    state: LearningState,
+    cell_counts: Mapping[Cell, int],
+    rows: completion.Rows,
+    max_text_ratio: float = _MAX_TEXT_RATIO,
+    apply_shares: Callable[[JobConfig, Shares], Shares] = target_shares.apply_known_shares,
+) -> Values:
+    """Return the unlimited weight of each of `rows`, which are the sorted cells."""
+    cells = sorted(cell_counts)
+    counts = np.array([cell_counts[cell] for cell in cells])
+    groups = state.groups or GroupStatistics()
+    text_ratios, step_ratios = (
+        main_effects.predict_ratios(statistics, rows.group_features, PRIOR_DEVICE_COUNT)
+        for statistics in (groups.text, groups.steps)
+    )
+    # The exponent 9/8 offsets that heavy writers within a group count only as their steps.
+    text_ratios = text_ratios * np.sqrt(np.sqrt(np.sqrt(text_ratios)))
+    text_ratios = np.clip(text_ratios, 1 / _MAX_RATIO, max_text_ratio)
+    step_ratios = np.clip(step_ratios, 1 / _MAX_RATIO, _MAX_RATIO)
+    stratum = main_effects.Feature("stratum", (name for name, _ in cells))
+    names = list(dict.fromkeys(name for name, _ in cells))
+    invited, text = stratum.sum_by_level(counts), stratum.sum_by_level(counts * text_ratios)
+    invited_counts = dict(zip(names, map(int, invited), strict=True))
+    targets = target_shares.compute_target_counts(config, state.strata, invited_counts)
+    targets = {n: targets[n] * r for n, r in zip(names, (text / invited).tolist(), strict=True)}
+    targets = apply_shares(config, targets)
+    scales = np.array([targets[name] for name in names]) / text
+    weights = completion.predict_represented_counts(groups.missing, rows)
+    weights *= scales[stratum.indices] * text_ratios / step_ratios
+    return weights
+
+
 def advance_state(
-    config: JobConfig, state: LearningState, plan: RoundPlan, entries: Collection[UpdateEntry]
+    config: JobConfig,
+    state: LearningState,
+    plan: RoundPlan,
+    entries: Collection[UpdateEntry],
+    rows: completion.Rows,
+    example_counts: Values,
 ) -> LearningState:
-    """Return `state` with the participation in a published round."""
+    """Return `state` with the participation in a published round.
+
+    `rows` are the sorted cells of `plan`, and `example_counts` the capped counts of `entries`.
+    """
     earlier, invited_counts = state.groups or GroupStatistics(), plan.cell_counts
     completed_counts = Counter((entry.stratum, entry.device_class) for entry in entries)
     cells = sorted(invited_counts)
-    rows = completion.create_cell_rows(config.rules, cells)
     invited, completed = (
         np.array([counts[cell] for cell in cells], np.float64)
         for counts in (invited_counts, completed_counts)
@@ -83,7 +118,7 @@ def advance_state(
         text, steps = (
             _update_ratios(statistics, rows, represented, entry_indices, values)
             for statistics, values in (
-                (earlier.text, cap_example_counts(config, entries)),
+                (earlier.text, example_counts),
                 (earlier.steps, cap_values([max(1, entry.step_count) for entry in entries])),
             )
         )
@@ -116,12 +151,12 @@ def cap_values(values: Sequence[int]) -> Values:
     return np.minimum(np.array(values, np.float64), max_value)
 
 
-def cap_example_counts(config: JobConfig, entries: Collection[UpdateEntry]) -> Values:
+def cap_example_counts(entries: Collection[UpdateEntry]) -> Values:
     """A small group of heavy writers keeps its counts. A few false or absurd ones are capped."""
     counts = [1 << entry.text_class for entry in entries]
     capped, values = cap_values(counts), np.array(counts, np.float64)
     is_plausible = values * _MAX_VALUE_RATIO <= capped * _MAX_SHARED_VALUE_RATIO
-    if not config.rules.counts_small_groups or is_plausible.sum() < _MIN_LEVEL_SIZE:
+    if is_plausible.sum() < _MIN_LEVEL_SIZE:
         return capped
     shared_count = np.sort(values[is_plausible])[-_MIN_LEVEL_SIZE]
     return np.where(is_plausible, np.clip(shared_count, capped, values), capped)
@@ -139,29 +174,3 @@ def remove_small_levels(
         for index in np.flatnonzero(sizes < _MIN_LEVEL_SIZE):
             result.pop(feature.levels[index], None)
     return result
-
-
-def _compute_weights(
-    config: JobConfig, state: LearningState, cells: list[Cell], counts: Values
-) -> Values:
-    groups = state.groups or GroupStatistics()
-    rows = completion.create_cell_rows(config.rules, cells)
-    text_ratios, step_ratios = (
-        main_effects.predict_ratios(statistics, rows.group_features, PRIOR_DEVICE_COUNT)
-        for statistics in (groups.text, groups.steps)
-    )
-    # The exponent 9/8 offsets that heavy writers within a group count only as their steps.
-    text_ratios = text_ratios * np.sqrt(np.sqrt(np.sqrt(text_ratios)))
-    text_ratios = np.clip(text_ratios, 1 / _MAX_RATIO, config.rules.max_text_ratio)
-    step_ratios = np.clip(step_ratios, 1 / _MAX_RATIO, _MAX_RATIO)
-    stratum = main_effects.Feature("stratum", (name for name, _ in cells))
-    names = list(dict.fromkeys(name for name, _ in cells))
-    invited, text = stratum.sum_by_level(counts), stratum.sum_by_level(counts * text_ratios)
-    invited_counts = dict(zip(names, map(int, invited), strict=True))
-    targets = target_shares.compute_target_counts(config, state.strata, invited_counts)
-    targets = {n: targets[n] * r for n, r in zip(names, (text / invited).tolist(), strict=True)}
-    targets = target_shares.apply_known_shares(config, targets)
-    scales = np.array([targets[name] for name in names]) / text
-    weights = completion.predict_represented_counts(groups.missing, rows)
-    weights *= scales[stratum.indices] * text_ratios / step_ratios
-    return weights

@@ -3,7 +3,6 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping
-from functools import partial
 from typing import TypeVar
 
 from rookfl.core.config import JobConfig
@@ -21,6 +20,7 @@ from rookfl.core.records.manifest import StratumHistory
 
 Key = TypeVar("Key", bound=Hashable)
 Histories = Mapping[str, StratumHistory]
+KeyFinder = Callable[[str], str | None]
 
 # A daily swing moves a stratum's share of the invitations by less than this factor from its mean.
 _MAX_SHARE_RATIO = 4.0
@@ -79,42 +79,7 @@ def advance_long_run_counts(
     return {name: StratumHistory(long_run_invited=counts[name]) for name in sorted(names)}
 
 
-def apply_known_shares(config: JobConfig, counts: Mapping[str, float]) -> dict[str, float]:
-    """Rescale `counts` until every attribute has its known shares among the strata that have it.
-
-    A stratum keeps its share if pooling has removed the attribute, or if it declares no value and
-    the shares leave no remainder.
-    """
-    attributes = (*BUILT_IN_ATTRIBUTES, *config.stratum_attributes)
-    margins = []
-    for attribute, shares in sorted(config.population_shares.items()):
-        index, remainder = attributes.index(attribute), 1 - math.fsum(shares.values())
-        unknown_values = [[], [OTHER_LOCALE]]
-        if remainder < _SHARE_TOLERANCE:
-            unknown_values += [[""], [UNDETERMINED_LOCALE]] if index == 0 else [[""]]
-        find_key = (
-            _create_key_finder(shares, index)
-            if config.rules.has_distinct_strata
-            else partial(find_share_key, shares, attribute_index=index)
-        )
-        keys = {
-            name: find_key(name)
-            for name in counts
-            if split_stratum(name)[index : index + 1] not in unknown_values
-        }
-        margins.append((keys, {None: max(0.0, remainder)} | shares))
-    result = dict(counts)
-    for keys, targets in margins * RAKING_ITERATION_COUNT:
-        totals = sum_by_key({name: result[name] for name in keys}, keys.__getitem__)
-        # A cohort may lack some or all of the values that have a share.
-        if present_share := math.fsum(targets[key] for key, total in totals.items() if total):
-            scale = math.fsum(totals.values()) / present_share
-            for name, key in keys.items():
-                result[name] = result[name] and result[name] / totals[key] * targets[key] * scale
-    return result
-
-
-def _create_key_finder(shares: Mapping[str, float], index: int) -> Callable[[str], str | None]:
+def create_key_finder(shares: Mapping[str, float], index: int) -> KeyFinder:
     """Return a function from a stratum to the most specific key of `shares` that covers it."""
     keys = {format_stratum_value(key) if index else key: key for key in shares}
 
@@ -132,12 +97,39 @@ def _create_key_finder(shares: Mapping[str, float], index: int) -> Callable[[str
     return find_key
 
 
-def find_share_key(shares: Mapping[str, float], stratum: str, attribute_index: int) -> str | None:
-    """Return the key of `shares` that covers `stratum`, before format 5."""
-    values = split_stratum(stratum)[attribute_index : attribute_index + 1]
-    if attribute_index == 0:
-        values.append(get_language(values[0]))
-    return next((value for value in values if value in shares), None)
+def apply_known_shares(
+    config: JobConfig,
+    counts: Mapping[str, float],
+    create_finder: Callable[[Mapping[str, float], int], KeyFinder] = create_key_finder,
+) -> dict[str, float]:
+    """Rescale `counts` until every attribute has its known shares among the strata that have it.
+
+    A stratum keeps its share if pooling has removed the attribute, or if it declares no value and
+    the shares leave no remainder.
+    """
+    attributes = (*BUILT_IN_ATTRIBUTES, *config.stratum_attributes)
+    margins = []
+    for attribute, shares in sorted(config.population_shares.items()):
+        index, remainder = attributes.index(attribute), 1 - math.fsum(shares.values())
+        unknown_values = [[], [OTHER_LOCALE]]
+        if remainder < _SHARE_TOLERANCE:
+            unknown_values += [[""], [UNDETERMINED_LOCALE]] if index == 0 else [[""]]
+        find_key = create_finder(shares, index)
+        keys = {
+            name: find_key(name)
+            for name in counts
+            if split_stratum(name)[index : index + 1] not in unknown_values
+        }
+        margins.append((keys, {None: max(0.0, remainder)} | shares))
+    result = dict(counts)
+    for keys, targets in margins * RAKING_ITERATION_COUNT:
+        totals = sum_by_key({name: result[name] for name in keys}, keys.__getitem__)
+        # A cohort may lack some or all of the values that have a share.
+        if present_share := math.fsum(targets[key] for key, total in totals.items() if total):
+            scale = math.fsum(totals.values()) / present_share
+            for name, key in keys.items():
+                result[name] = result[name] and result[name] / totals[key] * targets[key] * scale
+    return result
 
 
 def _compute_expected_counts(

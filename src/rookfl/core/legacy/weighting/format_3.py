@@ -12,11 +12,20 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from msgspec import structs
 
 from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
+from rookfl.core.devices.locales import get_language
 from rookfl.core.devices.selection import (
     BUILT_IN_ATTRIBUTES,
     MAX_STRATUM_COUNT,
     get_link_class,
     get_locale,
+    split_stratum,
+)
+from rookfl.core.legacy.weighting.arrival_times import (
+    CLASS_LATENESS,
+    advance_arrival_state,
+    compute_class_bounds,
+    find_arrival_class,
+    get_last_class_bounds,
 )
 from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import (
@@ -27,13 +36,6 @@ from rookfl.core.records.manifest import (
     UpdateEntry,
 )
 from rookfl.core.weighting import target_shares
-from rookfl.core.weighting.legacy.arrival_times import (
-    CLASS_LATENESS,
-    advance_arrival_state,
-    compute_class_bounds,
-    find_arrival_class,
-    get_last_class_bounds,
-)
 from rookfl.core.weighting.target_shares import Histories
 
 PRIOR_COMPLETION_RATE = 0.6
@@ -49,8 +51,6 @@ _MAX_RARE_RELATIVE_WEIGHT = 4.0
 _RELATIVE_WEIGHT_PER_SHARE = 200.0
 # The weight of the prior slope of 1. Link classes that are drawn at random give about a tenth.
 _PRIOR_SLOPE_WEIGHT = 200.0
-# For a job whose `training` table has no `batch_size`.
-_ASSUMED_BATCH_SIZE = 16
 # A short round is biased. While the loss falls by this ratio per round, later rounds erase that.
 _SHORT_ROUND_LOSS_RATIO = 0.97
 # Step counts are estimated from declarations, so their effect is bounded.
@@ -119,17 +119,6 @@ def compute_correction_weight(plan: RoundPlan, stratum: str, arrival_seconds: fl
     factor = plan.arrival_factors[find_arrival_class(plan.arrival_bounds, arrival_seconds)]
     weight = round(planned.correction_weight * factor / planned.mean_arrival_factor)
     return min(max(weight, 1), MAX_CORRECTION_WEIGHT)
-
-
-def estimate_step_count(config: JobConfig, example_count: int) -> int:
-    """Return the steps of one epoch, up to the job's `max_step_count`."""
-    counts = {
-        key: int(value)
-        for key, value in config.assigned_training.items()
-        if not isinstance(value, str) and value >= 1
-    }
-    batch_count = -(-example_count // counts.get("batch_size", _ASSUMED_BATCH_SIZE))
-    return min(batch_count, counts.get("max_step_count", 1))
 
 
 def advance_step_ratio(
@@ -220,10 +209,7 @@ def _apply_population_shares(config: JobConfig, counts: Mapping[str, float]) -> 
     attributes = (*BUILT_IN_ATTRIBUTES, *config.stratum_attributes)
     margins = []
     for attribute, shares in sorted(config.population_shares.items()):
-        keys = {
-            name: target_shares.find_share_key(shares, name, attributes.index(attribute))
-            for name in counts
-        }
+        keys = {name: find_share_key(shares, name, attributes.index(attribute)) for name in counts}
         remainder = max(0.0, 1 - math.fsum(shares.values()))
         margins.append((keys, {None: remainder} | shares))
     result = dict(counts)
@@ -234,6 +220,14 @@ def _apply_population_shares(config: JobConfig, counts: Mapping[str, float]) -> 
         if any(scaled.values()):
             result = scaled
     return result
+
+
+def find_share_key(shares: Mapping[str, float], stratum: str, attribute_index: int) -> str | None:
+    """Return the key of `shares` that covers `stratum`, before format 5."""
+    values = split_stratum(stratum)[attribute_index : attribute_index + 1]
+    if attribute_index == 0:
+        values.append(get_language(values[0]))
+    return next((value for value in values if value in shares), None)
 
 
 def _discount_steps(histories: Histories, targets: Mapping[str, float]) -> dict[str, float]:

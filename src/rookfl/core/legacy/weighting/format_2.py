@@ -8,7 +8,11 @@ from msgspec import structs
 
 from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig
 from rookfl.core.devices.selection import get_locale
-from rookfl.core.optimizers.whitened import is_model_trained
+from rookfl.core.legacy.weighting.format_3 import (
+    MIN_COMPLETION_RATE,
+    advance_histories,
+    estimate_completion_rates,
+)
 from rookfl.core.records.manifest import (
     LearningState,
     RoundPlan,
@@ -16,23 +20,9 @@ from rookfl.core.records.manifest import (
     StratumPlan,
     UpdateEntry,
 )
-from rookfl.core.settings.optimizer import WhitenedConfig
-from rookfl.core.weighting.legacy.format_3 import (
-    MIN_COMPLETION_RATE,
-    advance_histories,
-    estimate_completion_rates,
-)
-from rookfl.tensors import Tensors
 
 _MAX_SHARE_RATIO = 4.0
 _UNIT_WEIGHT = MAX_CORRECTION_WEIGHT * MIN_COMPLETION_RATE / _MAX_SHARE_RATIO
-
-
-def count_short_rounds(config: JobConfig, initial_model: Tensors) -> int:
-    fine_tune = config.optimizer.fine_tune if isinstance(config.optimizer, WhitenedConfig) else None
-    if fine_tune is None:
-        fine_tune = is_model_trained(initial_model)
-    return 0 if fine_tune else config.short_round_count
 
 
 def complete_plan(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:

@@ -1,0 +1,1 @@
+"""The weights of formats 1 to 5."""
