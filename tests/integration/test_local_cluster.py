@@ -76,8 +76,25 @@ def test_cluster_commands_restart_a_cluster(tmp_path):
         assert "rejoins" not in log
 
 
-def test_missing_cluster_is_reported(tmp_path):
-    assert "rookfl cluster init" in run_cluster_command(tmp_path, "up", expected_code=1).stderr
+@pytest.mark.parametrize("command", ["up", "down", "status"])
+def test_missing_cluster_is_reported(tmp_path, command):
+    assert "rookfl cluster init" in run_cluster_command(tmp_path, command, expected_code=1).stderr
+
+
+def test_cluster_with_invalid_files_is_inspected_and_stopped(tmp_path):
+    with LocalCluster.create(tmp_path, aggregator_count=1, use_tls=True) as cluster:
+        processes = list_processes(cluster)
+        (tmp_path / "coordinator-0/node.toml").write_text("name =")
+        (tmp_path / "aggregator-0/node.toml").unlink()
+        assert get_node_states(tmp_path) == ["unknown", "ready", "ready", "unknown"]
+        assert "coordinator-0/node.toml" in run_cluster_command(tmp_path, "status").stderr
+        command = [sys.executable, "-m", "rookfl", "node", "list", "--cluster", tmp_path]
+        assert b"aggregator-0" in subprocess.check_output(command)
+        for file_name in ("ca.pem", "cluster.toml"):
+            (tmp_path / file_name).write_bytes(b"\xff")
+            assert get_node_states(tmp_path) == ["unknown"] * 4
+        assert "Stopped 4 nodes" in run_cluster_command(tmp_path, "down").stdout
+        assert not any(process.is_running for process in processes)
 
 
 def test_failed_start_shows_the_log_and_stops_the_other_nodes(tmp_path):

@@ -1,6 +1,9 @@
 """`rookfl cluster`: create, start, stop and inspect a cluster on this machine."""
 
+import contextlib
 import json
+from collections.abc import Iterator
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -11,7 +14,8 @@ from rookfl.cli.common.options import (
     JsonOption,
     open_cluster,
 )
-from rookfl.cli.common.output import print_table
+from rookfl.cli.common.output import escape_unprintable, print_table
+from rookfl.system.serialization.config_files import ConfigError
 
 cluster_app = typer.Typer(help="Manage a cluster on this machine.", no_args_is_help=True)
 
@@ -60,9 +64,13 @@ def start_cluster(directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
 @cluster_app.command("down")
 def stop_cluster(directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
     """Stop all nodes. Their data is kept."""
-    cluster = open_cluster(directory)
-    running_count = len(cluster.get_process_ids())
-    cluster.stop()
+    from rookfl.cluster.local import find_processes, stop_nodes
+
+    if not (running_count := len(find_processes(directory))):
+        # `directory` may not be that of a cluster.
+        with contextlib.suppress(ConfigError):
+            open_cluster(directory)
+    stop_nodes(directory)
     typer.echo(f"Stopped {running_count} nodes")
 
 
@@ -70,27 +78,10 @@ def stop_cluster(directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY) -> None:
 def print_status(
     directory: ClusterOption = DEFAULT_CLUSTER_DIRECTORY, as_json: JsonOption = False
 ) -> None:
-    """Show each node's state: ready, not_ready or stopped."""
-    cluster = open_cluster(directory)
-    process_ids = cluster.get_process_ids()
-
-    def get_state(name: str) -> str:
-        if name not in process_ids:
-            return "stopped"
-        return "ready" if cluster.is_node_ready(name) else "not_ready"
-
-    nodes = [
-        {
-            "name": name,
-            "role": cluster.get_role(name),
-            "state": get_state(name),
-            "process_id": process_ids.get(name),
-            "url": cluster.read_url(name),
-        }
-        for name in cluster.node_names + cluster.key_holder_names
-    ]
+    """Show each node's state: ready, not_ready, stopped, or unknown if a file is invalid."""
+    nodes = _describe_nodes(directory)
     if as_json:
-        is_ready = all(node["state"] == "ready" for node in nodes)
+        is_ready = bool(nodes) and all(node["state"] == "ready" for node in nodes)
         typer.echo(json.dumps({"is_ready": is_ready, "nodes": nodes}))
         return
     print_table(["NAME", "ROLE", "STATE", "PID", "URL"], [node.values() for node in nodes])
@@ -99,3 +90,35 @@ def print_status(
             typer.echo(f"Dashboard: {node['url']}/dashboard/")
             typer.echo("Its token is the output of `rookfl secret show monitoring.token`.")
             break
+
+
+def _describe_nodes(directory: Path) -> list[dict[str, object]]:
+    from rookfl.cluster.local import find_processes
+
+    @contextlib.contextmanager
+    def report_invalid_file() -> Iterator[None]:
+        try:
+            yield
+        except ConfigError as error:
+            typer.echo(f"warning: {escape_unprintable(str(error))}", err=True)
+
+    processes, cluster = find_processes(directory), None
+    with report_invalid_file():
+        cluster = open_cluster(directory)
+    nodes = []
+    for name in cluster.node_names + cluster.key_holder_names if cluster else processes:
+        process = processes.get(name)
+        node: dict[str, object] = {
+            "name": name,
+            "role": cluster and cluster.get_role(name),
+            "state": "unknown" if process else "stopped",
+            "process_id": process and process.process_id,
+            "url": None,
+        }
+        if cluster:
+            with report_invalid_file():
+                node["url"] = cluster.read_url(name)
+                if process:
+                    node["state"] = "ready" if cluster.is_node_ready(name) else "not_ready"
+        nodes.append(node)
+    return nodes

@@ -1,5 +1,6 @@
 """A cluster directory: the original of every secret, and one directory per node."""
 
+import contextlib
 import json
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,7 +21,7 @@ from rookfl.node.config import AggregatorConfig, CoordinatorConfig, NodeConfig, 
 from rookfl.node.key_holders.config import ACCESS_TOKEN_FILE, KeyHolderConfig
 from rookfl.system.errors import ClusterError
 from rookfl.system.private_files import write_private_file
-from rookfl.system.serialization.config_files import read_config, read_secret
+from rookfl.system.serialization.config_files import ConfigError, read_config, read_secret
 
 CLUSTER_FILE = "cluster.toml"
 NODE_FILE = "node.toml"
@@ -60,11 +61,13 @@ class ClusterDirectory:
 
     @property
     def device_urls(self) -> list[str]:
-        return [self.read_node_config(name).listener.url for name in self.aggregator_names]
+        return self.list_urls(self.aggregator_names) or [*map(self.read_url, self.aggregator_names)]
 
     @property
     def operator_urls(self) -> list[str]:
-        return [self.read_node_config(name).listener.url for name in self.coordinator_names]
+        return self.list_urls(self.coordinator_names) or [
+            *map(self.read_url, self.coordinator_names)
+        ]
 
     @property
     def device_key(self) -> str:
@@ -123,6 +126,14 @@ class ClusterDirectory:
         if name in self.key_holder_names:
             return self.read_holder_config(name).listener.url
         return self.read_node_config(name).listener.url
+
+    def list_urls(self, names: Iterable[str]) -> list[str]:
+        """Omit the nodes whose file is invalid, like nodes that are down."""
+        urls = []
+        for name in names:
+            with contextlib.suppress(ConfigError):
+                urls.append(self.read_url(name))
+        return urls
 
     def check_secrets(self) -> None:
         """Raise `ConfigError` if a node's directory knows of a rotation that an original lacks."""

@@ -31,6 +31,7 @@ from rookfl.node.config import (
 from rookfl.system.errors import ClusterError
 from rookfl.system.file_lock import lock_file
 from rookfl.system.process.identity import ProcessIdentity, identify_process, start_process
+from rookfl.system.serialization.config_files import ConfigError
 
 LOG_FILE = "node.log"
 
@@ -109,8 +110,7 @@ class LocalCluster(ClusterDirectory):
 
     def get_process_ids(self) -> dict[str, int]:
         """Return the running nodes. Each process ID is also the ID of the node's process group."""
-        processes = {name: self._find_process(name) for name in self.process_names}
-        return {name: process.process_id for name, process in processes.items() if process}
+        return {name: item.process_id for name, item in find_processes(self.directory).items()}
 
     def start(self) -> None:
         """Start the stopped nodes and wait until all are ready. A failure stops them again."""
@@ -127,9 +127,7 @@ class LocalCluster(ClusterDirectory):
             raise
 
     def stop(self) -> None:
-        # After SIGTERM an aggregator would wait for its uploads in progress.
-        self._stop_nodes(self.aggregator_names, signals.SIGINT)
-        self._stop_nodes(self.coordinator_names + self.key_holder_names, signals.SIGTERM)
+        stop_nodes(self.directory)
 
     def start_node(self, name: str) -> None:
         """Start a node unless it is running. Does not wait: readiness may need other nodes."""
@@ -161,7 +159,7 @@ class LocalCluster(ClusterDirectory):
             http.client.HTTPSConnection(
                 authority,
                 timeout=_HEALTH_TIMEOUT_SECONDS,
-                context=_create_client_context(self.read_ca_text()),
+                context=self._load_client_context(),
             )
             if scheme == "https"
             else http.client.HTTPConnection(authority, timeout=_HEALTH_TIMEOUT_SECONDS)
@@ -188,6 +186,12 @@ class LocalCluster(ClusterDirectory):
                 raise self._create_node_error(pending_names[0], problem)
             time.sleep(_POLL_INTERVAL_SECONDS)
 
+    def _load_client_context(self) -> ssl.SSLContext:
+        try:
+            return _create_client_context(self.read_ca_text())
+        except (OSError, TypeError, ValueError) as error:
+            raise ConfigError(f"{self.ca_file} has no valid certificate: {error}") from error
+
     def _create_node_error(self, name: str, problem: str) -> ClusterError:
         log_file = self.directory / name / LOG_FILE
         with log_file.open("a+b") as log:
@@ -196,27 +200,51 @@ class LocalCluster(ClusterDirectory):
         return ClusterError(f"{name} {problem}. The end of {log_file}:\n{tail}")
 
     def _find_process(self, name: str) -> ProcessIdentity | None:
-        try:
-            content = (self.directory / name / _PROCESS_FILE).read_bytes()
-            process = msgspec.json.decode(content, type=ProcessIdentity)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return None
-        return process if process.is_running else None
+        return _read_process(self.directory / name / _PROCESS_FILE)
 
     def _stop_nodes(self, names: Iterable[str], signal: int) -> None:
-        nodes = [process for name in names if (process := self._find_process(name))]
-        processes = nodes + [child for node in nodes for child in _list_descendants(node)]
-        for node in nodes:
-            # A coordinator that shuts down still needs its etcd member, and stops it last.
-            node.send_signal(signal, to_group=signal == signals.SIGKILL)
-            node.send_signal(signals.SIGCONT, to_group=True)
-        if _wait_for_exit(processes):
-            return
-        for process in processes:
-            process.send_signal(signals.SIGKILL, to_group=False)
-        if not _wait_for_exit(processes):
-            process_ids = [process.process_id for process in processes if process.is_running]
-            raise ClusterError(f"processes {process_ids} did not exit after SIGKILL")
+        _stop_processes(list(filter(None, map(self._find_process, names))), signal)
+
+
+def find_processes(directory: Path) -> dict[str, ProcessIdentity]:
+    """Return the running nodes by name. Reads no file that a user edits."""
+    paths = sorted(directory.glob(f"*/{_PROCESS_FILE}"))
+    return {path.parent.name: process for path in paths if (process := _read_process(path))}
+
+
+def stop_nodes(directory: Path) -> None:
+    processes, aggregators = list(find_processes(directory).values()), []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if "aggregator" in psutil.Process(process.process_id).cmdline():
+                aggregators.append(process)
+    # After SIGTERM an aggregator would wait for its uploads in progress.
+    _stop_processes(aggregators, signals.SIGINT)
+    _stop_processes(processes, signals.SIGTERM)
+
+
+def _read_process(path: Path) -> ProcessIdentity | None:
+    try:
+        process = msgspec.json.decode(path.read_bytes(), type=ProcessIdentity)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
+    return process if process.is_running else None
+
+
+def _stop_processes(nodes: list[ProcessIdentity], signal: int) -> None:
+    nodes = [node for node in nodes if node.is_running]
+    processes = nodes + [child for node in nodes for child in _list_descendants(node)]
+    for node in nodes:
+        # A coordinator that shuts down still needs its etcd member, and stops it last.
+        node.send_signal(signal, to_group=signal == signals.SIGKILL)
+        node.send_signal(signals.SIGCONT, to_group=True)
+    if _wait_for_exit(processes):
+        return
+    for process in processes:
+        process.send_signal(signals.SIGKILL, to_group=False)
+    if not _wait_for_exit(processes):
+        process_ids = [process.process_id for process in processes if process.is_running]
+        raise ClusterError(f"processes {process_ids} did not exit after SIGKILL")
 
 
 @functools.lru_cache(maxsize=8)

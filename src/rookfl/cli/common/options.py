@@ -130,5 +130,5 @@ def open_cluster(directory: Path) -> "LocalCluster":
     from rookfl.system.proxies import bypass_proxy_for_loopback
 
     cluster = LocalCluster(directory)
-    bypass_proxy_for_loopback(cluster.operator_urls + cluster.device_urls)
+    bypass_proxy_for_loopback(cluster.list_urls(cluster.node_names))
     return cluster
