@@ -73,6 +73,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [consensus](consensus.md): Consensus: heartbeats and compare-by-value on etcd, with no leases or watches
 - [etcd-membership](etcd-membership.md): Bringing back an etcd member with an empty or old disk
+- [etcd-member-proofs](etcd-member-proofs.md): What an etcd member must prove
 - [coordinator-changes](coordinator-changes.md): Adding, moving and removing coordinators
 - [bounded-state](bounded-state.md): Bounded state
 - [job-isolation](job-isolation.md): Isolating jobs
@@ -162,7 +163,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
-- [damaged-node-record-without-checksum-is-read](bugs/damaged-node-record-without-checksum-is-read.md): With two coordinators, a damaged node record without a checksum is read
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
@@ -173,7 +173,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
-- [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
@@ -254,6 +253,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-log-fails-salvage](bugs/damaged-log-fails-salvage.md): One flipped bit in etcd's log made `backup salvage` save nothing
 - [damaged-member-skips-writes](bugs/damaged-member-skips-writes.md): An etcd member with a flipped bit served old state until it was outvoted
 - [damaged-member-state-never-recovers](bugs/damaged-member-state-never-recovers.md): After one flipped bit in `etcd/state.json`, a coordinator never recovered by itself
+- [damaged-node-record-without-checksum-is-read](bugs/damaged-node-record-without-checksum-is-read.md): With two coordinators, a damaged node record without a checksum is read
 - [damaged-old-state-stops-two-coordinators](bugs/damaged-old-state-stops-two-coordinators.md): One harmless flipped bit in the `state.json` of 0.5.0 stopped a cluster of two at its upgrade
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
 - [damaged-progress-hides-missing-versions](bugs/damaged-progress-hides-missing-versions.md): After one flipped bit in a job's `progress` file, a coordinator was ready without the versions that it had missed
@@ -391,6 +391,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [normalized-secure-step-length](bugs/normalized-secure-step-length.md): A normalized secure round's step was up to an eighth too long or short
 - [offline-locale-makes-damaged-version-last-good](bugs/offline-locale-makes-damaged-version-last-good.md): A round without the harmed locale makes a damaged version the last good one
 - [old-cluster-directory-reverts-secrets](bugs/old-cluster-directory-reverts-secrets.md): An old copy of the cluster directory brought back retired secrets
+- [old-disk-of-release-0-5-is-trusted](bugs/old-disk-of-release-0-5-is-trusted.md): An old disk that shows no sign of its reversal can vote while its only witness is down
 - [old-disk-without-witness-loses-version](bugs/old-disk-without-witness-loses-version.md): An old disk lost a version while its only witness was down
 - [old-follower-endorses-refused-list](bugs/old-follower-endorses-refused-list.md): A follower of release 0.5.0 had a list endorsed that the leader abandoned
 - [old-host-confirms-versions](bugs/old-host-confirms-versions.md): The old host of a moved coordinator confirmed versions

@@ -81,5 +81,5 @@ tmpfs and an occupied port led to restarts on the same data, as intended.
 - Reports reach a majority that includes the reporter, and a start consults a majority that includes
   the starter, so the two may share only the member with the old disk. A disk that may be a copy
   therefore needs one more witness (bugs/old-disk-without-witness-loses-version.md).
-- Corruption that etcd does not notice is found by comparing the members (bugs/flipped-bit-deletes-model.md). The diagnosis matches etcd's messages,
-  and an unknown message leads to restarts, never to deletion.
+- Corruption that etcd does not notice is found by comparing the members (bugs/flipped-bit-deletes-model.md).
+- The diagnosis matched etcd's messages, until a [control run](etcd-member-proofs.md) replaced it.

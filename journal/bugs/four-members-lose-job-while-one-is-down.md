@@ -15,3 +15,5 @@ A node remembers the refusal until a majority has answered for that range, so th
 a differing record without a checksum blocks its job, and one outside the state is refused. A node that has seen no difference yet still accepts a reply if no intact member answers in time.
 
 **Test.** `test_two_members_that_are_no_majority_hide_no_job` in `tests/integration/test_etcd_disk_faults.py`.
+
+This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

@@ -19,3 +19,5 @@ A difference without that proof [blocks its job](damaged-record-without-checksum
 
 **Test.** In `tests/integration/test_etcd_disk_faults.py`, `test_damaged_one_of_two_members_is_not_read`, `test_damaged_key_of_one_of_two_members_hides_no_job`
 and `test_damaged_one_of_two_members_does_not_stop_the_other`.
+
+This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

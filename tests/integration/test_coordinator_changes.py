@@ -220,7 +220,7 @@ async def test_old_host_of_a_moved_coordinator_does_not_register(tmp_path, etcd_
 
 
 async def test_removal_waits_for_a_ready_coordinator_that_lacks_a_version(tmp_path):
-    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+    async with Deployment(tmp_path, 4, 2) as deployment:
         job = await deployment.create_job()
         # With a file at the path of this directory, c2 cannot store version 1.
         version_path = tmp_path / "data/c2/blobs" / job.job_id / "1"

@@ -1,23 +1,17 @@
 """An etcd member votes only on a disk that is its own, current, complete and of its cluster."""
 
 import asyncio
-import json
 import math
 import re
-import secrets
 import shutil
 import struct
-import time
-from base64 import b64decode, b64encode
+from base64 import b64decode
 from pathlib import Path
 
 import aiohttp
-import psutil
 import pytest
 from msgspec import structs
 
-from rookfl.cluster.local import choose_loopback_address
-from rookfl.core.config import JobConfig
 from rookfl.etcd_supervisor import divergence
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member import EtcdMember
@@ -28,13 +22,11 @@ from rookfl.storage.etcd import gateway
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import KeyRange, Transaction
 from rookfl.storage.state.local_status import LocalStatus
-from rookfl.storage.state.records import decode_job, encode_record
+from rookfl.storage.state.records import encode_record
 from rookfl.storage.state.replica import StateReplica
-from rookfl.storage.state.snapshot import Snapshot, update_snapshot
-from testkit.known_bugs import expect_bug, mark_known_bug
+from rookfl.storage.state.snapshot import Snapshot
 from tests.integration import test_etcd_membership
 from tests.integration.test_etcd_membership import TIMEOUT_SECONDS, MemberGroup, wait_until
-from tests.unit.test_restore import create_history
 
 create_group, group = test_etcd_membership.create_group, test_etcd_membership.group
 
@@ -100,14 +92,6 @@ def revert_disk_in_place(group, index):
     shutil.copytree(source, directory, copy_function=copy_changed_file, dirs_exist_ok=True)
 
 
-async def start_as_upgraded_cluster(group):
-    group.spawn_members(0, 1, 2)
-    for member in group.members.values():
-        member._witness.propose_cluster_id = lambda: "upgraded"
-    await group.wait_for_voters(0, 1, 2)
-    await group.write_key(0)
-
-
 def convert_to_release_0_5(directory, **changes):
     state = directory.read_state()
     fields = {"counter": state.counter, "witnessed": state.witnessed} | changes
@@ -145,77 +129,23 @@ async def test_copied_disks_start_once_the_lost_coordinator_is_replaced(create_g
     await group.assert_recovered(0)
 
 
-async def test_disk_of_release_0_5_starts_while_another_coordinator_is_down(create_group):
-    group = await create_group(should_start=False)
-    await start_as_upgraded_cluster(group)
-    await group.kill_members(0, 2)
-    convert_to_release_0_5(group.get_directory(0))
-    await group.start_members(0)
-    await group.assert_complete_data(0)
+async def test_disks_without_an_identity_start_after_a_full_stop(create_group):
+    """The fifth starts after the others have recorded a cluster ID."""
+    group = await create_group(5, should_start=False)
+    group.spawn_members(*range(5))
+    for member in group.members.values():
+        member._witness.propose_cluster_id = lambda: "upgraded"
+    await group.wait_for_voters(*range(5))
+    await group.write_key(0)
+    member_ids = [await group.get_member_id(index) for index in range(5)]
+    await group.kill_members(*range(5))
+    for index in range(5):
+        convert_to_release_0_5(group.get_directory(index))
 
-
-def rewrite_state_as_release_0_5(group, index):
-    """Release 0.5.0 drops the fields that it does not know, and changes no other file."""
-    path = group.configs[index].data_directory / "etcd" / "state.json"
-    fields = json.loads(path.read_bytes())
-    keys = "format_version", "counter", "witnessed", "is_bootstrap_requested"
-    path.write_text(json.dumps({key: fields[key] for key in keys}))
-
-
-def is_refused_as_foreign(member):
-    return "another cluster" in (member.find_exclusion() or "")
-
-
-@pytest.mark.parametrize("member_count", [2, 3])
-async def test_own_disk_is_accepted_after_a_start_of_release_0_5(create_group, member_count):
-    group = await create_group(member_count)
-    member_id = await group.get_member_id(1)
-    await group.kill_members(1)
-    rewrite_state_as_release_0_5(group, 1)
-
-    group.spawn_members(1)
-    await wait_until(lambda: group.members[1].is_voting or is_refused_as_foreign(group.members[1]))
-    assert group.members[1].is_voting
-    assert await group.get_member_id(1) == member_id
-    await group.assert_complete_data(1)
-
-
-async def test_old_disk_waits_for_its_only_witness_after_a_start_of_release_0_5(group):
-    await group.kill_members(1, 2)
-    group.copy_disk(1)
-    await group.start_members(1)
-    await group.write_key(0)  # Stored on members 0 and 1 only.
-    await group.kill_members(0, 1)
-    group.restore_disk(1)
-    rewrite_state_as_release_0_5(group, 1)
-    touch_log_files(group.get_directory(1))
-
-    group.spawn_members(1, 2)
-    member = group.members[1]
-    await wait_until(lambda: member.is_voting or "can show that" in member.wait_reason)
-    assert group.find_etcd_process(1) is None
-
-    await group.start_members(0)
-    await group.wait_for_voters(1, 2)
-    await group.assert_recovered(1)
-
-
-async def test_foreign_disk_is_refused_after_a_start_of_release_0_5(create_group):
-    group = await create_group(2)
-    await group.kill_members(0, 1)
-    group.copy_disk(1)
-    for index, config in enumerate(group.configs):
-        group.wipe_disk(index)
-        request_bootstrap(config)
-    await group.start_members(0, 1)
-    await group.kill_members(1)
-    group.restore_disk(1)
-    rewrite_state_as_release_0_5(group, 1)
-
-    group.spawn_members(1)
-    await wait_until(lambda: is_refused_as_foreign(group.members[1]))
-    assert group.find_etcd_process(1) is None
-    assert group.get_directory(1).has_etcd_data()
+    await group.start_members(0, 1, 2, 3)
+    await group.start_members(4)
+    assert await group.get_member_id(4) != member_ids[4]
+    await group.assert_recovered(4)
 
 
 async def test_torn_write_of_a_power_loss_is_no_damage(create_group, tmp_path):
@@ -299,13 +229,13 @@ def find_root_page(path):
     return PAGE_SIZE * max(metas, key=lambda meta: meta[1])[0]
 
 
-@pytest.mark.parametrize("damage", ["database page", "first log block", "empty log"])
+@pytest.mark.parametrize("damage", ["database page", "first log block", "record type", "empty log"])
 async def test_member_with_damaged_file_rejoins(group, damage):
     previous_id = await group.get_member_id(0)
     await write_filler(group, 0, 8, PAGE_SIZE)
     await group.kill_members(0)
     directory = group.get_directory(0)
-    # As on a disk of release 0.5.0, only etcd's exit shows the damage.
+    # As in an earlier segment of the log, only etcd's exit shows the damage.
     directory.write_state(structs.replace(directory.read_state(), log_checkpoint=None))
     [log] = directory.log_directory.glob("*.wal")
     database = directory.etcd_data_directory / "member/snap/db"
@@ -313,6 +243,11 @@ async def test_member_with_damaged_file_rejoins(group, damage):
         zero_block(database, find_root_page(database))
     elif damage == "first log block":
         zero_block(log, 0)
+    elif damage == "record type":
+        # etcd's checksum does not cover it. The first record is a checksum, and the second follows.
+        content = bytearray(log.read_bytes())
+        content[25] ^= 8
+        log.write_bytes(content)
     else:
         log.write_bytes(b"")
     await group.start_members(0)
@@ -331,10 +266,7 @@ async def test_moved_member_that_needs_a_snapshot_keeps_its_data(group, monkeypa
     # etcd keeps 5,000 entries before its last snapshot.
     await asyncio.gather(*(write_filler(group, index % 2, 66, 3) for index in range(80)))
     await group.write_key(0)
-    listener, host = group.configs[2].etcd_member.peer_listener, choose_loopback_address()
-    listener = structs.replace(listener, host=host, url=listener.url.replace(listener.host, host))
-    members = group.configs[2].etcd_member.members | {group.configs[2].name: listener.url}
-    group.change_member_config(2, peer_listener=listener, members=members)
+    group.move_peer_listener(2)
 
     await group.start_members(2)
     assert await group.get_member_id(2) == previous_id
@@ -343,9 +275,9 @@ async def test_moved_member_that_needs_a_snapshot_keeps_its_data(group, monkeypa
 
 async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_group):
     quota_bytes = 2**23
-    isolated = await create_group(2, name="isolated")
+    isolated = await create_group(name="isolated")
     await write_filler(isolated, 0, 9, quota_bytes // 8)
-    await isolated.kill_members(1)
+    await isolated.kill_members(1, 2)
     group = await create_group(1, should_start=False)
     group.change_member_config(0, quota_bytes=quota_bytes)
     group.spawn_members(0)
@@ -410,62 +342,50 @@ async def test_member_with_a_changed_value_rejoins(group):
     assert [await group.get_member_id(index) for index in (1, 2)] == member_ids[1:]
 
 
-async def is_old_disk_of_release_0_5_trusted(create_group, caplog, change_disk):
-    caplog.set_level("INFO")
-    group = await create_group(should_start=False)
-    await start_as_upgraded_cluster(group)
+async def revert_volume(group, *, is_witness_down):
+    """Lose a write of member 1, as a reversal below the file system does. Return its key."""
     await group.kill_members(1, 2)
-    convert_to_release_0_5(group.get_directory(1))
     group.copy_disk(1)
     await group.start_members(1)
     await group.write_key(0)  # Stored on members 0 and 1 only.
-    await group.kill_members(0, 1)
-    counter = group.get_directory(2).read_state().witnessed.get(group.configs[1].name, 0)
+    await group.kill_members(*([0, 1] if is_witness_down else [1]))
     group.restore_disk(1)
-    change_disk(group.get_directory(1))
-    assert group.get_directory(1).read_state().counter >= counter
-
-    group.spawn_members(1, 2)
-    await wait_until(lambda: group.members[1].is_voting or "can show that" in caplog.text)
-    return group.members[1].is_voting
+    directory = group.get_directory(1)
+    identity = directory.read_disk_identities()[0]
+    directory.write_state(structs.replace(directory.read_state(), disk_identity=identity))
+    return max(group.written_keys)
 
 
-def touch_log_files(directory):
-    """The times then show no copy, as after a reversal below the file system."""
-    for path in directory.log_directory.glob("*.wal"):
+async def test_disk_without_an_identity_waits_for_its_only_witness(create_group):
+    group = await create_group()
+    await revert_volume(group, is_witness_down=True)
+    for index in range(3):
+        convert_to_release_0_5(group.get_directory(index))
+    for path in group.get_directory(1).log_directory.glob("*.wal"):
         path.touch()
 
+    group.spawn_members(1, 2)
+    member = group.members[1]
+    await wait_until(lambda: member.is_voting or "can show that" in member.wait_reason)
+    assert group.find_etcd_process(1) is None
 
-async def test_copied_disk_of_release_0_5_waits_for_its_only_witness(create_group, caplog):
-    assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, lambda _: None)
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
 
 
-async def test_disk_of_release_0_5_waits_for_its_only_witness_after_a_reboot(
-    create_group, caplog, monkeypatch
+@pytest.mark.parametrize("is_witness_down", [False, True])
+async def test_reverted_volume_loses_only_what_no_running_coordinator_has_seen(
+    create_group, is_witness_down
 ):
-    def simulate_reboot(directory):
-        touch_log_files(directory)
-        monkeypatch.setattr(psutil, "boot_time", time.time)
-
-    assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, simulate_reboot)
-
-
-async def test_disk_of_release_0_5_waits_after_a_reboot_with_an_earlier_clock(create_group, caplog):
-    def simulate_reboot(directory):
-        touch_log_files(directory)
-        unix_time = time.time() - 3600
-        patch.setattr(psutil, "boot_time", lambda: unix_time - 60)
-        patch.setattr(time, "time", lambda: unix_time)
-
-    with pytest.MonkeyPatch.context() as patch:
-        assert not await is_old_disk_of_release_0_5_trusted(create_group, caplog, simulate_reboot)
-
-
-@mark_known_bug("old-disk-of-release-0-5-is-trusted")
-async def test_old_disk_without_a_sign_of_copying_waits_for_its_only_witness(create_group, caplog):
-    is_trusted = await is_old_disk_of_release_0_5_trusted(create_group, caplog, touch_log_files)
-    with expect_bug():
-        assert not is_trusted
+    """The bound in docs/guarantees.md."""
+    group = await create_group()
+    key = await revert_volume(group, is_witness_down=is_witness_down)
+    await group.start_members(1, 2)
+    if is_witness_down:
+        group.written_keys.remove(key)
+    assert "key-0" in group.written_keys
+    await group.assert_complete_data(1)
 
 
 def create_store(group, index):
@@ -519,38 +439,6 @@ async def test_damaged_record_is_read_from_another_member(
     assert await create_store(group, 0).read_value("other") is None
 
 
-@pytest.fixture
-async def damaged_pair(create_group):
-    """Two members. Member 0 has damaged the value of `state/original`, and the key `page/first`."""
-    group = await create_group(2)
-    database = group.get_directory(0).etcd_data_directory / "member/snap/db"
-    async with aiohttp.ClientSession() as group.store_session:
-        for puts in {"state/original": b"A" * 48}, {"page/first": b""}, {"page/second": b""}:
-            await create_store(group, 0).transact(Transaction((), puts=puts))
-            await wait_until(lambda puts=puts: min(puts).encode() in database.read_bytes())
-        change_stored_value(group, 0, b"A" * 48)
-        change_stored_value(group, 0, b"test/page/first")
-        yield group
-
-
-async def test_damaged_one_of_two_members_does_not_stop_the_other(damaged_pair):
-    assert await create_store(damaged_pair, 1).read_value("state/original") == b"A" * 48
-    write = Transaction("state/", {"state/original": b"A" * 48}, {"state/new": b"1"})
-    assert (await create_store(damaged_pair, 1).run_transaction(write)).is_applied
-    assert await create_store(damaged_pair, 0).read_value("state/new") == b"1"
-
-
-async def test_read_does_not_continue_from_a_damaged_key(damaged_pair):
-    single_key_pages = KeyRange("page/", "page0", max_value_size=2**22)
-    with pytest.raises(UnavailableError, match="damaged key"):
-        await create_store(damaged_pair, 0).transact(Transaction([single_key_pages]))
-
-
-async def test_damaged_one_of_two_members_is_not_read(damaged_pair):
-    value = await create_store(damaged_pair, 0).read_value("state/original")
-    assert value == b"A" * 48
-
-
 async def store_durably(group, puts):
     """etcd reads from its write buffer until the next commit begins."""
     for values in puts, {"first-sentinel": b""}, {"second-sentinel": b""}:
@@ -558,45 +446,6 @@ async def store_durably(group, puts):
         for index in range(len(group.configs)):
             path = group.get_directory(index).etcd_data_directory / "member/snap/db"
             await wait_until(lambda p=path, v=values: min(v).encode() in p.read_bytes())
-
-
-@pytest.mark.parametrize("is_restarted", [False, True])
-async def test_damaged_key_of_one_of_two_members_hides_no_job(create_group, is_restarted):
-    group, key = await create_group(2), "state/jobs/paused"
-    async with aiohttp.ClientSession() as group.store_session:
-        await store_durably(group, {key: b"record"})
-        change_stored_value(group, 0, f"test/{key}".encode())
-        if is_restarted:
-            await group.kill_members(0)
-            await group.start_members(0)
-        for index in range(2):
-            keys = Transaction([KeyRange("state/", "state0", 0)])
-            assert await create_store(group, index).transact(keys) == {key: b""}
-            assert await create_store(group, index).read_value(key) == b"record"
-
-
-async def test_damaged_obsolete_key_of_one_of_two_members_adds_no_job(create_group):
-    group, key = await create_group(2), "state/jobs/paused"
-    async with aiohttp.ClientSession() as group.store_session:
-        await create_store(group, 0).transact(Transaction((), puts={key: b"obsolete"}))
-        await store_durably(group, {key: b"current"})
-        await group.kill_members(0)
-        change_stored_value(group, 0, b"paused(?s:.{4,12})obsolete")
-        await group.start_members(0)
-        for index in range(2):
-            assert await create_store(group, index).transact(Transaction("state/")) == {
-                key: b"current"
-            }
-
-
-async def test_checksums_are_deleted_with_their_records(create_group):
-    group, puts = await create_group(2), {f"state/shards/{n}": b"1" for n in range(100)}
-    async with aiohttp.ClientSession() as group.store_session:
-        store = create_store(group, 0)
-        assert await store.transact(Transaction("state/", puts=puts)) == puts
-        assert await store.transact(Transaction("checksums/", puts={"state/leader": b"1"}))
-        deletion = Transaction("checksums/", {}, {}, ["state/shards/"], ["state/leader"])
-        assert await store.transact(deletion) == {}
 
 
 async def test_two_equally_damaged_of_five_members_are_outvoted(create_group, monkeypatch):
@@ -637,124 +486,36 @@ async def test_damaged_member_of_an_external_etcd_is_reported(create_group, monk
     assert reports == {("ERROR", (config.etcd_endpoints[1],))}
 
 
-async def store_without_checksums(group, puts):
-    """Write as release 0.5.0 does."""
-    for key, value in puts.items():
-        fields = {"key": f"test/{key}".encode(), "value": value}
-        await group.call_gateway(0, "kv/put", {k: b64encode(v).decode() for k, v in fields.items()})
-    for _ in range(2):
-        await store_durably(group, {secrets.token_hex(): b""})
-
-
-def encode_job(job_id, salt):
-    job = decode_job(create_history(JobConfig(), version_count=1)[0].job_record)
-    return encode_record(structs.replace(job, job_id=job_id, salt=salt))
-
-
-def create_state_reader(store):
-    replica, snapshot = StateReplica(store), Snapshot()
-
-    async def read_state():
-        nonlocal snapshot
-        changes = await replica.run_transaction(Transaction(()), snapshot)
-        snapshot = update_snapshot(snapshot, changes)
-        return snapshot
-
-    return read_state
-
-
 @pytest.mark.parametrize(
-    ("damaged_bytes", "mask"), [(b"A" * 48, 2), (b"test/state/jobs/paused", 128)]
+    ("member_count", "running_count", "damaged_count"), [(2, 2, 1), (4, 4, 2), (4, 3, 1), (5, 3, 2)]
 )
-async def test_damaged_record_without_a_checksum_blocks_only_its_job(
-    create_group, damaged_bytes, mask
-):
-    group, key = await create_group(2), "state/jobs/paused"
-    puts = {key: encode_job("paused", "A" * 48), "state/jobs/intact": encode_job("intact", "")}
-    async with aiohttp.ClientSession() as group.store_session:
-        await store_without_checksums(group, puts)
-        change_stored_value(group, 0, damaged_bytes, mask)
-        stores = [create_store(group, index) for index in range(2)]
-        readers = [create_state_reader(store) for store in stores]
-        for store, read_state in zip(stores, readers, strict=True):
-            # The second read gets no confirmation, as after a timeout of the other member.
-            for store._confirmer._suspended_until in (-math.inf, math.inf, -math.inf):
-                snapshot = await read_state()
-                assert (*snapshot.jobs,) == ("intact",)
-                assert (*snapshot.unreadable_jobs,) == ("paused",)
-                assert "members have different data" in snapshot.unreadable_jobs["paused"]
-            with pytest.raises(UnavailableError, match=key):
-                await store.read_value(key)
-
-        await stores[1].transact(Transaction((), puts={key: puts[key]}))
-        for read_state in readers:
-            assert (await read_state()).jobs["paused"].salt == "A" * 48
-
-
-async def test_damaged_change_log_entry_without_a_checksum_is_not_read(create_group, monkeypatch):
-    monkeypatch.setattr(gateway, "_MAX_UNCONFIRMED_SECONDS", 0)
-    group, key, value = await create_group(2), "state/jobs/paused", encode_job("paused", "A" * 48)
-    heartbeat = encode_record(LocalStatus().create_heartbeat("node/1", 0.0, True))
-    async with aiohttp.ClientSession() as group.store_session:
-        await create_store(group, 0).transact(
-            Transaction((), {}, {"state/heartbeats/a": heartbeat})
-        )
-        read_state = create_state_reader(create_store(group, 0))
-        await read_state()
-        await store_without_checksums(group, {f"changes/keys/{key}": value})
-        change_stored_value(group, 0, b"A" * 48)
-        await store_without_checksums(group, {key: value})
-        snapshot = await read_state()
-    assert snapshot.values[key] == value
-
-
-@mark_known_bug("damaged-node-record-without-checksum-is-read")
-async def test_damaged_node_record_without_a_checksum_is_not_read(create_group, caplog):
-    group = await create_group(2)
-    heartbeat = LocalStatus().create_heartbeat("A" * 48, 0.0, True)
-    async with aiohttp.ClientSession() as group.store_session:
-        await store_without_checksums(group, {"state/heartbeats/a": encode_record(heartbeat)})
-        change_stored_value(group, 0, b"A" * 48)
-        snapshot = await create_state_reader(create_store(group, 0))()
-    assert "state/heartbeats/a" in caplog.text
-    with expect_bug():
-        assert snapshot.heartbeats["a"].instance == heartbeat.instance
-
-
-async def test_checksums_decide_between_two_pairs_of_four_members(create_group):
-    """A damaged leader's snapshot gives a second member the same damage."""
-    group, value = await create_group(4), encode_job("new", "A" * 48)
-    async with aiohttp.ClientSession() as group.store_session:
-        await create_store(group, 0).transact(Transaction((), puts={"state/jobs/new": value}))
-        puts = {"state/jobs/old": encode_job("old", "A" * 48), "versions/new": b"A" * 48}
-        await store_without_checksums(group, puts)
-        for index in range(2):
-            change_stored_value(group, index, b"A" * 48)
-        for index in range(4):
-            snapshot = await create_state_reader(create_store(group, index))()
-            assert snapshot.values["state/jobs/new"] == value
-            assert [*snapshot.unreadable_jobs] == ["old"]
-            with pytest.raises(UnavailableError, match="members have different data"):
-                await create_store(group, index).read_value("versions/new")
-
-
-@pytest.mark.parametrize(("member_count", "damaged_count"), [(4, 1), (4, 2), (5, 2)])
-async def test_two_members_that_are_no_majority_hide_no_job(
-    create_group, monkeypatch, member_count, damaged_count
+async def test_read_fails_unless_a_majority_agrees(
+    create_group, monkeypatch, member_count, running_count, damaged_count
 ):
     monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
-    group, key = await create_group(member_count), "state/jobs/paused"
+    group = await create_group(max(member_count, 3))
+    heartbeat = LocalStatus().create_heartbeat("A" * 48, 0.0, True)
     async with aiohttp.ClientSession() as group.store_session:
-        await store_durably(group, {key: encode_job("paused", "")})
-        await group.kill_members(*range(3, member_count))
+        await store_durably(group, {"state/heartbeats/a": encode_record(heartbeat)})
+        # A node of a cluster that is on the way to three has two endpoints.
+        urls = group.configs[0].etcd_endpoints[:member_count]
+        if running_count < member_count:
+            await group.kill_members(*range(running_count, member_count))
         for index in range(damaged_count):
-            change_stored_value(group, index, f"test/{key}".encode())
-        for index in range(3):
-            read_state = create_state_reader(store := create_store(group, index))
-            if damaged_count == 1:
-                assert [*(await read_state()).jobs] == ["paused"]
-                continue
+            change_stored_value(group, index, b"A" * 48)
+        for index in range(running_count):
+            store = EtcdStore(group.store_session, urls[index:] + urls[:index], "test/", 30)
             # The second read gets no confirmation, as after a timeout of the other members.
             for store._confirmer._suspended_until in (-math.inf, math.inf):
                 with pytest.raises(UnavailableError, match="no majority agrees"):
-                    await read_state()
+                    await StateReplica(store).run_transaction(Transaction(()), Snapshot())
+
+
+async def test_read_does_not_continue_from_a_damaged_key(create_group):
+    group = await create_group(1)
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"page/first": b"", "page/second": b""})
+        change_stored_value(group, 0, b"test/page/first")
+        single_key_pages = KeyRange("page/", "page0", max_value_size=2**22)
+        with pytest.raises(UnavailableError, match="damaged key"):
+            await create_store(group, 0).transact(Transaction([single_key_pages]))

@@ -6,6 +6,7 @@ import contextvars
 import functools
 import os
 import shutil
+import socket
 from base64 import b64decode, b64encode
 from pathlib import Path
 
@@ -16,8 +17,9 @@ from aiohttp import web
 from msgspec import structs
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.cluster.local import LocalCluster
+from rookfl.cluster.local import LocalCluster, choose_loopback_address
 from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.etcd_supervisor.member_state import MemberDirectory, request_bootstrap
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
@@ -81,6 +83,20 @@ class MemberGroup:
     def change_member_config(self, index, **changes):
         member = structs.replace(self.configs[index].etcd_member, **changes)
         self.configs[index] = structs.replace(self.configs[index], etcd_member=member)
+
+    def move_peer_listener(self, index):
+        host, member = choose_loopback_address(), self.configs[index].etcd_member
+        url = f"http://{host}:{member.peer_listener.port}"
+        listener = structs.replace(member.peer_listener, host=host, url=url)
+        members = member.members | {self.configs[index].name: url}
+        self.change_member_config(index, peer_listener=listener, members=members)
+
+    def remove_last_coordinator(self):
+        """Call it before the first start."""
+        name = self.configs.pop().name
+        for config in self.configs:
+            del config.coordinators[name], config.etcd_member.members[name]
+            config.etcd_endpoints.pop()
 
     def get_directory(self, index):
         return MemberDirectory(self.configs[index])
@@ -275,10 +291,8 @@ async def test_member_with_corrupt_file_rejoins(create_group, pattern, offset):
     await group.assert_recovered(0)
 
 
-@pytest.mark.parametrize(("member_count", "damaged_indices"), [(2, [1]), (3, [0, 1])])
-async def test_damaged_counter_does_not_stop_a_healthy_member(
-    create_group, member_count, damaged_indices
-):
+async def test_damaged_counter_does_not_stop_a_healthy_member(create_group):
+    member_count, damaged_indices = 3, [0, 1]
     group = await create_group(member_count, should_start=False)
     for index in range(member_count):
         directory = group.get_directory(index)
@@ -300,32 +314,95 @@ async def test_damaged_counter_does_not_stop_a_healthy_member(
     await group.assert_recovered(0)
 
 
-@pytest.mark.parametrize(
-    "message",
-    [
-        "panic: invalid downgrade; server version is lower than determined cluster version",
-        "panic: a failure that no release of etcd has reported yet",
-    ],
-)
-async def test_panic_without_evidence_of_corruption_keeps_the_data(
-    create_group, tmp_path, caplog, message
-):
+@pytest.mark.parametrize("cause", ["executable", "older release", "port", "signal"])
+async def test_exits_that_the_data_does_not_cause_keep_it(create_group, tmp_path, caplog, cause):
     group = await create_group()
     previous_id, config = await group.get_member_id(0), group.configs[0]
     await group.kill_members(0)
-    binary = tmp_path / "panicking-etcd"
-    binary.write_text(f"#!/bin/sh\necho '{message}'\nexit 2\n")
+    # The last two fail only on the member's own data, as damage does.
+    commands = {
+        "executable": "*--data-dir*) echo 'panic: walpb: crc mismatch'; exit 2",
+        "port": "",
+        "older release": "--version) echo 'etcd Version: 3.3.0'; exit;; */etcd/data\\ *) exit 2",
+        "signal": "*/etcd/data\\ *) kill -9 $$",
+    }
+    binary = tmp_path / "failing-etcd"
+    binary.write_text(
+        f'#!/bin/sh\ncase "$*" in {commands[cause]}\nesac\nexec {resolve_etcd_binary()} "$@"\n'
+    )
     binary.chmod(0o755)
     group.change_member_config(0, binary=binary)
-    group.spawn_members(0)
-    await wait_until(lambda: caplog.text.count("exited with code 2") >= 4)
-    await group.kill_members(0)
-    assert group.get_directory(0).has_etcd_data()
+    listener = config.etcd_member.peer_listener
+    with socket.create_server((listener.host, listener.port * (cause == "port"))):
+        group.spawn_members(0)
+        exit_count = 7 if cause == "executable" else 4
+        await wait_until(lambda: caplog.text.count("exited with code") >= exit_count)
+        await group.kill_members(0)
+    assert "rejoins" not in caplog.text
 
     group.configs[0] = config
     await group.start_members(0)
     assert await group.get_member_id(0) == previous_id
     await group.assert_recovered(0)
+
+
+async def test_damaged_member_keeps_its_data_while_the_others_are_no_quorum(create_group, caplog):
+    caplog.set_level("INFO")
+    group = await create_group()
+    await group.kill_members(2)
+    await group.write_key(0)
+    await group.kill_members(0)
+    database = group.get_directory(0).etcd_data_directory / "member/snap/db"
+    database.write_bytes(b"\x01" * 2**15)
+    group.spawn_members(0)
+    await wait_until(lambda: "keeps exiting on its data, and the rejoin must wait" in caplog.text)
+    assert group.get_directory(0).has_etcd_data()
+
+    await group.start_members(2)
+    await group.wait_for_voters(0)
+    await group.assert_recovered(0)
+
+
+async def add_unpromoted_learner(group, monkeypatch):
+    """Replace member 2 by a learner with data, stop it, and return its ID."""
+
+    async def refuse_promotion(admin, member_id):
+        member_ids.append(member_id)
+        raise MembershipError("the learner is not in sync")
+
+    member_ids = []
+    await group.kill_members(2)
+    group.wipe_disk(2)
+    with monkeypatch.context() as patch:
+        patch.setattr(EtcdAdmin, "promote_learner", refuse_promotion)
+        group.spawn_members(2)
+        await wait_until(lambda: member_ids)
+        await group.kill_members(2)
+    return member_ids[0]
+
+
+@pytest.mark.parametrize("is_listed_as_voter", [False, True])
+async def test_moved_learner_votes(group, monkeypatch, is_listed_as_voter):
+    learner_id = await add_unpromoted_learner(group, monkeypatch)
+    group.move_peer_listener(2)
+    if is_listed_as_voter:
+        # As earlier releases did.
+        url = group.configs[2].etcd_member.peer_listener.url
+        await group.create_admin(0).set_peer_url(learner_id, url)
+        assert not any(item.is_learner for item in await group.create_admin(0).list_members())
+    await group.start_members(2)
+
+    await group.kill_members(1)
+    await group.write_key(2)
+    await group.assert_recovered(2)
+
+
+async def test_two_coordinators_found_no_cluster(create_group):
+    group = await create_group(should_start=False)
+    group.remove_last_coordinator()
+    group.spawn_members(0, 1)
+    await wait_until(lambda: all("add a third" in m.wait_reason for m in group.members.values()))
+    assert not group.get_directory(0).has_etcd_data()
 
 
 async def test_database_shrinks_after_keys_are_deleted(create_group):

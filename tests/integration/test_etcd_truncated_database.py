@@ -3,8 +3,6 @@
 import os
 import struct
 
-import pytest
-
 from tests.integration import test_etcd_membership
 from tests.integration.test_etcd_membership import wait_until
 
@@ -30,12 +28,11 @@ def remove_free_pages(path):
     os.truncate(path, page_count * page_size)
 
 
-@pytest.mark.parametrize("member_count", [2, 3])
-async def test_member_with_truncated_database_can_send_a_snapshot(create_group, member_count):
-    group = await create_group(member_count)
+async def test_member_with_truncated_database_can_send_a_snapshot(create_group):
+    group = await create_group()
     member_id = await group.get_member_id(0)
     # A third member stays down, like one that waits for the snapshot.
-    await group.kill_members(0, *range(2, member_count))
+    await group.kill_members(0, 2)
     path = group.get_directory(0).etcd_data_directory / "member" / "snap" / "db"
     remove_free_pages(path)
     await group.start_members(0)

@@ -189,17 +189,23 @@ def test_invalid_inventory_changes_no_file(tmp_path, changes, expected_message):
     assert read_files(cluster.directory) == before
 
 
-def test_coordinators_are_removed_one_at_a_time_until_two_remain(tmp_path):
+def test_two_coordinators_exist_only_on_the_way_to_three(tmp_path):
+    one, two = {"coordinators": {"c2": None, "c3": None}}, {"coordinators": {"c3": None}}
+
+    def check_refusal(changes, message="add a third"):
+        with pytest.raises(ClusterError, match=message):
+            generate_files(tmp_path, changes)
+
+    check_refusal(two)
+    generate_files(tmp_path, one)
+    assert generate_files(tmp_path, two).coordinator_names == ["c1", "c2"]
+    check_refusal(two)
+    check_refusal(one, "one of two coordinators")
+    generate_files(tmp_path, {"coordinators": {"c2": {"host": "192.0.2.99"}, "c3": None}})
+    generate_files(tmp_path, two)
     generate_files(tmp_path)
-    changes = {"coordinators": {"c2": None, "c3": None}}
-    with pytest.raises(ClusterError, match="change one at a time"):
-        generate_files(tmp_path, changes)
-    assert generate_files(tmp_path, {"coordinators": {"c3": None}}).coordinator_names == [
-        "c1",
-        "c2",
-    ]
-    with pytest.raises(ClusterError, match="one of two coordinators"):
-        generate_files(tmp_path, changes)
+    check_refusal(two)
+    check_refusal(one, "change one at a time")
 
 
 @settings(max_examples=20)

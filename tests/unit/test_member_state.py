@@ -1,4 +1,4 @@
-"""The witness counters, the bootstrap marker and the diagnosis of etcd's exit."""
+"""The witness counters, the bootstrap marker and etcd's environment."""
 
 import asyncio
 import json
@@ -14,7 +14,7 @@ from rookfl.cluster.local import LocalCluster
 from rookfl.etcd_supervisor.binary import resolve_etcd_binary
 from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.etcd_supervisor.member_state import MemberDirectory, MemberState, request_bootstrap
-from rookfl.etcd_supervisor.process import ExitCause, classify_output_line
+from rookfl.etcd_supervisor.process import EtcdOutput, create_environment
 from rookfl.etcd_supervisor.rollback_detection import Witness
 from rookfl.system.errors import ClusterError
 
@@ -62,29 +62,19 @@ def test_state_of_a_later_format_is_refused(tmp_path):
         MemberDirectory(config).read_state()
 
 
-@pytest.mark.parametrize(
-    ("line", "expected_cause"),
-    [
-        ("panic: tocommit(16010) is out of range [lastIndex(1851)].", ExitCause.LOST_ENTRIES),
-        ("panic: failed to open database", ExitCause.CORRUPT_DATA),
-        ('{"level":"fatal","msg":"failed","error":"walpb: crc mismatch"}', ExitCause.CORRUPT_DATA),
-        ("panic: write wal/0.tmp: no space left on device", ExitCause.RESOURCE_FAILURE),
-        ("fatal error: fault", ExitCause.CORRUPT_DATA),
-        ("panic: freepages: failed to get all reachable pages", ExitCause.CORRUPT_DATA),
-        ("panic: invalid downgrade; server version is lower than", ExitCause.NEWER_DATA),
-        ("panic: runtime error: invalid memory address", ExitCause.UNKNOWN),
-        ("fatal error: concurrent map writes", ExitCause.UNKNOWN),
-        ('{"level":"fatal","msg":"unsupported database schema"}', ExitCause.UNKNOWN),
-        ("fatal error: runtime: out of memory", ExitCause.RESOURCE_FAILURE),
-        (
-            '{"level":"fatal","error":"bind: address already in use","stacktrace":"wal.go"}',
-            ExitCause.UNKNOWN,
-        ),
-        ('{"level":"warn","msg":"slow WAL fdatasync"}', ExitCause.UNKNOWN),
-    ],
-)
-def test_exit_cause_is_classified(line, expected_cause):
-    assert classify_output_line(line) is expected_cause
+def test_etcd_inherits_only_its_own_variables(monkeypatch):
+    variables = {"PATH": "/bin", "ETCD_CIPHER_SUITES": "a", "ETCD_DATA_DIR": "/var/lib/etcd"}
+    monkeypatch.setattr("os.environ", variables | {"https_proxy": "b", "HTTP_PROXY": "b"})
+    monkeypatch.setattr("platform.machine", lambda: "x86_64")
+    expected = {"PATH": "/bin", "ETCD_CIPHER_SUITES": "a", "GOMAXPROCS": "2"}
+    assert create_environment(["--data-dir=data"]) == expected
+
+
+def test_last_raft_configuration_names_the_voters():
+    output = EtcdOutput()
+    output.parse_line('{"msg":"a switched to configuration voters=(1 2 3)"}')
+    output.parse_line('{"msg":"a switched to configuration voters=(1 2) learners=(4)"}')
+    assert output == EtcdOutput(voter_ids=["1", "2"])
 
 
 def test_configured_etcd_binary_precedes_path(tmp_path, monkeypatch):
@@ -153,22 +143,6 @@ def test_state_of_release_0_5_0_is_read_and_written(tmp_path):
     assert json.loads(path.read_bytes()).items() >= fields.items()
     path.write_text(json.dumps(fields))
     assert directory.read_state() == MemberState(**fields)
-
-
-@pytest.mark.parametrize("fault", [None, "replaced data", "damaged owner file"])
-def test_state_of_release_0_5_0_gets_the_owner_of_its_etcd_data(tmp_path, fault):
-    directory, path = write_state_file(tmp_path)
-    directory.log_directory.mkdir(parents=True)
-    (directory.log_directory / "0-0.wal").touch()
-    directory.write_state(STATE)
-    path.write_text('{"counter": 21}')
-    if fault == "replaced data":
-        directory.delete_etcd_data()
-    elif fault:
-        owner_file = directory.log_directory.with_name("owner.json")
-        owner_file.write_bytes(owner_file.read_bytes().replace(b"new-0123", b"new-4567"))
-    owner = {} if fault else {"name": NAME, "cluster_id": STATE.cluster_id}
-    assert directory.read_state() == MemberState(counter=21, **owner)
 
 
 def test_later_format_with_a_valid_checksum_is_refused(tmp_path):

@@ -36,7 +36,7 @@ from rookfl.cluster.key_holder_files import (
     create_private_keys,
 )
 from rookfl.core.config import merge_tables
-from rookfl.etcd_supervisor.member_state import request_bootstrap
+from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE, request_bootstrap
 from rookfl.node.config import (
     AggregatorConfig,
     CoordinatorConfig,
@@ -134,6 +134,10 @@ def update_cluster_files(
         raise ClusterError(f"node names must be unique, and none of {sorted(_RESERVED_NAMES)}")
     if is_new := not (directory / CLUSTER_FILE).exists():
         _check_empty(directory)
+        if len(coordinators) == 2:
+            raise ClusterError(
+                f"a new cluster cannot have 2 coordinators: {TWO_COORDINATORS_ADVICE}"
+            )
     if public_keys is None:
         public_keys = create_private_keys(directory, holder_names) if key_holders else PublicKeys()
     tables = _create_tables(
@@ -244,6 +248,9 @@ def _check_coordinators(
         )
     if len(new_urls) == 1 < len(old_urls):
         raise ClusterError("one of two coordinators cannot be removed: the other is no majority")
+    # On the way from one coordinator to three, the second is added, and may need to move.
+    if len(new_urls) == 2 and (len(old_urls) > 2 or not changed_names):
+        raise ClusterError(f"the inventory has 2 coordinators: {TWO_COORDINATORS_ADVICE}")
     for name in sorted(old_urls.keys() & new_urls.keys()):
         old_values = _get_fixed_values(old_tables[name])
         for key, value in _get_fixed_values(tables[name]).items():

@@ -48,6 +48,7 @@ class KeyPage(Struct, frozen=True):
 
 class MemberStatus(Struct, frozen=True):
     header: _Header
+    version: str = ""
     leader_id: str | None = field(name="leader", default=None)
     is_learner: bool = field(name="isLearner", default=False)
     database_bytes: int = field(name="dbSize", default=0)
@@ -94,6 +95,7 @@ class EtcdAdmin:
         await self._call_gateway("cluster/member/remove", {"ID": member_id}, object)
 
     async def set_peer_url(self, member_id: str, peer_url: str) -> None:
+        """Only for a voter. etcd would list a learner as a voter, without a change in Raft."""
         request = {"ID": member_id, "peerURLs": [peer_url]}
         await self._call_gateway("cluster/member/update", request, object)
 

@@ -18,10 +18,11 @@ from aiohttp import web
 from rookfl.auth.key_rings import KeyRing
 from rookfl.etcd_supervisor.admin import EtcdAdmin, Member, MembershipError
 from rookfl.etcd_supervisor.binary import read_etcd_version, resolve_member_binary
+from rookfl.etcd_supervisor.damage import DamageDetector
 from rookfl.etcd_supervisor.defragmentation import EtcdSpace
 from rookfl.etcd_supervisor.divergence import wait_for_divergence
-from rookfl.etcd_supervisor.member_state import MemberDirectory
-from rookfl.etcd_supervisor.process import ExitCause, create_etcd_arguments, run_etcd
+from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE, MemberDirectory
+from rookfl.etcd_supervisor.process import EtcdOutput, create_etcd_arguments, run_etcd
 from rookfl.etcd_supervisor.rollback_detection import WITNESS_PATH, Witness
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.sessions import create_session
@@ -29,8 +30,6 @@ from rookfl.node.sessions import create_session
 _RETRY_INTERVAL_SECONDS = 0.2
 _MAX_RESTART_DELAY_SECONDS = 10.0
 _LOG_INTERVAL_SECONDS = 5.0
-# One panic can be transient. Data is replaced only if a restart on it fails too.
-_CORRUPT_EXIT_COUNT = 2
 
 _logger = logging.getLogger(__name__)
 
@@ -48,8 +47,11 @@ class EtcdMember:
             config, self._directory, self._member.client_listener.url, peer_token
         )
         self.space = EtcdSpace(self._member, config.data_directory)
-        self._corrupt_exit_count = 0
-        self._is_removed = False
+        self._damage = DamageDetector(
+            self._binary, self._member, self._directory.etcd_data_directory
+        )
+        # Set while etcd runs as a learner that can never be promoted. It stops etcd.
+        self._is_unpromotable = False
         self._is_resigning = False
         self._next_log_time = 0.0
         self.routes = [web.post(WITNESS_PATH, self._witness.handle_exchange)]
@@ -99,7 +101,7 @@ class EtcdMember:
         while True:
             start_time = time.monotonic()
             try:
-                await self._record_exit(await self._run_member(await self._prepare_start()))
+                await self._run_member(await self._prepare_start())
             except MembershipError as error:
                 self._log_retry(f"etcd member is not started: {error}")
                 await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -124,9 +126,11 @@ class EtcdMember:
             initial_members = await self._rejoin_cluster(peers, "the disk is empty or old")
         elif not is_log_intact:
             initial_members = await self._rejoin_cluster(peers, "etcd's log has lost records")
-        elif self._is_removed:
-            initial_members = await self._rejoin_cluster(peers, "the member was removed")
+        elif witness.is_disk_unidentified:
+            initial_members = await self._rejoin_cluster(peers, "the disk has no cluster ID")
         elif not has_data and witness.is_bootstrap_requested:
+            if len(self._config.coordinators) == 2:
+                raise MembershipError(f"[coordinators] has 2 entries: {TWO_COORDINATORS_ADVICE}")
             # Any absent coordinator could be the only one that knows of an existing cluster.
             absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
             if absent_names and not witness.has_started_before:
@@ -136,12 +140,13 @@ class EtcdMember:
         elif not has_data:
             reason = "there is no etcd data (a new cluster needs --bootstrap)"
             initial_members = await self._rejoin_cluster(peers, reason)
-        elif self._corrupt_exit_count >= _CORRUPT_EXIT_COUNT:
-            # If the other members fail too, this data may be needed for a quorum: try it again.
-            with contextlib.suppress(MembershipError):
-                initial_members = await self._rejoin_cluster(peers, "the etcd data is corrupt")
-        may_be_copy = self._directory.has_etcd_data() and not await witness.is_disk_unchanged()
-        if may_be_copy:
+        elif reason := await self._find_defect(peers, etcd_version):
+            try:
+                initial_members = await self._rejoin_cluster(peers, reason)
+            except MembershipError as error:
+                # If the other members fail too, this data may be needed for a quorum.
+                self._log_retry(str(error))
+        if self._directory.has_etcd_data() and not await witness.is_disk_unchanged():
             self._check_witness_count(peers)
         # Any copy of the disk from before this start must be recognized as old afterwards.
         await witness.advance_counter()
@@ -158,12 +163,34 @@ class EtcdMember:
             etcd_version=etcd_version,
         )
 
+    async def _find_defect(self, peers: dict[str, str], version: tuple[int, int] | None) -> str:
+        """Return why a member with a current disk must be replaced, or "" if it need not."""
+        if self._is_unpromotable:
+            return "the learner has moved, and cannot be promoted"
+        if not (self._damage.is_damaged and version):
+            return ""
+        peer_versions = []
+        for url in peers.values():
+            with contextlib.suppress(MembershipError):
+                status = await self._create_admin([url]).get_status()
+                peer_versions.append(tuple(map(int, status.version.split(".")[:2])))
+        # A release that the cluster does not admit also exits on intact data.
+        if min(peer_versions, default=None) in (version, (version[0], version[1] - 1)):
+            return "etcd keeps exiting on its data"
+        _logger.error(
+            "etcd keeps exiting, and its data is kept: %s has version %s, and the members that "
+            "answer have %s; expected the lowest of these, or the next minor version",
+            *(self._binary, version, peer_versions),
+        )
+        return ""
+
     async def _consult_majority(self, *, is_durable: bool = False) -> dict[str, str]:
         peers = await self._witness.exchange_counters(self._session, is_durable=is_durable)
         if 1 + len(peers) <= len(self._config.coordinators) // 2:
             raise MembershipError(
                 f"no majority of coordinators; answers from {sorted(peers)} "
-                "(only those count whose [coordinators] table has this node's address)"
+                "(only those count whose [coordinators] table has this node's address, and whose "
+                "release is after 0.5.0; to upgrade from 0.5.0 or earlier, stop all nodes)"
                 + (f": {reason}" if (reason := self.find_exclusion()) else "")
             )
         return peers
@@ -173,9 +200,9 @@ class EtcdMember:
         absent_names = self._config.coordinators.keys() - {self._config.name, *peers}
         if absent_names and 1 + len(absent_names) > len(self._config.coordinators) // 2:
             raise MembershipError(
-                "the host has rebooted or its data directory was copied, and only "
-                f"{sorted(absent_names)} can show that the disk is current; start one of them, "
-                "with an empty data directory if its disk is lost"
+                "the host has rebooted, or its data directory was copied or has no identity, "
+                f"and only {sorted(absent_names)} can show that the disk is current; "
+                "start one of them, with an empty data directory if its disk is lost"
             )
 
     async def _rejoin_cluster(self, peers: dict[str, str], reason: str) -> dict[str, str]:
@@ -194,31 +221,45 @@ class EtcdMember:
         await asyncio.to_thread(self.distrust_disk)
         await asyncio.to_thread(self._directory.delete_etcd_data)
         await self._witness.mark_disk_replaced()
-        self._is_removed, self._corrupt_exit_count = False, 0
+        self._damage.reset_exits()
         _logger.warning("etcd member rejoins as a learner because %s", reason)
         return {self._get_member_name(member): member.peer_urls[0] for member in members}
 
-    async def _run_member(self, arguments: list[str]) -> ExitCause:
-        self._witness.is_counting, self._is_resigning = True, False
+    async def _run_member(self, arguments: list[str]) -> None:
+        witness, output, start_time = self._witness, EtcdOutput(), time.monotonic()
+        witness.is_counting, self._is_resigning, self._is_unpromotable = True, False, False
         try:
-            async with asyncio.TaskGroup() as tasks:
-                process = tasks.create_task(run_etcd(self._binary, arguments))
-                promotion = tasks.create_task(self._promote_member())
-                announcement = tasks.create_task(self._announce_peer_url())
-                comparison = tasks.create_task(self._compare_data())
+            async with asyncio.TaskGroup() as group:
+                process = group.create_task(run_etcd(self._binary, arguments, output))
+                steps = (
+                    self._promote_member(output),
+                    self._announce_peer_url(),
+                    self._compare_data(),
+                )
+                tasks = [process, *map(group.create_task, steps)]
                 # A witness that was unreachable at the start can still show that the disk is old.
-                while not (process.done() or self._witness.is_disk_behind or self._is_resigning):
+                while not (
+                    process.done()
+                    or witness.is_disk_behind
+                    or self._is_resigning
+                    or self._is_unpromotable
+                ):
                     await asyncio.wait([process], timeout=_RETRY_INTERVAL_SECONDS)
-                promotion.cancel()
-                announcement.cancel()
-                comparison.cancel()
-                process.cancel()
+                for task in tasks:
+                    task.cancel()
         finally:
-            self._witness.is_counting = self._witness.is_log_open = self.is_voting = False
-        return ExitCause.UNKNOWN if process.cancelled() else process.result()
+            witness.is_counting = witness.is_log_open = self.is_voting = False
+        if output.has_lost_entries:
+            await witness.mark_disk_behind()
+        elif process.cancelled():
+            self._damage.reset_exits()
+        else:
+            self.wait_reason = f"etcd has exited with code {process.result()}"
+            run_seconds = time.monotonic() - start_time
+            await self._damage.record_exit(arguments, process.result(), run_seconds)
 
-    async def _promote_member(self) -> None:
-        """Return once the member is a voter."""
+    async def _promote_member(self, output: EtcdOutput) -> None:
+        """Return once the member is a voter in Raft's configuration, or can never become one."""
         local_admin = self._create_admin([self._member.client_listener.url])
         while True:
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
@@ -227,15 +268,24 @@ class EtcdMember:
                 # etcd before 3.4.24 would also promote a learner that has never started.
                 status = await local_admin.get_status()
                 self._witness.is_log_open = True
-                if not status.is_learner:
-                    await self._update_peer_url(local_admin)
-                    if not self._witness.has_cluster_id:
-                        proposed_id = self._witness.propose_cluster_id()
-                        cluster_id = await local_admin.establish_cluster_id(proposed_id)
-                        await self._witness.record_cluster_id(cluster_id)
-                    break
-                admin = self._create_admin(await self._find_peer_urls())
-                await admin.promote_learner(status.header.member_id)
+                if status.is_learner:
+                    admin = self._create_admin(await self._find_peer_urls())
+                    await admin.promote_learner(status.header.member_id)
+                    continue
+                if output.voter_ids is None:
+                    raise MembershipError(f"{self._binary} has logged no Raft configuration")
+                if status.header.member_id not in output.voter_ids:
+                    # etcd logs a promotion before it reports one, but the line can be in the pipe.
+                    await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+                    if status.header.member_id not in output.voter_ids:
+                        self._is_unpromotable = True
+                        return
+                await self._update_peer_url(local_admin)
+                if not self._witness.has_cluster_id:
+                    proposed_id = self._witness.propose_cluster_id()
+                    cluster_id = await local_admin.establish_cluster_id(proposed_id)
+                    await self._witness.record_cluster_id(cluster_id)
+                break
             except (MembershipError, OSError) as error:
                 self._log_retry(f"etcd member is not a voter yet: {error}")
         self.is_voting = True
@@ -259,24 +309,22 @@ class EtcdMember:
 
     async def _update_peer_url(self, admin: EtcdAdmin) -> None:
         """etcd keeps the old peer URL of a member that has moved with its data."""
-        peer_url = self._member.peer_listener.url
-        for member in await admin.list_members():
-            if member.name == self._config.name and member.peer_urls != [peer_url]:
+        peer_url, members = self._member.peer_listener.url, await admin.list_members()
+        if any(member.peer_urls == [peer_url] for member in members):
+            return
+        for member in members:
+            if member.name == self._config.name and not member.is_learner:
                 await admin.set_peer_url(member.member_id, peer_url)
                 _logger.info("etcd member has moved from %s to %s", member.peer_urls, peer_url)
+                return
+        # A learner has no name until it has reached the leader.
+        self._is_unpromotable = any(
+            member.is_learner and member.name in ("", self._config.name) for member in members
+        )
 
     async def _find_peer_urls(self) -> list[str]:
         """Return the client URLs of the members whose coordinators answer."""
         return list((await self._witness.exchange_counters(self._session)).values())
-
-    async def _record_exit(self, cause: ExitCause) -> None:
-        if cause is ExitCause.NEWER_DATA:
-            _logger.error("%s is older than the etcd that wrote the data; upgrade it", self._binary)
-        self._is_removed = cause is ExitCause.REMOVED
-        is_corrupt = cause is ExitCause.CORRUPT_DATA
-        self._corrupt_exit_count = self._corrupt_exit_count + 1 if is_corrupt else 0
-        if cause is ExitCause.LOST_ENTRIES:
-            await self._witness.mark_disk_behind()
 
     def _create_admin(self, urls: list[str]) -> EtcdAdmin:
         # In a fixed order, an isolated member's outdated member list would be read every time.

@@ -10,10 +10,15 @@ from msgspec import Struct
 
 from rookfl.etcd_supervisor.log_checkpoint import LogCheckpoint
 from rookfl.node.config import CoordinatorConfig
-from rookfl.system.disk_identity import is_written_since_boot, read_disk_identity
+from rookfl.system.disk_identity import read_disk_identity
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
 from rookfl.system.serialization import json_checksums
+
+TWO_COORDINATORS_ADVICE = (
+    "two coordinators survive no failure and cannot outvote a damaged record; "
+    "add a third (docs/runbook.md)"
+)
 
 _LEGACY_FIELD_COUNT = 4
 
@@ -27,7 +32,6 @@ class MemberState(Struct, frozen=True):
     # Coordinator name to the highest counter that it is known to have stored.
     witnessed: dict[str, int] = {}
     is_bootstrap_requested: bool = False
-    # Release 0.5.0 stores none of the following fields.
     name: str | None = None
     # Random. etcd's own cluster ID is equal in all clusters that have the same addresses.
     cluster_id: str | None = None
@@ -36,31 +40,18 @@ class MemberState(Struct, frozen=True):
     disk_identity: str | None = None
 
 
-class _DataOwner(Struct, frozen=True):
-    name: str | None
-    cluster_id: str | None
-
-
 class MemberDirectory:
     def __init__(self, config: CoordinatorConfig) -> None:
         self._directory = config.data_directory / "etcd"
         self._state_file = self._directory / "state.json"
         self.etcd_data_directory = self._directory / "data"
         self.log_directory = self.etcd_data_directory / "member" / "wal"
-        # Has `name` and `cluster_id`, which release 0.5.0 drops from the state file. Every
-        # release deletes it together with the etcd data that it describes.
-        self._owner_file = self.log_directory.with_name("owner.json")
         self._name = config.name
         self._marker_files = [self._directory / f"marker-{index}" for index in range(2)]
 
     def has_etcd_data(self) -> bool:
         # etcd makes the same test to decide between a restart and a first start.
         return any(self.log_directory.glob("*.wal"))
-
-    def is_log_original(self) -> bool:
-        """Weaker evidence than a disk identity, for a disk that has none."""
-        path = max(self.log_directory.glob("*.wal"), default=None)
-        return path is not None and is_written_since_boot(path)
 
     def read_disk_identities(self) -> list[str]:
         self._create_directory()
@@ -92,8 +83,6 @@ class MemberDirectory:
             # A counter of 0 is behind every witness, so the member rejoins.
             _logger.warning("ignoring the corrupt file %s: %s", self._state_file, error)
             return MemberState()
-        if state.name is None and (owner := self._read_owner()):
-            state = msgspec.structs.replace(state, name=owner.name, cluster_id=owner.cluster_id)
         if state.name in (None, self._name):
             return state
         # A copy of another coordinator's disk has none of this member's votes, so it is behind.
@@ -104,18 +93,6 @@ class MemberDirectory:
         self._create_directory()
         content = json_checksums.add_checksum(msgspec.json.encode(state))
         replace_file(self._state_file, content, self._state_file.with_suffix(".tmp"))
-        owner = _DataOwner(state.name, state.cluster_id)
-        if owner != self._read_owner() and self.has_etcd_data():
-            content = json_checksums.add_checksum(msgspec.json.encode(owner))
-            # The state is stored, and its next write retries the copy.
-            with contextlib.suppress(OSError):
-                replace_file(self._owner_file, content, self._owner_file.with_suffix(".tmp"))
-
-    def _read_owner(self) -> _DataOwner | None:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            if json_checksums.has_valid_checksum(content := self._owner_file.read_bytes()):
-                return msgspec.json.decode(content, type=_DataOwner)
-        return None
 
     def _read_verified_content(self) -> bytes:
         """Raises `msgspec.DecodeError`. A wrong counter would stop another coordinator's member."""

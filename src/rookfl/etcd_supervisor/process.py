@@ -1,12 +1,12 @@
-"""One run of the etcd executable, and the diagnosis of its exit."""
+"""One run of the etcd executable."""
 
 import asyncio
 import contextlib
-import enum
 import logging
 import os
 import platform
 import re
+from dataclasses import dataclass
 from pathlib import Path
 
 from rookfl.node.config import CoordinatorConfig, EtcdMemberConfig, PeerTlsConfig, format_url
@@ -17,57 +17,32 @@ _MAX_ELECTION_TIMEOUT_MS = 50_000
 # etcd waits up to 7 s for a leadership transfer, which cannot succeed when all members stop.
 _STOP_TIMEOUT_SECONDS = 1.0
 _MAX_LINE_BYTES = 2**24
-_MAX_PANIC_SIZE = 2**14
 # With TLS, etcd logs this for every request, which would fill the disk.
-_PER_REQUEST_MESSAGE = b"ignoring common name in gRPC-gateway proxy request"
+_PER_REQUEST_MESSAGE = "ignoring common name in gRPC-gateway proxy request"
+_INFO_PREFIX = '{"level":"info"'
+# The only variables that etcd inherits. With `https_proxy`, Raft traffic would go to the proxy.
+_INHERITED_PATTERN = re.compile(r"PATH|GOMAXPROCS|SSL_CERT_(FILE|DIR)|ETCD_\w+")
+_CONFIGURATION_PATTERN = re.compile(r"switched to configuration voters=\(([\d ]*)\)")
+_LOST_ENTRIES_PATTERN = re.compile(r"tocommit\(\d+\) is out of range")
 
 _logger = logging.getLogger("etcd")
 
 
-class ExitCause(enum.IntEnum):
-    """Why etcd exited. When the output has evidence of several causes, the highest applies."""
+@dataclass
+class EtcdOutput:
+    """What a run of etcd has logged so far, and no call of its API reports."""
 
-    UNKNOWN = 0
-    CORRUPT_DATA = 1
-    # A full or failing disk also makes etcd panic, and a new copy of the data would not help.
-    RESOURCE_FAILURE = 2
-    REMOVED = 3
-    LOST_ENTRIES = 4
-    # A later release of etcd has written the data, and can still read it.
-    NEWER_DATA = 5
+    # Of Raft itself. The API's member list is a separate copy, which can differ.
+    voter_ids: list[str] | None = None
+    has_committed: bool = False
+    # The leader has an acknowledgement of entries that this member's log lacks.
+    has_lost_entries: bool = False
 
-
-_EXIT_PATTERNS = {
-    ExitCause.NEWER_DATA: r"invalid downgrade|cannot be downgraded",
-    ExitCause.LOST_ENTRIES: r"tocommit\(\d+\) is out of range",
-    ExitCause.REMOVED: r"permanently removed from the cluster",
-    ExitCause.RESOURCE_FAILURE: (
-        r"no space left|quota exceeded|file too large|input/output error|read-only file system"
-        r"|permission denied|too many open files|out of memory|cannot allocate memory"
-    ),
-    # The data of a corrupt member is replaced, so only the known signs of damage are listed.
-    ExitCause.CORRUPT_DATA: (
-        r'^fatal error: fault$|(^panic: |"level":"(fatal|panic)").*'
-        r"(crc mismatch|wal: (max entry size|file not found|snapshot not found|slice bounds)"
-        r"|proto: |unexpected EOF|failed to repair WAL|freepages: |invalid page type"
-        r"|page \d+ already freed|failed to open database|failed to recover v3 backend"
-        r"|assertion failed: |cannot use none as id|failed to unmarshal|failed to find database"
-        r"|state\.commit \d+ is out of range)"
-    ),
-}
-
-
-def classify_output_line(line: str) -> ExitCause:
-    causes = (cause for cause, pattern in _EXIT_PATTERNS.items() if re.search(pattern, line))
-    return max(causes, default=ExitCause.UNKNOWN)
-
-
-def classify_panic(output: str) -> ExitCause:
-    """A damaged page can cause any runtime error, so the function that panicked decides."""
-    frames = re.findall(r"^(?:go\.etcd\.io|github\.com)/\S+", output, re.MULTILINE)
-    is_in_storage = bool(frames and re.search(r"/(bbolt|mvcc|wal)\b", frames[0]))
-    is_corrupt = is_in_storage and output.startswith("panic: runtime error")
-    return ExitCause.CORRUPT_DATA if is_corrupt else ExitCause.UNKNOWN
+    def parse_line(self, line: str) -> None:
+        if match := _CONFIGURATION_PATTERN.search(line):
+            self.voter_ids = match[1].split()
+        self.has_committed |= "published local member to cluster" in line
+        self.has_lost_entries |= bool(_LOST_ENTRIES_PATTERN.search(line))
 
 
 def get_election_timeout_ms(node_timeout_seconds: float) -> int:
@@ -109,7 +84,9 @@ def create_etcd_arguments(
         "max-wals": 2,
         "quota-backend-bytes": member.quota_bytes,
         "logger": "zap",
-        "log-level": "warn",
+        "log-outputs": "stderr",
+        # `EtcdOutput` needs this level.
+        "log-level": "info",
     }
     if tls := config.peer_tls:
         flags |= create_tls_flags(tls)
@@ -131,33 +108,39 @@ def create_tls_flags(tls: PeerTlsConfig) -> dict[str, object]:
     return {prefix + name: value for prefix in ("", "peer-") for name, value in flags.items()}
 
 
-async def run_etcd(binary: Path, arguments: list[str]) -> ExitCause:
-    """Run etcd and log its output until it exits. Cancellation stops it."""
-    environment = {"GOMAXPROCS": "2", **os.environ}
+def create_environment(arguments: list[str]) -> dict[str, str]:
+    """etcd refuses to start if a variable and a flag set the same option, so the flag wins."""
+    flag_names = {"ETCD_" + item[2:].split("=")[0].upper().replace("-", "_") for item in arguments}
+    environment = {"GOMAXPROCS": "2"} | {
+        name: value
+        for name, value in os.environ.items()
+        if _INHERITED_PATTERN.fullmatch(name) and name not in flag_names
+    }
     if platform.machine() == "aarch64":
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # etcd 3.4 refuses to start without it.
+    return environment
+
+
+async def run_etcd(binary: Path, arguments: list[str], output: EtcdOutput | None = None) -> int:
+    """Run etcd, log its warnings, and return its exit code. Cancellation stops it."""
     process = await asyncio.create_subprocess_exec(
         *bind_to_parent([str(binary), *arguments]),
         stdin=asyncio.subprocess.DEVNULL,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.STDOUT,
-        env=environment,
+        env=create_environment(arguments),
         limit=_MAX_LINE_BYTES,
     )
     assert process.stdout is not None
-    cause, crash_output = ExitCause.UNKNOWN, ""
     try:
         async for raw_line in process.stdout:
-            if _PER_REQUEST_MESSAGE in raw_line:
-                continue
             line = raw_line.decode(errors="replace").rstrip()
-            _logger.info("%s", line)
-            cause = max(cause, classify_output_line(line))
-            if (crash_output or line.startswith("panic: ")) and len(crash_output) < _MAX_PANIC_SIZE:
-                crash_output += line + "\n"
-        cause = max(cause, classify_panic(crash_output))
-        _logger.warning("exited with code %d, cause %s", await process.wait(), cause.name)
-        return cause
+            if output:
+                output.parse_line(line)
+            if not (line.startswith(_INFO_PREFIX) or _PER_REQUEST_MESSAGE in line):
+                _logger.info("%s", line)
+        _logger.warning("exited with code %d", exit_code := await process.wait())
+        return exit_code
     finally:
         with contextlib.suppress(ProcessLookupError):
             process.terminate()

@@ -29,7 +29,7 @@ T = TypeVar("T")
 WITNESS_PATH = "/peer/etcd/witness"
 
 _INTERVAL_SECONDS = 0.5
-# Starts the ID of a cluster in which release 0.5.0 has founded no member.
+# Starts an ID that a founder has proposed. Every disk of that cluster has had an identity.
 _NEW_CLUSTER_PREFIX = "new-"
 
 _logger = logging.getLogger(__name__)
@@ -39,12 +39,11 @@ class WitnessMessage(Struct, frozen=True):
     witnessed: dict[str, Annotated[int, Meta(ge=0, le=2**62)]]
     etcd_url: str
     # In a request: store the counters before replying, instead of at the next interval.
-    is_durable: bool = False
-    # The sender's `[coordinators]`. Release 0.3.0 sends none.
-    coordinators: dict[str, str] | None = None
-    # Of the sender. Release 0.5.0 sends neither, and a disk has no cluster ID until it has voted.
-    name: str | None = None
-    cluster_id: str | None = None
+    is_durable: bool
+    # These describe the sender. A disk has no cluster ID until it has voted.
+    coordinators: dict[str, str]
+    name: str
+    cluster_id: str | None
 
 
 class Witness:
@@ -61,7 +60,6 @@ class Witness:
         self._peer_token = peer_token
         self._stored = directory.read_state()
         self._witnessed = dict(self._stored.witnessed)
-        self._initial_state, self._had_etcd_data = self._stored, directory.has_etcd_data()
         self._last_replies: dict[str, WitnessMessage] = {}
         self._was_admitted = False
         self._write_lock = asyncio.Lock()
@@ -75,6 +73,12 @@ class Witness:
     @property
     def is_disk_behind(self) -> bool:
         return self._witnessed.get(self._config.name, 0) > self._stored.counter
+
+    @property
+    def is_disk_unidentified(self) -> bool:
+        """Whether the cluster has an ID, and nothing shows that this disk's data belongs to it."""
+        replies = self._last_replies.values()
+        return self._has_anonymous_data() and any(reply.cluster_id for reply in replies)
 
     @property
     def has_started_before(self) -> bool:
@@ -102,7 +106,7 @@ class Witness:
                 )
             elif self._is_listed(reply):
                 accepting_count += 1
-            elif url := (reply.coordinators or {}).get(name):
+            elif url := reply.coordinators.get(name):
                 objections.append(f"{name} is at {url} in [coordinators] of {peer}")
         if objections and 2 * len(objections) >= len(coordinators):
             return objections[0]
@@ -123,10 +127,6 @@ class Witness:
 
     async def is_disk_unchanged(self) -> bool:
         """Return whether etcd last ran on these very files, since the host's last boot."""
-        # A disk of release 0.5.0 has no identity, and its upgrade must not need every coordinator.
-        is_new_cluster = (self._stored.cluster_id or "").startswith(_NEW_CLUSTER_PREFIX)
-        if self._stored.disk_identity is None and not is_new_cluster:
-            return await self._run_blocking(self._directory.is_log_original)
         identities = await self._run_blocking(self._directory.read_disk_identities)
         return self._stored.disk_identity in identities
 
@@ -136,8 +136,7 @@ class Witness:
             await self._store_state(is_verified=True)
 
     def propose_cluster_id(self) -> str:
-        is_new = self._is_founder and all(reply.name for reply in self._last_replies.values())
-        return _NEW_CLUSTER_PREFIX * is_new + secrets.token_hex(16)
+        return _NEW_CLUSTER_PREFIX * self._is_founder + secrets.token_hex(16)
 
     async def record_cluster_id(self, cluster_id: str) -> None:
         await self._store_state(cluster_id=cluster_id)
@@ -149,17 +148,10 @@ class Witness:
                 await asyncio.sleep(_INTERVAL_SECONDS)
                 try:
                     await self._store_state(should_advance=self.is_counting)
-                    await self._record_foreign_disk()
                 except OSError as error:
                     _logger.warning("cannot store the witness counters: %s", error)
                 # Not awaited: an unreachable peer must not delay the reports to the others.
                 tasks.create_task(self.exchange_counters(session))
-
-    async def _record_foreign_disk(self) -> None:
-        """The others' counters keep rising, so the evidence against a disk of 0.5.0 expires."""
-        count = sum(map(self._is_of_other_cluster, self._last_replies.values()))
-        if not self.has_cluster_id and 2 * count > len(self._config.coordinators):
-            await self.record_cluster_id(secrets.token_hex(16))
 
     def record_founders(self) -> None:
         """Record that every listed coordinator may bootstrap, unlike one that is added later."""
@@ -233,27 +225,25 @@ class Witness:
     def _is_listed(self, reply: WitnessMessage) -> bool:
         """A coordinator that was removed, or has moved elsewhere, must not add itself again."""
         own_entry = self._config.name, self._config.coordinators[self._config.name]
-        return reply.coordinators is None or own_entry in reply.coordinators.items()
+        return own_entry in reply.coordinators.items()
 
     def _is_of_other_cluster(self, message: WitnessMessage) -> bool:
-        if message.name is None or message.cluster_id is None:
+        if message.cluster_id is None:
             return False
         if self._stored.cluster_id is not None:
             return message.cluster_id != self._stored.cluster_id
-        initial, sender_counter = self._initial_state, message.witnessed.get(message.name, 0)
-        if initial.counter == 0 or initial.disk_identity is not None:
-            return False
-        # A disk of release 0.5.0 is foreign if it knows a counter that the sender never reached.
-        is_ahead = initial.witnessed.get(message.name, 0) > sender_counter
-        return self._had_etcd_data and (
-            is_ahead or message.cluster_id.startswith(_NEW_CLUSTER_PREFIX)
-        )
+        return message.cluster_id.startswith(_NEW_CLUSTER_PREFIX) and self._has_anonymous_data()
+
+    def _has_anonymous_data(self) -> bool:
+        stored = self._stored
+        has_identity = stored.cluster_id or stored.disk_identity
+        return self.has_started_before and not has_identity and self._directory.has_etcd_data()
 
     def _merge_message(self, message: WitnessMessage) -> None:
         if self._is_of_other_cluster(message):
             return
         names = set(message.witnessed)
-        if message.name is not None and message.cluster_id != self._stored.cluster_id:
+        if message.cluster_id != self._stored.cluster_id:
             # A disk without a cluster ID must not carry counters from one cluster to another.
             names &= {message.name} if self.has_cluster_id else {message.name, self._config.name}
         self._merge_counters({name: message.witnessed[name] for name in names})

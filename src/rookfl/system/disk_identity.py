@@ -1,9 +1,6 @@
 """Tells a directory from a copy or an earlier state of it."""
 
-import time
 from pathlib import Path
-
-import psutil
 
 _BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 
@@ -15,11 +12,3 @@ def read_disk_identity(path: Path) -> str:
     status = path.stat()
     boot_id = _BOOT_ID_FILE.read_text().strip() if _BOOT_ID_FILE.exists() else ""
     return f"{boot_id}:{status.st_dev}:{status.st_ino}:{status.st_ctime_ns}"
-
-
-def is_written_since_boot(path: Path) -> bool:
-    """Return False after a reboot, and for a copy that has kept the modification time."""
-    status = path.stat()
-    # A future time shows that the clock was set back, and the boot time with it.
-    is_current = psutil.boot_time() < status.st_mtime <= time.time()
-    return status.st_mtime_ns == status.st_ctime_ns and is_current

@@ -6,7 +6,6 @@ import logging
 import math
 from base64 import b64encode
 from collections.abc import Collection, Sequence
-from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -14,12 +13,6 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.etcd.checksum_keys import (
-    CHECKSUM_PREFIX,
-    SHARED_PREFIXES,
-    add_checksum_writes,
-    compute_checksum,
-)
 from rookfl.storage.etcd.confirmation import FutureRevisionError, ReplyConfirmer
 from rookfl.storage.etcd.transactions import (
     Entry,
@@ -60,6 +53,9 @@ class _KeyValue(Struct):
     create_revision: str = "0"
 
 
+_RangeResult = tuple[KeyRange, list[_KeyValue]]
+
+
 class _RangeResponse(Struct):
     kvs: list[_KeyValue] = []
     more: bool = False
@@ -79,18 +75,6 @@ class _TransactionResponse(Struct):
     header: _Header
     responses: list[_Response]
     succeeded: bool = False
-
-
-class _Comparison(Struct):
-    """The ranges that the member at `source_index` has sent, and how the others differ."""
-
-    results: Sequence[tuple[KeyRange, list[_KeyValue]]]
-    header: _Header
-    source_index: int
-    # By the index of each member that has answered: whether it supports `results`.
-    votes: dict[int, bool] = {}
-    # By member index and range: the keys that differ, and that no checksum has decided.
-    disputed_keys: dict[tuple[int, KeyRange], set[bytes]] = {}
 
 
 class EtcdStore(MetadataStore):
@@ -123,7 +107,6 @@ class EtcdStore(MetadataStore):
         self._changes_read_at = -math.inf
 
     async def run_transaction(self, transaction: Transaction) -> Reply:
-        transaction = add_checksum_writes(transaction, len(self._endpoints))
         ranges = [*transaction.read_ranges, _FAILURE_COUNT_RANGE]
         loop = asyncio.get_running_loop()
         started_at = loop.time()
@@ -141,18 +124,15 @@ class EtcdStore(MetadataStore):
             ]
             if failure_count != self._last_failure_count:
                 unconfirmed.append(results[-1])
-            comparison = _Comparison(unconfirmed, header, index)
-            if unconfirmed and await self._is_refused(comparison):
+            if unconfirmed and await self._is_refused(unconfirmed, header, index):
                 _logger.warning("etcd member %s has other data than the rest", header.member_id)
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
-            raw_keys = set[bytes]().union(*comparison.disputed_keys.values())
             try:
                 entries = [
                     Entry(self._decode_key(item.key), item.value, int(item.mod_revision))
                     for _, items in results[:-1]
                     for item in items
-                    if item.key not in raw_keys or self._decode_key(item.key, "replace").isascii()
                 ]
             except UnicodeDecodeError:
                 if len(self._endpoints) == 1:
@@ -160,13 +140,9 @@ class EtcdStore(MetadataStore):
                 self._preferred_index = (index + 1) % len(self._endpoints)
                 continue
             self._last_failure_count, self._has_oversized_values = failure_count, False
-            disputed_keys = frozenset(self._decode_key(key, "replace") for key in raw_keys)
-            if disputed_keys:
-                _logger.error("etcd's members have different data in %s", sorted(disputed_keys))
-            elif any(key_range.min_revision for key_range in ranges):
+            if any(key_range.min_revision for key_range in ranges):
                 self._changes_read_at = started_at
-            revision, is_compared = int(header.revision), bool(comparison.votes)
-            return Reply(entries, revision, response.succeeded, origin, disputed_keys, is_compared)
+            return Reply(entries, int(header.revision), response.succeeded, origin)
         raise UnavailableError(
             "etcd's members have different data, and no majority agrees; start every coordinator, "
             "or if all run, recover with `rookfl backup salvage` (docs/runbook.md)"
@@ -209,100 +185,28 @@ class EtcdStore(MetadataStore):
             items += page.kvs
         return items
 
-    async def _is_refused(self, comparison: _Comparison) -> bool:
-        """A node repeats a refused read, which must not pass once the other members are silent."""
-        member_id = comparison.header.member_id
-        ranges = {(member_id, item.start, item.end) for item, _ in comparison.results}
-        if await self._is_contradicted(comparison):
-            self._refused_ranges |= ranges
-        elif len(comparison.votes) >= len(self._endpoints) // 2:
-            self._refused_ranges -= ranges
-        return not self._refused_ranges.isdisjoint(ranges)
-
-    async def _is_contradicted(self, comparison: _Comparison) -> bool:
-        member_count, votes = len(self._endpoints), comparison.votes
+    async def _is_refused(
+        self, results: Sequence[_RangeResult], header: _Header, source_index: int
+    ) -> bool:
+        """Refuse `results` if another member has other data, and no majority has the same."""
+        answered_indices = set[int]()
 
         async def compare_reply(index: int) -> bool:
-            votes[index] = await self._compare_ranges(comparison, index, is_tie=member_count == 2)
-            return votes[index]
+            async def compare_range(result: _RangeResult) -> bool:
+                return await self._read_range(index, result[0], header) == result[1]
 
-        others = [index for index in range(member_count) if index != comparison.source_index]
-        if not await self._confirmer.is_contradicted(compare_reply, others):
-            return False
-        differing = [index for index, is_equal in votes.items() if not is_equal]
-        is_even_split = len(votes) == len(others) and 2 * len(differing) == member_count
-        # A silent member may differ too, so its absence never helps an outvoted source.
-        if member_count == 2 or (2 * len(differing) > len(votes) and not is_even_split):
-            return True
-        break_tie = partial(self._compare_ranges, comparison, is_tie=True)
-        return not all(await call_all(break_tie, differing))
+            is_equal = all(await call_all(compare_range, results))
+            answered_indices.add(index)
+            return is_equal
 
-    async def _compare_ranges(self, comparison: _Comparison, index: int, *, is_tie: bool) -> bool:
-        """If a difference `is_tie` between the members, only proof of damage refuses the source."""
-        header, source_index = comparison.header, comparison.source_index
-
-        async def compare_range(result: tuple[KeyRange, list[_KeyValue]]) -> bool:
-            key_range, items = result
-            other_items = await self._read_range(index, key_range, header)
-            if other_items == items or not is_tie:
-                return other_items == items
-            if key_range is _FAILURE_COUNT_RANGE:
-                return await count_failures(source_index) <= await count_failures(index)
-            if not key_range.start.startswith(SHARED_PREFIXES):
-                return False
-            # They stay disputed if one of the following reads fails.
-            differences = _subtract_items(items, other_items) + _subtract_items(other_items, items)
-            keys = comparison.disputed_keys[index, key_range] = {item.key for item in differences}
-            # A member that has skipped a write has outdated records with valid checksums.
-            count, other_count = [await count_failures(i) for i in (source_index, index)]
-            if count != other_count:
-                if count < other_count:
-                    keys.clear()
-                return count < other_count
-            if await self._find_damaged_keys(source_index, key_range, header, items, other_items):
-                return False
-            keys -= await self._find_damaged_keys(index, key_range, header, other_items, items)
-            return True
-
-        async def count_failures(index: int) -> int:
-            items = await self._read_range(index, _FAILURE_COUNT_RANGE, header)
-            return sum(int(item.version) for item in items)
-
-        return all(await call_all(compare_range, comparison.results))
-
-    async def _find_damaged_keys(
-        self,
-        index: int,
-        key_range: KeyRange,
-        header: _Header,
-        items: list[_KeyValue],
-        other_items: list[_KeyValue],
-    ) -> set[bytes]:
-        """Return the keys whose checksums on this member support `other_items` against `items`."""
-        start, end = (CHECKSUM_PREFIX + key for key in (key_range.start, key_range.end))
-        found = await self._read_range(index, KeyRange(start, end, 4), header)
-        checksums = {(item.key, item.mod_revision): item.value for item in found}
-
-        def has_checksum(item: _KeyValue) -> bool:
-            key = item.key.decode(errors="replace").removeprefix(self._prefix)
-            checksum_key = f"{self._prefix}{CHECKSUM_PREFIX}{key}".encode()
-            checksum = checksums.get((checksum_key, item.mod_revision))
-            return checksum is not None and (
-                not key_range.max_value_size or checksum == compute_checksum(key, item.value)
-            )
-
-        damaged_keys = {i.key for i in _subtract_items(other_items, items) if has_checksum(i)}
-        # A flipped bit in the key of an obsolete revision adds a record, and removes none.
-        other_keys = {item.key for item in other_items}
-        return damaged_keys | {
-            item.key
-            for item in items
-            if item.key not in other_keys and not has_checksum(item)
-            for original in other_items
-            if item.create_revision == original.create_revision
-            and (int.from_bytes(item.key) ^ int.from_bytes(original.key)).bit_count() == 1
-            and has_checksum(original)
-        }
+        others = [index for index in range(len(self._endpoints)) if index != source_index]
+        ranges = {(header.member_id, item.start, item.end) for item, _ in results}
+        if await self._confirmer.is_contradicted(compare_reply, others):
+            self._refused_ranges |= ranges
+        elif len(answered_indices) >= len(self._endpoints) // 2:
+            self._refused_ranges -= ranges
+        # A node repeats a refused read, which must not pass once the other members are silent.
+        return not self._refused_ranges.isdisjoint(ranges)
 
     def request_choice(self, avoided_hosts: Collection[str]) -> None:
         """Choose the endpoint again, because etcd's leader is moving or a host is impaired."""
@@ -407,8 +311,8 @@ class EtcdStore(MetadataStore):
     def _encode_key(self, key: str) -> str:
         return b64encode(f"{self._prefix}{key}".encode()).decode()
 
-    def _decode_key(self, key: bytes, errors: str = "strict") -> str:
-        return key.decode(errors=errors).removeprefix(self._prefix)
+    def _decode_key(self, key: bytes) -> str:
+        return key.decode().removeprefix(self._prefix)
 
     def _encode_range(self, start: str, end: str) -> dict[str, object]:
         return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
@@ -424,12 +328,6 @@ class EtcdStore(MetadataStore):
             "min_mod_revision": key_range.min_revision,
             "keys_only": not value_size,
         }
-
-
-def _subtract_items(items: list[_KeyValue], other_items: list[_KeyValue]) -> list[_KeyValue]:
-    """No checksum covers the other fields, which no reader of the state uses."""
-    known = {(item.key, item.mod_revision, item.value) for item in other_items}
-    return [item for item in items if (item.key, item.mod_revision, item.value) not in known]
 
 
 def _may_be_damaged(key_range: KeyRange, items: list[_KeyValue], header: _Header) -> bool:

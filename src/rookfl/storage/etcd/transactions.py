@@ -5,7 +5,6 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     MAX_TRANSACTION_SIZE,
     OversizedRecordError,
@@ -50,10 +49,6 @@ class Transaction:
             return [KeyRange(prefix, get_prefix_end(prefix), get_max_value_size(prefix))]
         return prefix
 
-    @property
-    def spare_write_count(self) -> int:
-        return _MAX_WRITE_COUNT - len(self.puts) - len(self.delete_prefixes) - len(self.delete_keys)
-
     def check_size(self) -> None:
         """etcd's own refusal would look like an outage, and stop the node's heartbeats."""
         for key, value in self.puts.items():
@@ -63,7 +58,7 @@ class Transaction:
         if size > MAX_TRANSACTION_SIZE:
             message = f"the transaction has {size} bytes; the limit is {MAX_TRANSACTION_SIZE}"
             raise OversizedRecordError(message)
-        write_count = _MAX_WRITE_COUNT - self.spare_write_count
+        write_count = len(self.puts) + len(self.delete_prefixes) + len(self.delete_keys)
         if len(self.expected) > _MAX_COMPARISON_COUNT or write_count > _MAX_WRITE_COUNT:
             raise OversizedRecordError(
                 f"the transaction has {len(self.expected)} comparisons and {write_count} writes; "
@@ -87,10 +82,6 @@ class Reply(NamedTuple):
     is_applied: bool
     # Identifies the etcd cluster and member. Revisions of different origins are not comparable.
     origin: str = ""
-    # The members differ in these keys, and neither a majority nor a checksum supports `entries`.
-    disputed_keys: frozenset[str] = frozenset()
-    # Whether another member's data was compared with `entries`.
-    is_compared: bool = True
 
 
 class MetadataStore(abc.ABC):
@@ -101,8 +92,6 @@ class MetadataStore(abc.ABC):
     async def transact(self, transaction: Transaction) -> dict[str, bytes]:
         """Like `run_transaction`, but return only the values by key."""
         reply = await self.run_transaction(transaction)
-        if keys := reply.disputed_keys:
-            raise UnavailableError(f"etcd's members have different data in {sorted(keys)}")
         return {key: value for key, value, _ in reply.entries}
 
     async def read_value(self, key: str) -> bytes | None:

@@ -32,9 +32,6 @@ JOB_PREFIX = "state/jobs/"
 SHARD_PREFIX = "state/shards/"
 CHANGE_PREFIX = "changes/"
 
-# A snapshot's value of a job's key in `Reply.disputed_keys`. It is not valid MessagePack.
-DISPUTED_VALUE = b"\xc1disputed"
-
 # Of the values that one transaction compares and writes. etcd accepts 1.5 MiB, keys included.
 MAX_TRANSACTION_SIZE = 1500 * 1024
 # By prefix. Valid settings stay below these, which let a reader bound the size of a reply.
@@ -68,11 +65,6 @@ def encode_record(record: object) -> bytes:
 
 
 def decode_record(content: bytes, record_type: type[Record]) -> Record:
-    if content == DISPUTED_VALUE:
-        raise ValueError(
-            "etcd's members have different data, and no checksum shows which is intact "
-            "(docs/runbook.md)"
-        )
     if record_type is Job:
         return cast(Record, decode_job(content))
     if issubclass(record_type, ExtensibleRecord):

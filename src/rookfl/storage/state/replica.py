@@ -6,10 +6,8 @@ deletion. A transaction reads that log in place of the job records.
 """
 
 import dataclasses
-import re
 from collections.abc import Mapping
 
-from rookfl.core.settings.targeting import JOB_ID_PATTERN
 from rookfl.storage.etcd.transactions import (
     Entry,
     KeyRange,
@@ -30,9 +28,6 @@ _LOGGED_DELETION_PREFIX = CHANGE_PREFIX + "prefixes/"
 _TRUNCATION_KEY = CHANGE_PREFIX + "truncated"
 
 _LONG_LIVED_PREFIXES = JOB_PREFIX, records.NODE_PREFIX, records.LEADER_KEY
-_JOB_KEY_PATTERN = re.compile(
-    f"{JOB_PREFIX}{JOB_ID_PATTERN}|{records.SHARD_PREFIX}{JOB_ID_PATTERN}/[0-9]+"
-)
 
 # The log is emptied at this size. An active job has two entries, which each round overwrites.
 _MIN_LOG_CAPACITY = 48
@@ -52,7 +47,6 @@ class StateReplica:
         self._origin, self._revision = "", 0
         self._logged_keys: set[str] = set()
         self._transactions_until_scan = 0
-        self._disputed_keys: set[str] = set()
 
     async def run_transaction(self, writes: Transaction, snapshot: Snapshot) -> Changes:
         """Apply `writes`. Return how the state then differs from `snapshot`, the last result.
@@ -125,7 +119,6 @@ class StateReplica:
     def _is_log_complete(self, reply: Reply) -> bool:
         return (
             reply.is_applied
-            and not reply.disputed_keys
             and reply.origin == self._origin
             and reply.revision >= self._revision
             and not any(entry.key == _TRUNCATION_KEY for entry in reply.entries)
@@ -147,7 +140,6 @@ class StateReplica:
                     changes[key] = None
                     self._revisions.pop(key, None)
         self._revision = reply.revision
-        self._disputed_keys -= changes.keys()
         return changes
 
     async def _scan_state(self, writes: Transaction) -> Changes:
@@ -158,17 +150,11 @@ class StateReplica:
             changed = state._replace(max_value_size=max_size, min_revision=min_revision)
             transaction = dataclasses.replace(writes, read_keys=[log, state, changed])
             reply = await self._store.run_transaction(transaction)
-            self._disputed_keys.update(filter(_JOB_KEY_PATTERN.fullmatch, reply.disputed_keys))
             revisions, changes = _split_scan(reply.entries)
             if all(key in changes or self._revisions.get(key) == r for key, r in revisions.items()):
                 break
             # etcd's revisions have moved backward, so the filter has omitted a change.
             writes, min_revision = Transaction(()), 0
-        if reply.is_compared:
-            self._disputed_keys &= reply.disputed_keys
-        # This blocks only their jobs. With revision 0, each scan compares the values again.
-        for key in self._disputed_keys:
-            changes[key], revisions[key] = records.DISPUTED_VALUE, 0
         changes |= dict.fromkeys(key for key in self._revisions if key not in revisions)
         self._revisions, self._origin, self._revision = revisions, reply.origin, reply.revision
         self._logged_keys = {key for key, _, _ in reply.entries if key.startswith(CHANGE_PREFIX)}
