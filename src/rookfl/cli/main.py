@@ -23,6 +23,7 @@ from rookfl.cli import (
 from rookfl.cli.cluster import cluster_app
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import escape_unprintable
+from rookfl.cli.common.paths import add_path_checks
 from rookfl.cli.job import release
 from rookfl.cli.job.evaluations import evaluation_app
 from rookfl.cli.node import node_app, start_aggregator, start_coordinator, start_key_holder
@@ -61,6 +62,7 @@ app.command("model")(model.write_model)
 app.command("evaluate")(evaluate.evaluate_model)
 app.command("simulate")(simulate.simulate_phones)
 app.command("demo")(demo.run_demo)
+add_path_checks(app)
 
 
 def _print_version(is_requested: bool) -> None:
