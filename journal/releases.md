@@ -74,6 +74,8 @@ Serving no model would send every app to its bundled one. Refusing reads until `
 state, and a finished job is never resumed. The input is ambiguous, so the restore now asks for `--serve-release`
 whenever release numbers may have been lost.
 
+[release-provenance](release-provenance.md) has the rules on which models a job may release.
+
 ## Unreleased models
 
 A digest cannot be guessed, so `latest` is the only way to a model for a device that is not invited. `serves_latest = false`

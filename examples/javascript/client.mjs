@@ -243,7 +243,15 @@ export class DeviceClient {
 
   /** Returns `{release, model}`. `model` is null, or the argument for `downloadModel`. */
   async getRelease(timeoutSeconds = 300) {
-    const path = `${this.#jobPath}/released?highest_release=${this.state.highest_release}`;
+    const { locale, attributes } = this.#profile;
+    const parameters = [
+      ["highest_release", this.state.highest_release],
+      ["locale", locale],
+      ["app_version", this.#appVersion],
+      ...Object.entries(attributes ?? {}).map(([name, value]) => [`attribute.${name}`, value]),
+    ];
+    const query = new URLSearchParams(parameters.filter(([, value]) => value != null));
+    const path = `${this.#jobPath}/released?${query}`;
     const deadline = getMonotonicSeconds() + timeoutSeconds;
     return this.#retryJsonRequest(path, deadline, {}, (reply) => {
       checkMinimum("release", reply?.release, this.state.highest_release);

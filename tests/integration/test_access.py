@@ -116,7 +116,7 @@ async def test_log_has_each_change_once_and_outlives_the_job(cluster, transport,
     await trainer.update_config(job.job_id, {"deadline_seconds": 90})
     with pytest.raises(RefusalError):
         await trainer.update_config(job.job_id, {"quorum": 0})
-    await trainer.release_version(job.job_id, 0)
+    await trainer.release_version(job.job_id, 0, skip_gate=True)
     await trainer.roll_back_job(job.job_id, 0)
     await trainer.stop_job(job.job_id)
     await trainer.withdraw_release(job.job_id, 1)

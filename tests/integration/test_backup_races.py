@@ -31,9 +31,9 @@ async def test_backup_saves_the_models_of_releases_made_meanwhile(job, tmp_path,
 
     async def release_new_versions():
         await publish_versions(job, 1)
-        await job.operator.release_version("b", 1, source_job_id=job.job_id)
+        await job.operator.release_version("b", 1, source_job_id=job.job_id, skip_gate=True)
         await new_job.create(create_config(1, 1))
-        await job.operator.release_version("b", 0, source_job_id="c")
+        await job.operator.release_version("b", 0, source_job_id="c", skip_gate=True)
 
     async def get_backup_after_releases(client, job_id):
         if job_id == "b":
@@ -80,7 +80,9 @@ async def test_backup_saves_the_pin_of_every_saved_release(
 ):
     source, job = [await create_job(1, 1) for _ in range(2)]
     operator, job_ids = job.operator, [source.job_id, job.job_id]
-    change = partial(operator.release_version, job.job_id, 0, source_job_id=source.job_id)
+    change = partial(
+        operator.release_version, job.job_id, 0, source_job_id=source.job_id, skip_gate=True
+    )
     if is_withdrawn:
         await change()
         change, job_ids = partial(operator.withdraw_release, job.job_id, 1), job_ids[::-1]

@@ -102,8 +102,8 @@ async def test_saved_record_is_neither_replaced_by_an_older_nor_trusted_if_damag
 async def test_restore_refuses_to_drop_an_earlier_release(create_job, tmp_path):
     job, source = await create_job(1, 1), await create_job(1, 1)
     await publish_versions(job, 1)
-    await job.operator.release_version(job.job_id, 0, source_job_id=source.job_id)
-    await job.operator.release_version(job.job_id, 1)
+    await job.operator.release_version(job.job_id, 0, source_job_id=source.job_id, skip_gate=True)
+    await job.operator.release_version(job.job_id, 1, skip_gate=True)
     await back_up_job(job.operator, job.job_id, tmp_path)
     for number in (2, 3):
         await job.operator.withdraw_release(job.job_id, number)
@@ -213,7 +213,9 @@ async def test_restore_keeps_releases_at_a_coordinator_that_missed_the_uploads(
     await job.create(create_config(1, 1))
     await publish_versions(job, 2)
     for version in range(3):
-        releases = (await job.operator.release_version(job.job_id, version)).releases
+        releases = (
+            await job.operator.release_version(job.job_id, version, skip_gate=True)
+        ).releases
     await back_up_job(job.operator, job.job_id, tmp_path)
     last_release = (await job.operator.withdraw_release(job.job_id, 3)).releases[-1].number + 2
     await delete_job(job)

@@ -292,7 +292,7 @@ async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job
     await publish_versions(job, 2)
     async with FaultProxy(job.cluster) as proxy:
         assert await run_device(job, proxy, fetch="release") == [{"event": "release", "number": 0}]
-        await run_command(job, "release", "create", job.job_id, "--version=1")
+        await run_command(job, "release", "create", job.job_id, "--version=1", "--skip-gate")
         for _ in range(2):
             [release] = await run_device(job, proxy, fetch="release")
             [latest] = await run_device(job, proxy, fetch="latest")
@@ -300,7 +300,7 @@ async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job
     assert (release["number"], content) == (1, await job.operator.get_model(job.job_id, 1))
     assert (latest["version"], len(proxy.list_exchanges("download"))) == (2, 2)
     queries = {exchange.request.query_string for exchange in proxy.list_exchanges(None)}
-    assert {"highest_release=1", "highest_version=2"} <= queries
+    assert {"highest_release=1&locale=und&app_version=", "highest_version=2"} <= queries
 
 
 async def test_withdrawal_arrives_during_a_round_and_at_the_byte_limit(
@@ -309,7 +309,9 @@ async def test_withdrawal_arrives_during_a_round_and_at_the_byte_limit(
     job = await create_job(1, 1)
     await publish_versions(job, 2)
     for version in (1, 2):
-        await run_command(job, "release", "create", job.job_id, f"--version={version}")
+        await run_command(
+            job, "release", "create", job.job_id, f"--version={version}", "--skip-gate"
+        )
     async with start_device(job, trainer="block") as process:
         await read_events(process, "training")
         await run_device(job, fetch="release")
@@ -322,9 +324,9 @@ async def test_withdrawal_arrives_during_a_round_and_at_the_byte_limit(
 async def test_stored_release_is_returned_while_servers_are_unavailable(create_job, run_device):
     job = await create_job(1, 1)
     await publish_versions(job, 2)
-    await run_command(job, "release", "create", job.job_id, "--version=1")
+    await run_command(job, "release", "create", job.job_id, "--version=1", "--skip-gate")
     [release] = await run_device(job, fetch="release")
-    await run_command(job, "release", "create", job.job_id, "--version=2")
+    await run_command(job, "release", "create", job.job_id, "--version=2", "--skip-gate")
     for kind in (None, "download"):
         async with FaultProxy(job.cluster, [(kind, "long_retry_after")]) as proxy:
             events = await run_device(job, proxy, fetch="release")

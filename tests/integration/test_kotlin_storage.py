@@ -54,7 +54,9 @@ async def test_release_is_read_again_if_its_file_is_not_served(create_job, run_d
     job = await create_job(1, 1)
     await publish_versions(job, 2)
     for version, fault_count, expected in [(1, 1, (1, None)), (2, 3, (1, "not_found"))]:
-        await run_command(job, "release", "create", job.job_id, f"--version={version}")
+        await run_command(
+            job, "release", "create", job.job_id, f"--version={version}", "--skip-gate"
+        )
         async with FaultProxy(job.cluster, [("download", "not_found")] * fault_count) as proxy:
             [event] = await run_device(job, proxy, fetch="release")
         assert (event.get("number"), event.get("error")) == expected
@@ -91,7 +93,7 @@ def test_stored_release_is_found_during_a_download(tmp_path):
 async def test_damaged_release_is_never_returned(create_job, run_device):
     job = await create_job(1, 1)
     await run_device(job, fetch="release")
-    await run_command(job, "release", "create", job.job_id, "--version=0")
+    await run_command(job, "release", "create", job.job_id, "--version=0", "--skip-gate")
     [release] = await run_device(job, fetch="release")
     file = Path(release["file"])
     content = await asyncio.to_thread(file.read_bytes)
@@ -105,7 +107,7 @@ async def test_damaged_release_is_never_returned(create_job, run_device):
 async def test_damaged_release_of_0_5_0_keeps_its_number(create_job, run_device, is_deleted):
     job = await create_job(1, 1)
     await run_device(job, fetch="release")
-    await run_command(job, "release", "create", job.job_id, "--version=0")
+    await run_command(job, "release", "create", job.job_id, "--version=0", "--skip-gate")
     [release] = await run_device(job, fetch="release")
     file = Path(release["file"])
     await asyncio.to_thread(file.write_bytes, b"damaged")

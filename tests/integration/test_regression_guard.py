@@ -8,9 +8,8 @@ import pytest
 
 from rookfl.client import RefusalError, TrainingResult
 from rookfl.cluster.backup import back_up_job, restore_job
-from rookfl.core.settings.source import SourceConfig
-from rookfl.system.errors import ClusterError
-from testkit.jobs import create_config, send_request
+from testkit.jobs import send_request
+from tests.integration.test_isolation import list_version_directories, wait_for_state
 from tests.integration.test_job_deletion import delete_job
 
 
@@ -37,7 +36,7 @@ async def get_text(job, path):
 async def assert_flagged(job, *versions):
     for version in versions:
         with pytest.raises(RefusalError, match=f"gate_failed.* has flagged version {version} "):
-            await job.operator.release_version(job.job_id, version)
+            await job.operator.release_version(job.job_id, version, skip_gate=True)
 
 
 async def test_regression_pauses_the_job_until_a_rollback_and_a_resume(create_job):
@@ -66,7 +65,7 @@ async def test_regression_pauses_the_job_until_a_rollback_and_a_resume(create_jo
     await job.operator.roll_back_job(job.job_id, 3)
     await assert_flagged(job, 2, 5, 8)
     for version in (1, 6, 7):
-        await job.operator.release_version(job.job_id, version)
+        await job.operator.release_version(job.job_id, version, skip_gate=True)
 
 
 async def test_resume_accepts_the_level_that_an_alert_reports(create_job):
@@ -76,7 +75,7 @@ async def test_resume_accepts_the_level_that_an_alert_reports(create_job):
 
     await job.operator.resume_job(job.job_id)
     assert (await run_rounds(job, [5, 5, 5])).regression is None
-    await job.operator.release_version(job.job_id, 3)
+    await job.operator.release_version(job.job_id, 3, skip_gate=True)
 
 
 @pytest.mark.parametrize("recovers", [False, True])
@@ -85,7 +84,7 @@ async def test_versions_stay_flagged_after_a_stop_or_a_recovery(create_job, reco
     await run_rounds(job, [1, 5, 5, 5] + [1] * recovers)
     assert (await job.operator.stop_job(job.job_id)).regression is None
     await assert_flagged(job, 1, 3)
-    await job.operator.release_version(job.job_id, 4 if recovers else 0)
+    await job.operator.release_version(job.job_id, 4 if recovers else 0, skip_gate=True)
 
 
 async def create_flagged_job(create_job, **changes):
@@ -100,7 +99,7 @@ async def test_rollout_and_withdrawal_serve_no_flagged_model(create_job):
     job = await create_flagged_job(create_job)
     operator, job_id = job.operator, job.job_id
     for version, percentage in [(1, 100), (2, 100), (3, 1)]:
-        await operator.release_version(job_id, version, percentage=percentage)
+        await operator.release_version(job_id, version, percentage=percentage, skip_gate=True)
     assert (await run_rounds(job, [9])).regression.last_good_version == 1
 
     with pytest.raises(
@@ -110,46 +109,23 @@ async def test_rollout_and_withdrawal_serve_no_flagged_model(create_job):
     assert (await operator.withdraw_release(job_id, 3)).releases[-1].model.version == 1
 
 
-@pytest.mark.parametrize("is_copied_first", [False, True])
-async def test_flag_follows_the_model_into_other_jobs(create_job, is_copied_first):
-    job = await create_flagged_job(create_job)
-    operator, job_id = job.operator, job.job_id
-    if not is_copied_first:
-        await run_rounds(job, [9])
-    for name, source in [
-        ("good", (job_id, 1)),
-        ("copy", (job_id, 2)),
-        ("x", (f"{job_id}-copy", 0)),
-    ]:
-        config = create_config(2, 2, source=SourceConfig(*source))
-        await operator.create_job(f"{job_id}-{name}", config)
-    content = await operator.get_model(job_id, 3)
-    await operator.create_job(f"{job_id}-file", create_config(2, 2), content)
-    if is_copied_first:
-        await run_rounds(job, [9])
-
-    async def assert_copies_flagged(*names):
-        for name in names:
-            with pytest.raises(RefusalError, match=r"gate_failed.* has flagged version 0 "):
-                await operator.release_version(f"{job_id}-{name}", 0)
-
-    await assert_copies_flagged("copy", "x", "file")
-    await delete_job(job)
-    await assert_copies_flagged("copy", "x", "file")
-    await operator.release_version(f"{job_id}-good", 0)
-
-
-async def test_version_that_a_restore_republishes_stays_flagged(create_job, tmp_path):
-    job = await create_flagged_job(create_job)
+async def test_retry_of_a_blocked_job_accepts_no_regression(create_job):
+    job = await create_flagged_job(create_job, regression_guard="alert")
     await run_rounds(job, [9])
-    await job.operator.stop_job(job.job_id)
-    await back_up_job(job.operator, job.job_id, tmp_path)
-    await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
+    # A file in place of the version's directory makes each write of its blobs fail.
+    paths = list_version_directories(job, 6)
+    for path in paths:
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    async with asyncio.TaskGroup() as task_group:
+        task_group.create_task(run_rounds(job, [9]))
+        await wait_for_state(job, "blocked")
+        status = await job.operator.resume_job(job.job_id)
+        for path in paths:
+            path.unlink()
 
-    with pytest.raises(RefusalError, match=rf"flagged version 8 .* copy of {job.job_id}:5"):
-        await job.operator.release_version(job.job_id, 8)
-    await job.operator.release_version(job.job_id, 1)
+    assert status.regression.last_good_version == 1
+    await assert_flagged(job, 5)
 
 
 async def test_resume_does_not_accept_a_regression_found_during_a_pause(create_job):
@@ -163,7 +139,7 @@ async def test_resume_does_not_accept_a_regression_found_during_a_pause(create_j
     await assert_flagged(job, 2, 5)
     assert (await run_rounds(job, [9])).state == "paused"
     assert (await job.operator.resume_job(job.job_id)).regression is None
-    await job.operator.release_version(job.job_id, 5)
+    await job.operator.release_version(job.job_id, 5, skip_gate=True)
 
 
 @pytest.mark.parametrize("is_other_job", [False, True])
@@ -172,14 +148,14 @@ async def test_restore_falls_back_to_no_flagged_release(create_job, tmp_path, is
     job = await create_job(1, 1, {"b": [0]}) if is_other_job else source
     operator, job_id = job.operator, job.job_id
     for version in (1, 2, 3):
-        await operator.release_version(job_id, version, source_job_id=source.job_id)
+        await operator.release_version(job_id, version, source_job_id=source.job_id, skip_gate=True)
     await run_rounds(source, [9])
     for saved_id in {job_id, source.job_id}:
         await back_up_job(operator, saved_id, tmp_path)
     await delete_job(job)
 
     arguments = operator, job_id, tmp_path, 7, 99
-    with pytest.raises(ClusterError, match=r"version 2 .* has flagged"):
+    with pytest.raises(RefusalError, match=r"version 2 .* has flagged"):
         await restore_job(*arguments, last_release=9, served_release=2)
     status = await restore_job(*arguments, last_release=9, served_release=1)
     assert status.releases[-1].model.version == 1

@@ -81,13 +81,17 @@ def test_guide_releases_the_winner_and_never_the_broken_model(tmp_path):
 async def test_model_with_other_tensors_is_not_released(create_job):
     job, source = await create_job(1, 1, {"a": [0]}), await create_job(1, 1, {"b": [0]})
     with pytest.raises(RefusalError, match=r"invalid_model.* has the tensor 'a'"):
-        await job.operator.release_version(job.job_id, 0, source_job_id=source.job_id)
+        await job.operator.release_version(
+            job.job_id, 0, source_job_id=source.job_id, skip_gate=True
+        )
 
 
 async def test_model_with_other_shapes_is_not_released_without_a_gate(create_job):
     job, source = await create_job(1, 1, {"a": [0]}), await create_job(1, 1, {"a": [0, 0]})
     with pytest.raises(RefusalError, match=r"invalid_model.* has shape \(2,\), and .* \(1,\)"):
-        await job.operator.release_version(job.job_id, 0, source_job_id=source.job_id)
+        await job.operator.release_version(
+            job.job_id, 0, source_job_id=source.job_id, skip_gate=True
+        )
 
 
 async def test_gate_measures_routed_devices_and_hides_a_private_job_from_viewers(create_job):
@@ -151,7 +155,7 @@ async def test_gate_compares_with_the_staged_release_too(create_job):
 
     await score_and_release(job, get_loss, 2)
     await operator.withdraw_release(job_id, 1)
-    await operator.release_version(job_id, 3, percentage=95)
+    await operator.release_version(job_id, 3, percentage=95, skip_gate=True)
     with pytest.raises(RefusalError, match=r"none of the last .* release 3 .* staged at 95%"):
         await operator.release_version(job_id, 2, evaluation_id=1)
     with pytest.raises(RefusalError, match=r"gate_failed.* loss is worse.* from 2 by 2 "):

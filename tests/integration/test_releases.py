@@ -12,6 +12,7 @@ from rookfl.client import DeviceClient, RefusalError, RetryableError
 from rookfl.cluster.backup import back_up_job, expire_blobs, restore_job
 from testkit.jobs import Device, decode_values, send_request
 from tests.integration.browser import assert_no_horizontal_overflow, open_job, sign_in
+from tests.integration.test_access import create_named_client
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_retention import list_etcd_keys, run_command
@@ -42,9 +43,11 @@ async def test_staged_rollout_and_withdrawal_only_raise_numbers(create_job):
         return await run_command(job, *arguments, expected_code=expected_code)
 
     assert set(await read_releases()) == {(0, None)}
-    assert "serves release 1 (version 1" in await run_release("create", "--version=1")
+    assert "serves release 1 (version 1" in await run_release(
+        "create", "--version=1", "--skip-gate"
+    )
     assert set(await read_releases()) == {(1, 1)}
-    await run_release("create", "--version=2", "--percentage=25")
+    await run_release("create", "--version=2", "--percentage=25", "--skip-gate")
     staged = await read_releases()
     assert set(staged) == {(1, 1), (2, 2)}
     # This device has had the staged release under another ID.
@@ -80,6 +83,7 @@ async def test_invalid_commands_are_refused_and_a_retry_has_no_effect(create_job
 
     async def post_command(path, body, headers=None):
         url = f"{job.cluster.operator_urls[0]}/v1/jobs/{job.job_id}/releases{path}"
+        body = body if path else body | {"skip_gate": True}
         token, content = job.cluster.operator_token, json.dumps(body).encode()
         return await send_request(job.transport, "POST", url, token, headers, content)
 
@@ -106,13 +110,13 @@ async def test_released_versions_survive_pruning_retention_and_deletion(create_j
     job, source = await create_job(1, 1), await create_job(1, 1)
     await asyncio.gather(publish_versions(job, 8), publish_versions(source, 8))
     operator = job.operator
-    await operator.release_version(job.job_id, 1)
-    await operator.release_version(job.job_id, 2, source_job_id=source.job_id)
+    await operator.release_version(job.job_id, 1, skip_gate=True)
+    await operator.release_version(job.job_id, 2, source_job_id=source.job_id, skip_gate=True)
     for job_id, version in [(job.job_id, 1), (source.job_id, 2)]:
         assert (await operator.prune_job(job_id, 4)).kept_versions == (version,)
         assert (await operator.update_config(job_id, RETENTION)).kept_versions == (version,)
     with pytest.raises(RefusalError, match="is pruned"):
-        await operator.release_version(job.job_id, 3, source_job_id=source.job_id)
+        await operator.release_version(job.job_id, 3, source_job_id=source.job_id, skip_gate=True)
     with pytest.raises(RefusalError, match="serves version 2"):
         await delete_job(source)
     assert await fetch_release(job) == (2, 2)
@@ -127,8 +131,8 @@ async def test_released_versions_survive_pruning_retention_and_deletion(create_j
     with pytest.raises(RefusalError, match="not_found"):
         await job.devices[0].client.download_model(withdrawn)
 
-    await operator.release_version(job.job_id, 6, source_job_id=source.job_id)
-    await operator.release_version(job.job_id, 7)
+    await operator.release_version(job.job_id, 6, source_job_id=source.job_id, skip_gate=True)
+    await operator.release_version(job.job_id, 7, skip_gate=True)
     with pytest.raises(RefusalError, match="after a withdrawal"):
         await delete_job(source)
     await operator.withdraw_release(job.job_id, 5)
@@ -141,7 +145,7 @@ async def test_released_versions_survive_pruning_retention_and_deletion(create_j
     await delete_job(job)
     assert await list_etcd_keys(job.cluster, f"outbox/{job.job_id}/") == []
     await job.create(config)
-    await operator.release_version(job.job_id, 0)
+    await operator.release_version(job.job_id, 0, skip_gate=True)
     assert await fetch_release(job) == (10, 0)
 
 
@@ -151,9 +155,9 @@ async def test_restore_serves_the_release_above_every_lost_number(create_job, tm
     operator = job.operator
     # This backup of the source has no pin.
     await back_up_job(operator, source.job_id, tmp_path)
-    await operator.release_version(job.job_id, 1, source_job_id=source.job_id)
+    await operator.release_version(job.job_id, 1, source_job_id=source.job_id, skip_gate=True)
     await back_up_job(operator, job.job_id, tmp_path)
-    await operator.release_version(job.job_id, 2, source_job_id=source.job_id)
+    await operator.release_version(job.job_id, 2, source_job_id=source.job_id, skip_gate=True)
 
     async def run_restore(restored, *options, expected_code=0):
         limits = f"--last-version={7 if restored is source else 0}", "--last-round=999"
@@ -193,7 +197,7 @@ async def test_restore_withdraws_the_releases_after_the_named_one(create_job, tm
     job = await create_job(1, 1)
     await publish_versions(job, 2)
     for version in (1, 2):
-        await job.operator.release_version(job.job_id, version)
+        await job.operator.release_version(job.job_id, version, skip_gate=True)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
     await restore_job(job.operator, job.job_id, tmp_path, 2, 99, last_release=10, served_release=1)
@@ -203,7 +207,7 @@ async def test_restore_withdraws_the_releases_after_the_named_one(create_job, tm
 
 async def test_release_has_no_control_variates(create_job):
     job = await create_job(1, 1, control_variates=True)
-    await job.operator.release_version(job.job_id, 0)
+    await job.operator.release_version(job.job_id, 0, skip_gate=True)
     client = job.devices[0].client
     assert set(decode_values(await client.download_model((await client.get_release()).model))) == {
         "a",
@@ -214,7 +218,7 @@ async def test_release_has_no_control_variates(create_job):
 async def test_job_can_serve_only_its_releases(create_job):
     job = await create_job(1, 1, serves_latest=False)
     await publish_versions(job, 2)
-    await job.operator.release_version(job.job_id, 1)
+    await job.operator.release_version(job.job_id, 1, skip_gate=True)
     assert await fetch_release(job) == (1, 1)
     with pytest.raises(RefusalError, match=r"forbidden.*serves_latest"):
         await job.devices[0].client.get_latest_version()
@@ -238,15 +242,19 @@ async def test_javascript_client_fetches_the_release(create_job):
         return json.loads(await asyncio.to_thread(subprocess.check_output, command, timeout=120))
 
     assert await run_script() == [0, 0, None]
-    await job.operator.release_version(job.job_id, 1)
+    await job.operator.release_version(job.job_id, 1, skip_gate=True)
     assert await run_script() == [1, 1, [11]]
 
 
 async def test_dashboard_lists_the_releases(create_job, pages):
     job = await create_job(1, 1)
-    await job.operator.release_version(job.job_id, 0)
+    await job.operator.release_version(job.job_id, 0, skip_gate=True)
     await job.operator.withdraw_release(job.job_id, 1)
-    await job.operator.release_version(job.job_id, 0, percentage=12.5)
+    await job.operator.release_version(job.job_id, 0, percentage=5, skip_gate=True)
+    name, *_, trainer = await create_named_client(job, "trainer")
+    await trainer.extend_rollout(job.job_id, 3, 12.5)
+    operators = f"operator.token; extended by {name}"
+    assert operators in await run_command(job, "release", "list", job.job_id)
     for page in pages:
         await open_job(page, job)
         await expect(page.locator("#releases .pill")).to_have_text(
@@ -259,7 +267,7 @@ async def test_dashboard_lists_the_releases(create_job, pages):
         await page.get_by_role("button", name="Sign out").click()
         await sign_in(page, page.url, job.cluster.operator_token)
         names = page.locator("#releases [data-label=Operator]")
-        await expect(names).to_have_text(3 * ["operator.token"])
+        await expect(names).to_have_text([operators, "operator.token", "operator.token"])
         await assert_no_horizontal_overflow(page)
 
     events = pages[0].locator("#events")

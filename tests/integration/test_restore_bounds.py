@@ -34,7 +34,7 @@ async def test_log_has_the_bounds_of_every_version_round_and_release(create_clus
         pattern = r"bounds: --last-version (\d+) --last-round (\d+) --last-release (\d+)"
         return [tuple(map(int, item)) for item in re.findall(pattern, read_log(job.cluster, name))]
 
-    await operator.release_version(job.job_id, 0)
+    await operator.release_version(job.job_id, 0, skip_gate=True)
     record = (await publish_versions(job, 1))[1]
     assert read_bounds()[-1] == (1, record.round_id, 1)
     await operator.roll_back_job(job.job_id, 0)
@@ -52,7 +52,7 @@ def test_rate_limit_drops_no_bounds(caplog):
 async def test_backup_during_a_second_restore_keeps_the_job_resumable(create_job, tmp_path):
     job = await create_job(1, 1)
     operator, job_id = job.operator, job.job_id
-    await operator.release_version(job_id, 0)
+    await operator.release_version(job_id, 0, skip_gate=True)
     await back_up_job(operator, job_id, tmp_path)
     await operator.withdraw_release(job_id, 1)
     await delete_job(job)

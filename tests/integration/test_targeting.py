@@ -188,7 +188,7 @@ async def test_job_starts_from_a_version_with_a_larger_vocabulary(create_job, tm
     assert (
         provenance.model_digest == (await job.operator.get_version(source.job_id, 1)).model_digest
     )
-    await job.operator.release_version(source.job_id, 1, source_job_id=job.job_id)
+    await job.operator.release_version(source.job_id, 1, source_job_id=job.job_id, skip_gate=True)
     assert (await device.client.get_release()).model.version == 1
     with pytest.raises(RefusalError, match="source is fixed"):
         await job.operator.update_config(job.job_id, {"source": {"version": 2}})

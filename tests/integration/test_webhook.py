@@ -79,10 +79,10 @@ async def job(receiver, transport, tmp_path):
 
 async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, receiver):
     operator, job_id = job.operator, job.job_id
-    await operator.release_version(job_id, 0)
+    await operator.release_version(job_id, 0, skip_gate=True)
     await wait_until(lambda: receiver.attempt_count)
     await run_rounds(job, [1, 5, 5])
-    await operator.release_version(job_id, 2, percentage=10)
+    await operator.release_version(job_id, 2, percentage=10, skip_gate=True)
     await operator.extend_rollout(job_id, 2, 50)
     await operator.withdraw_release(job_id, 2)
     await run_rounds(job, [5])
@@ -107,7 +107,7 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
 
     receiver.status = 500
     await operator.resume_job(job_id)
-    await operator.release_version(job_id, 1, percentage=1)
+    await operator.release_version(job_id, 1, percentage=1, skip_gate=True)
     for index in range(OUTBOX_CAPACITY):
         await operator.extend_rollout(job_id, 4, 2 + index / OUTBOX_CAPACITY)
     assert len(await list_etcd_keys(job.cluster, "outbox/")) == OUTBOX_CAPACITY + 1

@@ -41,7 +41,9 @@ async def send_release_commands(
         fields = {"name": name, "version": version, "percentage": percentage, "start": get_time()}
         try:
             if name == "release":
-                await operator.release_version(job_id, version, percentage=percentage)
+                await operator.release_version(
+                    job_id, version, percentage=percentage, skip_gate=True
+                )
             elif name == "rollout":
                 await operator.extend_rollout(job_id, last.number, percentage)
             else:

@@ -30,7 +30,7 @@ async def run_device(environment, history, device_id):
 
 
 async def run_command(environment, component, name, *arguments):
-    if name in ("release_version", "withdraw_release"):
+    if name in ("release_version", "extend_rollout", "withdraw_release"):
         arguments = *arguments, "operator"
     while True:
         host = environment.rng.choice(environment.get_hosts("coordinator"))

@@ -42,7 +42,7 @@ async def read_jobs(environment):
 def test_job_that_serves_a_release_is_deleted_only_after_the_withdrawal(source_id):
     async def check_cluster(environment):
         await create_job(environment, OTHER_ID)
-        request = NewRelease(0, source_id)
+        request = NewRelease(0, source_id, skip_gate=True)
         await run_command(environment, "releases", "release_version", JOB_ID, "release", request)
         await stop_job(environment, JOB_ID)
         with pytest.raises(RefusalError, match=f"serves version 0 of job '{source_id}'"):
@@ -57,7 +57,10 @@ def test_job_that_serves_a_release_is_deleted_only_after_the_withdrawal(source_i
 def test_job_is_not_deleted_while_a_withdrawal_would_serve_its_version():
     async def check_cluster(environment):
         await create_job(environment, OTHER_ID)
-        for key, request in [("first", NewRelease(0, OTHER_ID)), ("second", NewRelease(0))]:
+        for key, request in [
+            ("first", NewRelease(0, OTHER_ID, skip_gate=True)),
+            ("second", NewRelease(0, skip_gate=True)),
+        ]:
             await run_command(environment, "releases", "release_version", JOB_ID, key, request)
         await stop_job(environment, OTHER_ID)
         with pytest.raises(RefusalError, match="version 0 of job 'other' after a withdrawal"):
@@ -169,7 +172,10 @@ def test_job_that_many_jobs_have_released_is_deleted_within_the_limits_of_etcd()
         for job_id in job_ids:
             await create_job(environment, job_id)
             await run_command(environment, "commands", "set_state", job_id, "pause", "paused")
-            for key, request in [("first", NewRelease(0, JOB_ID, 10)), ("second", NewRelease(0))]:
+            for key, request in [
+                ("first", NewRelease(0, JOB_ID, 10, skip_gate=True)),
+                ("second", NewRelease(0, skip_gate=True)),
+            ]:
                 await run_command(environment, "releases", "release_version", job_id, key, request)
         await stop_job(environment, JOB_ID)
         await delete_job(environment, JOB_ID)

@@ -27,7 +27,7 @@ COMMANDS = [
     ("retention", "pin_version", 0),
     ("retention", "unpin_version", 0),
     ("retention", "prune_models", 0),
-    ("releases", "release_version", NewRelease(0, percentage=10)),
+    ("releases", "release_version", NewRelease(0, percentage=10, skip_gate=True)),
     ("releases", "extend_rollout", Rollout(1, 20)),
     ("releases", "extend_rollout", Rollout(1, 30)),
     ("releases", "withdraw_release", Withdrawal(1)),

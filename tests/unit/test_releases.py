@@ -19,10 +19,20 @@ def create_model(version):
     return ReleasedModel("job", version, f"{version:064}", 1)
 
 
+def add_release(history, model, unix_time, percentage=100, evaluation_id=None):
+    release = releases.Release(0, model, unix_time, percentage, evaluation_id=evaluation_id)
+    return releases.add_release(history, release)
+
+
+def withdraw_release(history, number):
+    fallback = next(iter(releases.list_fallbacks(history)), None)
+    return releases.withdraw_release(history, number, 0, fallback)
+
+
 def create_history(*steps):
     history = ()
     for version, percentage in steps:
-        history = releases.add_release(history, create_model(version), 0, percentage)
+        history = add_release(history, create_model(version), 0, percentage)
     return history
 
 
@@ -38,11 +48,11 @@ def test_no_device_gets_a_lower_number_or_an_unpinned_model(commands):
         last = releases.get_last_release(history)
         with contextlib.suppress(ReleaseError):
             if name == "add":
-                history = releases.add_release(history, create_model(version), 0, percentage)
+                history = add_release(history, create_model(version), 0, percentage)
             elif name == "extend":
-                history = releases.extend_rollout(history, last.number, percentage)
+                history = releases.extend_rollout(history, last.number, percentage, "operator")
             elif name == "withdraw":
-                history = releases.withdraw_release(history, last.number, 0)
+                history = withdraw_release(history, last.number)
                 assert last.model not in releases.list_pinned_models(history)
             else:
                 history = releases.skip_release_numbers(histories[-1 - version :][0], last.number)
@@ -61,7 +71,7 @@ def test_rollout_reaches_its_share_and_differs_between_releases():
 
     history = create_history((1, 10))
     first = list_included_devices(history)
-    extended = list_included_devices(releases.extend_rollout(history, 1, 50))
+    extended = list_included_devices(releases.extend_rollout(history, 1, 50, "operator"))
     second = list_included_devices(create_history((1, 100), (2, 10)))
     assert first < extended
     assert (len(first), len(extended)) == pytest.approx((1000, 5000), abs=150)
@@ -71,16 +81,16 @@ def test_rollout_reaches_its_share_and_differs_between_releases():
 def test_withdrawal_skips_withdrawn_and_partly_rolled_out_models():
     history = create_history((1, 100), (2, 100), (3, 100), (4, 10), (2, 100))
     for expected in (create_model(3), create_model(1), None):
-        history = releases.withdraw_release(history, history[-1].number, 0)
+        history = withdraw_release(history, history[-1].number)
         assert history[-1].model == expected
     with pytest.raises(ReleaseError, match="no model is released"):
-        releases.withdraw_release(history, 8, 0)
+        withdraw_release(history, 8)
 
 
 def test_withdrawal_skips_other_versions_with_the_same_bytes():
     copy = ReleasedModel("other", 7, create_model(1).digest, 1)
-    history = releases.add_release(create_history((0, 100), (1, 100)), copy, 0)
-    history = releases.withdraw_release(history, 3, 0)
+    history = add_release(create_history((0, 100), (1, 100)), copy, 0)
+    history = withdraw_release(history, 3)
     assert history[-1].model == create_model(0)
     assert {model.version for model in releases.list_pinned_models(history)} == {0}
 
@@ -90,7 +100,7 @@ def test_restore_needs_the_number_of_the_release_to_serve(served_number, expecte
     history = ()
     for version, percentage in [(1, 100), (2, 100), (3, 50)]:
         model = releases.ReleasedModel("job", version, str(version), 1)
-        history = releases.add_release(history, model, 0.0, percentage)
+        history = add_release(history, model, 0.0, percentage)
     assert releases.restore_releases(history, 3, None, 0.0)[-1].model.version == 3
     for number in (None, 4):
         with pytest.raises(releases.ReleaseError, match="serve"):
@@ -109,21 +119,21 @@ def create_copy_with_controls(model):
 def test_withdrawal_skips_a_copy_that_differs_only_in_control_variates(step):
     history = create_history((0, 100))
     for model in [create_model(1), create_copy_with_controls(create_model(1))][::step]:
-        history = releases.add_release(history, model, 0)
-    withdrawn = releases.withdraw_release(history, 3, 0)
+        history = add_release(history, model, 0)
+    withdrawn = withdraw_release(history, 3)
     assert set(releases.list_pinned_models(withdrawn)) == {create_model(0)}
     assert not any(item.is_withdrawn for item in releases.restore_releases(history, 9, 2, 0))
 
 
 @pytest.mark.parametrize("is_restore", [False, True])
 def test_replacement_keeps_the_gate_after_the_gated_release_leaves_the_history(is_restore):
-    history = releases.add_release((), create_model(0), 0, evaluation_id=7)
+    history = add_release((), create_model(0), 0, evaluation_id=7)
     for version in range(1, releases.MAX_RELEASE_COUNT):
-        history = releases.add_release(history, create_model(version), 0, 1)
+        history = add_release(history, create_model(version), 0, 1)
         complete, staged = history[-2:]
         if is_restore:
             history = releases.restore_releases(history, staged.number, complete.number, 0)
         else:
-            history = releases.withdraw_release(history, staged.number, 0)
-        assert releases.list_ungated_models(history) == []
+            history = withdraw_release(history, staged.number)
+        assert history[-1].evaluation_id == 7
     assert (history[-1].model, history[-1].evaluation_id) == (create_model(0), 7)

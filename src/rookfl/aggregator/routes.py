@@ -17,6 +17,7 @@ from rookfl.aggregator.urls import get_outages
 from rookfl.auth.jws import has_eddsa_signature
 from rookfl.auth.tickets import Ticket
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierCause
+from rookfl.core.settings.targeting import DeviceProfile
 from rookfl.http_server.bodies import discard_body, read_body
 from rookfl.http_server.messages import ReceivedBody, Request, Response, create_json_response
 from rookfl.node.listener import READY_PATH, parse_bearer_token, parse_integer
@@ -144,7 +145,8 @@ class DeviceRoutes:
     async def _get_release(self, request: Request, job_id: str) -> Response:
         device_id = self._authenticate_device(request)
         highest_release = _parse_query_integer(request, device.HIGHEST_RELEASE_PARAMETER)
-        release = await self._models.read_release(job_id, device_id, highest_release)
+        profile = _parse_profile(request)
+        release = await self._models.read_release(job_id, device_id, highest_release, profile)
         return create_json_response(release)
 
     async def _get_model(self, request: Request, job_id: str, digest: str) -> Response:
@@ -267,6 +269,14 @@ class DeviceRoutes:
 def _parse_query_integer(request: Request, name: str) -> int:
     parameters = dict(parse_qsl(request.query, keep_blank_values=True))
     return parse_integer(parameters.get(name, "0"), name)
+
+
+def _parse_profile(request: Request) -> DeviceProfile:
+    parameters = dict(parse_qsl(request.query, keep_blank_values=True))
+    prefix = device.ATTRIBUTE_PARAMETER_PREFIX
+    attributes = {k.removeprefix(prefix): v for k, v in parameters.items() if k.startswith(prefix)}
+    content = msgspec.json.encode({**parameters, "attributes": attributes})
+    return decode_message(content, DeviceProfile, "the query")
 
 
 def _parse_nonce(request: Request) -> str:

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import cast
+from urllib.parse import urlencode
 
 import msgspec
 
@@ -344,7 +345,13 @@ class AsyncDeviceClient:
             return reply
 
         path = format_job_path(wire.RELEASED_PATH, self.job_id)
-        target = f"{path}?{wire.HIGHEST_RELEASE_PARAMETER}={self.highest_release}"
+        parameters = {
+            wire.HIGHEST_RELEASE_PARAMETER: self.highest_release,
+            "locale": self.locale,
+            "app_version": self._app_version,
+            **{wire.ATTRIBUTE_PARAMETER_PREFIX + k: v for k, v in self.attributes.items()},
+        }
+        target = f"{path}?{urlencode({k: v for k, v in parameters.items() if v is not None})}"
         return await self._client.retry_request(target, attempt_read, self._retry_timeout_seconds)
 
     async def download_model(

@@ -32,12 +32,10 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import (
-    History,
     ReleasedModel,
     ReleaseError,
     get_last_release,
     list_pinned_models,
-    list_ungated_models,
     restore_releases,
 )
 from rookfl.core.rounds.dependencies import get_protected_versions
@@ -516,26 +514,6 @@ class IncompleteRestoreError(ClusterError):
     """The job is restored, but without something that its backup lists."""
 
 
-def _check_release_flag(directory: Path, backup_file: BackupFile, history: History) -> None:
-    """Refuse to fall back to a flagged model that passed no gate, which a withdrawal skips."""
-    model = get_last_release(history).model
-    if model is None or model not in list_ungated_models(history):
-        return
-    if model.job_id != backup_file.job.job_id:
-        if not (directory / f"{model.job_id}.json").exists():
-            return
-        backup_file = read_backup(directory, model.job_id)
-    source = backup_file.job
-    for record in backup_file.backup.versions[: model.version + 1]:
-        is_original = record.model_digest == model.digest and not record.is_lost
-        if is_original and source.is_flagged(record.version):
-            raise ClusterError(
-                f"--serve-release names the model of version {record.version} of job "
-                f"{model.job_id}, which the regression guard has flagged; "
-                "name an earlier release, or 0"
-            )
-
-
 async def restore_job(
     client: OperatorClient,
     job_id: str,
@@ -572,8 +550,6 @@ async def restore_job(
     except ReleaseError as error:
         raise ClusterError(str(error)) from error
     has_new_fallback = served_release not in (None, get_last_release(job.releases).number)
-    if has_new_fallback:
-        _check_release_flag(directory, backup_file, history)
     if last_version - saved.version > MAX_LOST_VERSION_COUNT:
         raise ClusterError(
             f"last_version is {last_version}; expected at most {MAX_LOST_VERSION_COUNT} "

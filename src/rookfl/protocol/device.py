@@ -44,6 +44,8 @@ MASKED_ENCODING = "masked"
 MASKED_EXACT_ENCODING = "masked_exact"
 NONCE_PARAMETER = "nonce"
 HIGHEST_RELEASE_PARAMETER = "highest_release"
+# A release read declares `locale`, `app_version`, and each attribute's name after this prefix.
+ATTRIBUTE_PARAMETER_PREFIX = "attribute."
 
 # A server holds a request for at most this long, which is below OkHttp's 10 s read timeout.
 MAX_HOLD_SECONDS = 8.0

@@ -62,7 +62,11 @@ _UPLOAD = [
 _CAUSE = _TEXT | {"enum": [*get_args(OutlierCause), ErrorCode.NON_FINITE_UPDATE.value]}
 _ABORT = [*_TICKET, _describe_parameter(device.ABORT_CAUSE_HEADER, "header", _CAUSE, False)]
 _HIGHEST = [_describe_parameter(device.HIGHEST_VERSION_PARAMETER, "query", _COUNT, False)]
-_RELEASE = [_describe_parameter(device.HIGHEST_RELEASE_PARAMETER, "query", _COUNT, False)]
+_RELEASE = [
+    _describe_parameter(device.HIGHEST_RELEASE_PARAMETER, "query", _COUNT, False),
+    _describe_parameter("locale", "query", _TEXT, False),
+    _describe_parameter("app_version", "query", _TEXT, False),
+]
 _FIRST = [_describe_parameter(admin.FIRST_VERSION_PARAMETER, "query", _COUNT, False)]
 _HOLDERS = [
     _describe_parameter(

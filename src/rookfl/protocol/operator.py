@@ -70,7 +70,7 @@ class Archive(Settings, frozen=True):
     manifest_digest: str
 
 
-class NewRelease(Settings, frozen=True):
+class NewRelease(Settings, frozen=True, omit_defaults=True):
     version: NonNegativeInt
     # The job that has `version`, if it is not the releasing one.
     source_job_id: Annotated[str, Meta(pattern=rf"\A{JOB_ID_PATTERN}\Z")] | None = None
@@ -78,10 +78,16 @@ class NewRelease(Settings, frozen=True):
     # A completed comparison of the version with the current release, which must pass `gate`.
     evaluation_id: PositiveInt | None = None
     gate: Gate | None = None
+    # Required without `evaluation_id`. The release and the audit log record it.
+    skip_gate: bool = False
+    # Changes nothing, and needs no gate. It shows a refusal before the devices have to evaluate.
+    is_dry_run: bool = False
 
     def __post_init__(self) -> None:
         if self.gate and self.evaluation_id is None:
             raise ValueError("gate needs the evaluation_id of a completed comparison")
+        if self.skip_gate and self.evaluation_id:
+            raise ValueError("skip_gate excludes evaluation_id")
 
 
 class Rollout(Settings, frozen=True):

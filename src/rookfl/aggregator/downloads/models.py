@@ -9,6 +9,7 @@ from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.releases import list_pinned_models, select_release
 from rookfl.core.rounds.jobs import Job, VersionReport
 from rookfl.core.rounds.version_reports import add_version_report
+from rookfl.core.settings.targeting import DeviceProfile
 from rookfl.protocol import device
 from rookfl.protocol.device import ModelVersion
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
@@ -34,10 +35,10 @@ class ModelService:
         return self.describe_model(job_id, job.latest)
 
     async def read_release(
-        self, job_id: str, device_id: str, highest_release: int
+        self, job_id: str, device_id: str, highest_release: int, profile: DeviceProfile
     ) -> device.ServedRelease:
         history = (await self._view.read_job(job_id)).releases
-        release = select_release(history, job_id, device_id, highest_release)
+        release = select_release(history, job_id, device_id, highest_release, profile)
         if highest_release > release.number:
             message = f"highest_release is {highest_release}; the release is {release.number}"
             raise RetryableError(ErrorCode.VERSION_BEHIND, message)

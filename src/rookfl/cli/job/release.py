@@ -14,6 +14,7 @@ from rookfl.cli.common.options import JsonOption
 from rookfl.cli.common.output import print_json, print_table
 from rookfl.core.records.releases import (
     Gate,
+    describe_operators,
     describe_release,
     get_release_state,
     get_served_percentage,
@@ -52,6 +53,9 @@ async def release_version(
     is_gated: Annotated[
         bool, typer.Option("--gate", help="Refuse a version that is worse on the job's devices.")
     ] = False,
+    skip_gate: Annotated[
+        bool, typer.Option("--skip-gate", help="Release without a gate. The audit log records it.")
+    ] = False,
     evaluation_id: Annotated[
         int | None, typer.Option("--evaluation", min=1, help="Gate on this completed comparison.")
     ] = None,
@@ -66,7 +70,7 @@ async def release_version(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Serve a version as the job's release."""
+    """Serve a version as the job's release. It needs --gate or --skip-gate."""
     options: dict[str, Any] = {
         "metrics": tuple(metrics or ()) or None,
         "tolerance": tolerance,
@@ -74,6 +78,8 @@ async def release_version(
     }
     settings = {name: value for name, value in options.items() if value is not None}
     gate = Gate(**settings) if is_gated or settings else None
+    if skip_gate and (gate or evaluation_id):
+        raise typer.BadParameter("it excludes --gate and its options", param_hint="--skip-gate")
     if gate and evaluation_id is None:
         typer.echo(f"The gate is waiting for the devices of job {job_id}", err=True)
     job = await client.release_version(
@@ -83,13 +89,8 @@ async def release_version(
         percentage=percentage,
         gate=gate,
         evaluation_id=evaluation_id,
+        skip_gate=skip_gate,
     )
-    if (gate or evaluation_id) and job.config.targeting:
-        typer.echo(
-            f"Warning: the gate measured only the devices that job {job_id} targets or routes, "
-            "and every device can read the release",
-            err=True,
-        )
     _print_served_releases(job, as_json)
 
 
@@ -136,8 +137,8 @@ async def list_releases(
             item.model and item.model.job_id,
             item.model and str(item.model.version),
             format_unix_time(item.unix_time),
-            item.evaluation_id,
-            item.operator,
+            "skipped" if item.is_gate_skipped else item.evaluation_id,
+            describe_operators(item),
         )
         for item in history
     ]

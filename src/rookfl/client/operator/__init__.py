@@ -78,20 +78,27 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         percentage: float = 100,
         gate: Gate | None = None,
         evaluation_id: int | None = None,
+        skip_gate: bool = False,
     ) -> JobStatus:
         """Serve `version` of `source_job_id`, by default of `job_id`, as a release of `job_id`.
 
-        A `gate` without an `evaluation_id` starts a comparison with each served release, and waits
-        for the job's devices.
+        It needs a `gate`, an `evaluation_id` or `skip_gate`. A `gate` without an `evaluation_id`
+        starts a comparison with each served release, and waits for the job's devices.
         """
+        if skip_gate and (gate or evaluation_id):
+            raise ValueError("skip_gate excludes gate and evaluation_id")
         if gate and evaluation_id is None:
+            request = wire.NewRelease(version, source_job_id, percentage, is_dry_run=True)
+            job = await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
             # The request names the comparison with the complete release, which is the last here.
-            for release in reversed(list_served_releases((await self.get_job(job_id)).releases)):
+            for release in reversed(list_served_releases(job.releases)):
                 baseline = VersionReference(*get_gate_baseline(job_id, release))
                 models = VersionReference(version, source_job_id), baseline
                 evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id
                 await self.wait_for_evaluation(job_id, evaluation_id)
-        request = wire.NewRelease(version, source_job_id, percentage, evaluation_id, gate)
+        request = wire.NewRelease(
+            version, source_job_id, percentage, evaluation_id, gate, skip_gate
+        )
         return await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
 
     async def extend_rollout(self, job_id: str, release: int, percentage: float) -> JobStatus:

@@ -11,7 +11,6 @@ from msgspec import UNSET, structs
 
 from rookfl.coordinator.api.dependencies import RelatedWrites, prepare_job_write
 from rookfl.coordinator.api.retention_commands import discard_uploads
-from rookfl.coordinator.releases.flags import restore_flags
 from rookfl.coordinator.releases.restoration import (
     has_blob,
     read_blob_unless_lost,
@@ -45,7 +44,6 @@ from rookfl.protocol.operator import parse_job_id
 from rookfl.storage.blobs import MAX_BLOB_SIZE, PAGES_VERSION
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
-from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.evaluations import format_evaluation_key, get_retained_ids
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest, read_tombstone
@@ -273,7 +271,6 @@ class AdministrationRoutes:
             await check_restored_blobs(self._replicator, job, restore)
             for digest in job.get_retained_digests(job.latest):
                 await self._replicator.read_blob(job.create_blob_id(job.latest.version, digest))
-            job = restore_flags(job, await read_deleted_flags(self._view.store, job))
             await self._commit_job(job, restore, expected)
         stored_job = self._view.snapshot.jobs.get(job_id)
         if stored_job is None:

@@ -24,11 +24,6 @@ from rookfl.coordinator.api.model_age import (
 )
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
-from rookfl.coordinator.releases.flags import (
-    find_deleted_original,
-    find_flagged_original,
-    list_metadata_variants,
-)
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.coordinator.restore_bounds import log_restore_bounds
@@ -50,6 +45,7 @@ from rookfl.core.records.migrations import (
     check_config_format,
     have_equal_settings,
 )
+from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import skip_release_numbers
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.initial_spacing import set_initial_spacing
@@ -59,7 +55,6 @@ from rookfl.core.versions.publication import Publication, create_initial_version
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
-from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.view import ClusterView
@@ -104,6 +99,7 @@ class JobCommands:
         model: Tensors,
         metadata: Metadata | None = None,
         model_age: int | None = None,
+        provenance: Provenance | None = None,
         *,
         is_stopped: bool = False,
     ) -> None:
@@ -139,13 +135,14 @@ class JobCommands:
             now = self._view.clock.get_time()
             record = transitions.set_publication_time(record, self._view.get_unix_time())
             job = transitions.create_job(job_id, secrets.token_hex(16), config, record, now)
+            job = structs.replace(job, provenance=provenance or Provenance())
             if tombstone.next_generation:
                 releases = skip_release_numbers((), tombstone.last_release)
                 job = structs.replace(job, generation=tombstone.next_generation, releases=releases)
                 reason = "the IDs up to this one belong to a deleted job"
                 job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
-            # The flag must outlast the source job, which a backup of this one does not contain.
-            if await self._is_flagged_copy(snapshot.jobs, job, model, metadata):
+            origin = config.source and snapshot.jobs.get(config.source.job_id)
+            if config.source and origin and origin.is_flagged(config.source.version):
                 job = transitions.flag_versions(job, 0, 0)
             if is_stopped:
                 job = transitions.apply_requests(
@@ -181,19 +178,6 @@ class JobCommands:
         if record.model_digest != digest or not have_equal_settings(stored_config, config):
             message = f"job {job_id!r} exists with another model or configuration"
             raise RefusalError(ErrorCode.JOB_EXISTS, message)
-
-    async def _is_flagged_copy(
-        self, jobs: Mapping[str, Job], job: Job, model: Tensors, metadata: Metadata | None
-    ) -> bool:
-        """Return whether `model` is a flagged version of the source of `job` or a deleted job."""
-        versions, flags = self._replicator.versions, await read_deleted_flags(self._view.store)
-        if job.config.source:
-            return bool(await find_flagged_original(versions, jobs, flags, job, 0))
-        digests = {job.latest.model_digest}
-        for variant in (metadata, *list_metadata_variants(flags)) if flags else ():
-            content = await asyncio.to_thread(encode_tensors, model, variant)
-            digests.add(await asyncio.to_thread(compute_digest, content))
-        return bool(await find_deleted_original(versions, jobs, flags, digests))
 
     async def set_state(
         self, job_id: str, key: str, state: Literal["running", "paused", "stopped"]

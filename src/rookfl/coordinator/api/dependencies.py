@@ -16,7 +16,7 @@ from rookfl.coordinator.api.targeting import (
     get_reservation,
     list_protections,
 )
-from rookfl.core.records.releases import ReleasedModel, list_pinned_models
+from rookfl.core.records.releases import list_pinned_models
 from rookfl.core.rounds import dependencies
 from rookfl.core.rounds.dependencies import Dependency
 from rookfl.core.rounds.jobs import Job
@@ -50,7 +50,11 @@ async def prepare_job_write(
     if not (before or is_restore or job.job_id in view.snapshot.jobs):
         _check_job_id(view.snapshot.jobs.values(), job.job_id)
     initial_snapshot, added = view.snapshot, _list_required(job)
-    added = [item for item in added if before is None or item not in _list_required(before)]
+    if before:
+        # An earlier release is pinned already, so nothing can refuse the withdrawal that serves it.
+        pinned = list_pinned_models(before.releases)
+        known = {Dependency("served_release", model.job_id, model.version) for model in pinned}
+        added = [item for item in added if item not in known.union(_list_required(before))]
     reservation = get_reservation(job)
     is_reserving = reservation is not None and reservation != get_reservation(before)
     if not (added or is_reserving or (before is None and list_protections(job))):
@@ -77,20 +81,16 @@ async def prepare_job_write(
 
 
 def prepare_job_deletion(
-    snapshot: Snapshot,
-    fence: RelatedWrites,
-    job_id: str,
-    flagged_copy_ids: Collection[str],
-    flagged_fallbacks: Collection[tuple[str, ReleasedModel]],
+    snapshot: Snapshot, fence: RelatedWrites, job_id: str
 ) -> tuple[RelatedWrites, int]:
     """Return the writes of one transaction, and the number of jobs that need further ones.
 
     `snapshot` and `fence` are the result of `read_fenced_snapshot`.
     """
     snapshot.check_readable_jobs("a deletion")
-    if reason := dependencies.find_deletion_conflict(snapshot.jobs, job_id, flagged_fallbacks):
+    if reason := dependencies.find_deletion_conflict(snapshot.jobs, job_id):
         raise RefusalError(ErrorCode.INVALID_REQUEST, reason)
-    jobs = dependencies.remove_references(snapshot.jobs, job_id, flagged_copy_ids)
+    jobs = dependencies.remove_references(snapshot.jobs, job_id)
     # Pins go last, because an interrupted deletion leaves a job that may use their models.
     jobs.sort(key=lambda job: job_id in snapshot.jobs[job.job_id].release_pins)
     writes = _write_jobs(snapshot, jobs[:_JOBS_PER_TRANSACTION])

@@ -3,19 +3,12 @@
 import logging
 import math
 import re
-from collections.abc import Mapping
 
 from msgspec import structs
 
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.dependencies import prepare_job_deletion, read_fenced_snapshot
 from rookfl.coordinator.api.idempotency import identify_command, is_command_stored
-from rookfl.coordinator.releases.fallbacks import list_flagged_fallbacks
-from rookfl.coordinator.releases.flags import (
-    list_copy_ids,
-    list_flags_for_deletion,
-    list_variant_links,
-)
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records.releases import get_last_release
 from rookfl.core.rounds.dependencies import get_protected_versions
@@ -25,11 +18,6 @@ from rookfl.core.settings.targeting import JOB_ID_PATTERN
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.operator import Archive
 from rookfl.storage.state import records
-from rookfl.storage.state.deleted_flags import (
-    read_deleted_flags,
-    write_deleted_flags,
-    write_variant_links,
-)
 from rookfl.storage.state.evaluations import format_evaluation_prefixes
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.tombstones import (
@@ -59,28 +47,15 @@ class RetentionCommands:
         self._commit_change = commands.commit_change
 
     async def prune_models(self, job_id: str, key: str, before_version: int) -> None:
-        snapshot = await self._view.read()
-        jobs = snapshot.jobs
-
         def change(job: Job) -> Job:
             _check_before_version(job, before_version)
             exempt_versions = get_protected_versions(job)
-            if snapshot.unreadable_jobs:
-                # The variant links that replace version 0 need the record of every job.
-                exempt_versions.add(0)
             return job.replace_retained(prune_models(job.retained, before_version, exempt_versions))
 
-        if job_id in jobs and 0 not in get_protected_versions(jobs[job_id]):
-            await self._store_variant_links(jobs, jobs[job_id])
         command = identify_command(key, "prune", before_version)
         await self._commit_change(
             job_id, command, f"pruned before version {before_version}", change
         )
-
-    async def _store_variant_links(self, jobs: Mapping[str, Job], job: Job) -> None:
-        flags = await read_deleted_flags(self._view.store)
-        links = await list_variant_links(self._replicator, jobs, flags, job)
-        await write_variant_links(self._view, links)
 
     async def pin_version(self, job_id: str, key: str, version: int) -> None:
         record = await self._versions.read_version(await self._view.read_job(job_id), version)
@@ -170,25 +145,13 @@ class RetentionCommands:
                 last_release=get_last_release(job.releases).number,
                 earlier_deletions=(*previous.last_versions.items(),)[-_EARLIER_DELETION_COUNT:],
             )
-            earlier_flags = await read_deleted_flags(self._view.store)
-            flags = await list_flags_for_deletion(
-                self._replicator, snapshot.jobs, earlier_flags, job
-            )
-            copy_ids = await list_copy_ids(self._replicator, snapshot.jobs.values(), flags)
-            skipped = await list_flagged_fallbacks(
-                self._view, self._replicator, snapshot.jobs, job_id
-            )
-            related, remaining_count = prepare_job_deletion(
-                snapshot, fence, job_id, copy_ids, skipped
-            )
+            related, remaining_count = prepare_job_deletion(snapshot, fence, job_id)
             expected = expected | snapshot.get_expected(job_key) | related.expected
             if remaining_count < min_remaining_count:
                 attempt_count, min_remaining_count = 1, remaining_count
             if remaining_count:
                 await self._view.commit(expected, related.puts)
                 continue
-            await self._store_variant_links(snapshot.jobs, job)
-            await write_deleted_flags(self._view, job, flags, expected)
             await self._view.commit(
                 expected,
                 {

@@ -184,7 +184,8 @@ class OperatorRoutes:
 
     async def _post_rollout(self, request: web.Request) -> web.Response:
         message = await read_message(request, operator.Rollout)
-        return await self._run_command(request, self._releases.extend_rollout, message)
+        command = partial(self._releases.extend_rollout, operator=request[OPERATOR_KEY])
+        return await self._run_command(request, command, message)
 
     async def _post_withdrawal(self, request: web.Request) -> web.Response:
         message = await read_message(request, operator.Withdrawal)

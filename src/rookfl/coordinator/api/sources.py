@@ -5,11 +5,13 @@ import asyncio
 from msgspec import structs
 
 from rookfl.coordinator.api.model_age import read_model_age
+from rookfl.coordinator.releases.provenance import read_provenance
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import EARLY_STEP_COUNT
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.core.records.migrations import have_equal_settings
+from rookfl.core.records.provenance import Provenance
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.source import SourceConfig, remove_provenance
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -35,23 +37,25 @@ async def is_created_with(replicator: BlobReplicator, job: Job | None, config: J
 
 async def load_source_model(
     view: ClusterView, replicator: BlobReplicator, config: JobConfig, source: SourceConfig
-) -> tuple[JobConfig, Tensors, Metadata, int | None]:
-    """Return `config` with the provenance of `source`, and version 0's model, metadata and age."""
+) -> tuple[JobConfig, Tensors, Metadata, int | None, Provenance]:
+    """Return the completed `config`, and version 0's model, metadata, age and provenance."""
     job = await view.read_job(source.job_id)
     record = await replicator.versions.read_version(job, source.version)
     if record.model_digest not in job.get_retained_digests(record):
         cause = "was lost in a restore" if record.is_lost else "is pruned"
         message = f"source: the model of version {source.version} of job {job.job_id!r} {cause}"
         raise RefusalError(ErrorCode.NOT_FOUND, message)
+    provenance = await read_provenance(replicator.versions, view.snapshot.jobs, job, record)
     _check_privacy(config, source, job)
     content = await replicator.read_blob(job.create_blob_id(record.version, record.model_digest))
     try:
         model = await asyncio.to_thread(_derive_model, content, source)
     except InvalidModelError as error:
         raise RefusalError(ErrorCode.INVALID_CONFIG, f"source: {error}") from error
-    config = structs.replace(config, source=_add_provenance(source, job, record))
+    config = structs.replace(config, source=_add_provenance(source, record, provenance))
     age = await read_model_age(replicator, job, record)
-    return config, model, get_metadata(content), age if age and age < EARLY_STEP_COUNT else None
+    early_age = age if age and age < EARLY_STEP_COUNT else None
+    return config, model, get_metadata(content), early_age, provenance
 
 
 def _check_privacy(config: JobConfig, source: SourceConfig, job: Job) -> None:
@@ -66,14 +70,13 @@ def _check_privacy(config: JobConfig, source: SourceConfig, job: Job) -> None:
         )
 
 
-def _add_provenance(source: SourceConfig, job: Job, record: VersionRecord) -> SourceConfig:
+def _add_provenance(
+    source: SourceConfig, record: VersionRecord, provenance: Provenance
+) -> SourceConfig:
     if source.model_digest not in (None, record.model_digest):
         message = f"source.model_digest differs from that version's, {record.model_digest}"
         raise RefusalError(ErrorCode.INVALID_CONFIG, message)
-    earlier = job.config.source
-    epsilon, delta = (earlier.spent_epsilon, earlier.spent_delta) if earlier else (0.0, 0.0)
-    if job.config.privacy and record.privacy and record.privacy.spent_round_count:
-        epsilon, delta = epsilon + record.privacy.spent_epsilon, delta + job.config.privacy.delta
+    epsilon, delta = provenance.spent_epsilon, provenance.spent_delta
     return structs.replace(
         source, model_digest=record.model_digest, spent_epsilon=epsilon, spent_delta=delta
     )

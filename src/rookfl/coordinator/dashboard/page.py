@@ -26,7 +26,12 @@ from rookfl.coordinator.replication.forecast import DiskForecaster
 from rookfl.core.devices.selection import BUILT_IN_ATTRIBUTES
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.releases import Gate, get_release_state, get_served_percentage
+from rookfl.core.records.releases import (
+    Gate,
+    describe_operators,
+    get_release_state,
+    get_served_percentage,
+)
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.privacy import format_budget
@@ -109,6 +114,7 @@ class DashboardPage:
             list_related_jobs=list_related_jobs,
             format_changes=format_changes,
             format_budget=format_budget,
+            describe_operators=describe_operators,
             get_release_state=get_release_state,
             get_served_percentage=get_served_percentage,
             list_gate_failures=list_gate_failures,

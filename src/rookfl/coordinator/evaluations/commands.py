@@ -65,7 +65,7 @@ class EvaluationCommands:
 
     async def _resolve_model(self, job: Job, reference: VersionReference) -> EvaluatedModel:
         source = await self._view.get_job(reference.job_id or job.job_id)
-        record = await read_usable_version(
+        record, _ = await read_usable_version(
             self._replicator, job, source, reference.version, allows_other_shapes=True
         )
         return describe_version(source.job_id, record)

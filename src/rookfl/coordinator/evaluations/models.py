@@ -12,10 +12,11 @@ from rookfl.tensors.control_variates import is_control
 
 async def read_usable_version(
     replicator: BlobReplicator, job: Job, source: Job, version: int, *, allows_other_shapes: bool
-) -> VersionRecord:
-    """Return `version` of `source`. Raises `RefusalError` if the devices of `job` cannot use it.
+) -> tuple[VersionRecord, bool]:
+    """Return `version` of `source`, and whether its shapes differ from those of `job`.
 
-    Only an evaluation shows whether devices can load other shapes, such as a larger vocabulary.
+    Raises `RefusalError` if the devices of `job` cannot use it. Only an evaluation shows whether
+    they can load other shapes, such as a larger vocabulary.
     """
     record = await replicator.versions.read_version(source, version)
     check_model_exists(source, record)
@@ -36,7 +37,8 @@ async def read_usable_version(
                 f"{job.job_id!r} has {expected_shapes[name]}; release it through a gate, which "
                 "shows whether the devices can load it",
             )
-    return record
+        return record, shapes != expected_shapes
+    return record, False
 
 
 def check_model_exists(job: Job, record: VersionRecord) -> None:

@@ -1,30 +1,22 @@
 """The releases of a restored job, whose models may be in jobs that the cluster lacks."""
 
-import contextlib
-import logging
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 
 from msgspec import structs
 
-from rookfl.coordinator.releases.flags import (
-    LostBlobError,
-    UnreachableBlobError,
-    find_flagged_original,
-)
+from rookfl.coordinator.releases.fallbacks import select_fallback
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list_served_releases
+from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
-from rookfl.storage.state.deleted_flags import read_deleted_flags
 from rookfl.storage.state.version_recovery import RebuildingVersionIndex
 from rookfl.storage.state.versions import PAGE_SIZE
 from rookfl.storage.state.view import ClusterView
-
-logger = logging.getLogger(__name__)
 
 PageReader = Callable[[int], Awaitable[list[VersionRecord]]]
 
@@ -58,23 +50,6 @@ async def read_blob_unless_lost(replicator: BlobReplicator, blob_id: BlobId) -> 
         if await replicator.is_blob_lost(blob_id):
             return None
         raise
-
-
-async def read_searched_blob(
-    replicator: BlobReplicator, blob_id: BlobId, may_omit_lost: bool = True
-) -> bytes:
-    """The `BlobReader` with which a search for flags tells lost blobs from unreachable ones."""
-    try:
-        content = await read_blob_unless_lost(replicator, blob_id)
-    except UnavailableError as error:
-        message = (
-            f"the blob {blob_id.digest} of job {blob_id.job_id!r} is on no reachable coordinator"
-        )
-        raise UnreachableBlobError(message, str(error)) from error
-    if content is None:
-        error_type = LostBlobError if may_omit_lost else UnavailableError
-        raise error_type(f"no coordinator has the blob {blob_id.digest}")
-    return content
 
 
 async def has_blob(replicator: BlobReplicator, blob_id: BlobId) -> bool:
@@ -116,28 +91,6 @@ async def remove_missing_releases(
                 raise
         return await has_blob(replicator, source.create_blob_id(model.version, model.digest))
 
-    async def is_flagged(model: ReleasedModel) -> bool:
-        jobs = {**view.snapshot.jobs, job.job_id: job}
-        if (source := jobs.get(model.job_id)) is None:
-            return False
-        flags = await read_deleted_flags(view.store)
-        has_deleted_flag = any(flag.source_digest is None for flag in flags)
-        if not (has_deleted_flag or any(x.flagged_ranges or x.regression for x in jobs.values())):
-            return False
-        arguments = versions, jobs, flags, source, model.version, model.plain_file or None
-        try:
-            # The lost models of another job must not prevent a restore.
-            with contextlib.suppress(LostBlobError):
-                read_blob = partial(read_searched_blob, replicator)
-                return bool(await find_flagged_original(*arguments, read_blob))
-            return bool(await find_flagged_original(*arguments))
-        except RefusalError as error:
-            if error.code != ErrorCode.BLOB_LOST:
-                raise
-            message = "job %s: version %d of job %s may be a flagged model, and is no fallback: %s"
-            logger.warning(message, job.job_id, model.version, model.job_id, error)
-            return True
-
     for other in view.snapshot.jobs.values():
         for release in list_served_releases(other.releases):
             model = release.model
@@ -159,19 +112,16 @@ async def remove_missing_releases(
                 "whose model the cluster lacks; restore the job that has it first, with --pin if "
                 "its policy omits it, or pass --withdraw-missing-releases",
             )
-    served = releases.get_last_release(history).model if has_new_fallback else None
-    ungated = set(releases.list_ungated_models(history)) - missing_models
-    if served and served in ungated and await is_flagged(served):
+    jobs = {**view.snapshot.jobs, job.job_id: job}
+    if has_new_fallback and is_release_flagged(jobs, history[-1]):
         raise RefusalError(
             ErrorCode.INVALID_REQUEST,
-            f"--serve-release names version {served.version} of job {served.job_id}, whose model "
-            "the regression guard has flagged, or may have; name an earlier release, or 0",
+            f"--serve-release names {releases.describe_release(history[-1])}, which the regression "
+            "guard has flagged; name an earlier release, or 0",
         )
     while any(item.model in missing_models for item in list_served_releases(history)):
-        ungated = set(releases.list_ungated_models(history)) - missing_models
-        flagged = {model.digest for model in ungated if await is_flagged(model)}
-        history = releases.withdraw_release(
-            history, history[-1].number, view.get_unix_time(), flagged
-        )
+        fallback = await select_fallback(versions, jobs, job, history, has_model)
+        unix_time = view.get_unix_time()
+        history = releases.withdraw_release(history, history[-1].number, unix_time, fallback)
     remaining = (item for item in history if item.is_withdrawn or item.model not in missing_models)
     return structs.replace(job, releases=tuple(remaining))

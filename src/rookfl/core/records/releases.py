@@ -6,15 +6,24 @@ that a device is served, or changes the model of a number.
 """
 
 import hashlib
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from typing import Annotated
 
-from msgspec import Meta, Struct, structs
+from msgspec import UNSET, Meta, Struct, UnsetType, structs
 
+from rookfl.core.records.provenance import Provenance
 from rookfl.core.settings.base import Fraction, Settings
+from rookfl.core.settings.targeting import (
+    DeviceProfile,
+    TargetingConfig,
+    describe_targeting,
+    matches_profile,
+)
 
 # The job record lists this many releases, and their models are pinned.
 MAX_RELEASE_COUNT = 16
+
+_MAX_ROLLOUT_OPERATOR_COUNT = 4
 
 
 class ReleaseError(ValueError):
@@ -47,6 +56,17 @@ class ReleasedModel(Struct, frozen=True, omit_defaults=True):
         )
 
 
+class Gate(Settings, frozen=True):
+    """docs/releases.md outlines the rule, and `core.quality.gate` applies it."""
+
+    # The default is every metric that devices report and whose goal is not "none".
+    metrics: Annotated[tuple[str, ...], Meta(max_length=16)] = ()
+    # Relative to the baseline's mean.
+    tolerance: Fraction = 0.02
+    # Of the invitations. It applies to every kind of group.
+    min_locale_share: Fraction = 0.05
+
+
 class Release(Struct, frozen=True):
     number: int
     # None tells the app to use its bundled model.
@@ -60,17 +80,23 @@ class Release(Struct, frozen=True):
     evaluation_id: int | None = None
     # The name of the operator whose release or withdrawal created it.
     operator: str | None = None
+    # A release from before format 6 has none of the fields below.
+    # The last other operators who have raised `percentage`, oldest first.
+    rollout_operators: tuple[str, ...] | UnsetType = UNSET
+    # The settings with which `evaluation_id` passed.
+    gate: Gate | UnsetType = UNSET
+    is_gate_skipped: bool | UnsetType = UNSET
+    provenance: Provenance | UnsetType = UNSET
+    # The conditions of the model's job at the time of the release.
+    targeting: TargetingConfig | UnsetType = UNSET
+    # The model's shapes differ from the releasing job's, so an app may be unable to load it.
+    has_other_shapes: bool | UnsetType = UNSET
 
-
-class Gate(Settings, frozen=True):
-    """docs/releases.md outlines the rule, and `core.quality.gate` applies it."""
-
-    # The default is every metric that devices report and whose goal is not "none".
-    metrics: Annotated[tuple[str, ...], Meta(max_length=16)] = ()
-    # Relative to the baseline's mean.
-    tolerance: Fraction = 0.02
-    # Of the invitations. It applies to every kind of group.
-    min_locale_share: Fraction = 0.05
+    def is_for_device(self, profile: DeviceProfile) -> bool:
+        """An app that names a job can load that job's shapes, whatever it does not declare."""
+        return not self.targeting or matches_profile(
+            self.targeting, profile, allows_undeclared=not self.has_other_shapes
+        )
 
 
 History = tuple[Release, ...]
@@ -95,80 +121,84 @@ def list_pinned_models(history: Iterable[Release]) -> list[ReleasedModel]:
     return [release.model for release in history if release.model and not release.is_withdrawn]
 
 
-def list_ungated_models(history: History) -> list[ReleasedModel]:
-    """Return the pinned models that have passed no gate."""
-    return [item for item in list_pinned_models(history) if not _find_evaluation_id(history, item)]
+def list_fallbacks(history: History) -> list[Release]:
+    """Return the releases that may replace the last one, newest first."""
+    last = get_last_release(history)
+    return [
+        release
+        for release in _list_complete_releases(history)
+        if release.model and not release.model.has_same_weights(last.model)
+    ]
 
 
 def select_release(
-    history: History, job_id: str, device_id: str, highest_release: int = 0
+    history: History,
+    job_id: str,
+    device_id: str,
+    highest_release: int = 0,
+    profile: DeviceProfile = DeviceProfile(),  # noqa: B008
 ) -> Release:
     """Each rollout orders the devices anew, so that no device is always among the first.
 
-    A device keeps a staged release that it has received under another ID.
+    A device keeps a staged release that it has received under another ID. If the release is for
+    other devices, it gets the last one for itself, under a number that it accepts.
     """
     served = list_served_releases(history)
     content = f"rollout/{job_id}/{served[-1].rollout_seed}/{device_id}"
     digest = hashlib.sha256(content.encode(errors="surrogatepass")).digest()
     is_included = 100 * int.from_bytes(digest[:4]) < served[-1].percentage * 2**32
-    return served[-1] if is_included or highest_release > served[0].number else served[0]
+    newest = served[-1] if is_included or highest_release > served[0].number else served[0]
+    candidates = newest, *_list_complete_releases(history), Release(0)
+    release = next(item for item in candidates if item.is_for_device(profile))
+    if release.number < highest_release:
+        return structs.replace(release, number=newest.number)
+    return release
 
 
-def add_release(
-    history: History,
-    model: ReleasedModel,
-    unix_time: float,
-    percentage: float = 100.0,
-    evaluation_id: int | None = None,
-) -> History:
+def add_release(history: History, release: Release) -> History:
+    """Append `release` under the next number."""
     last = get_last_release(history)
-    if last.model == model:
+    if (last.model, last.targeting) == (release.model, release.targeting):
         raise ReleaseError(f"this version is already {describe_release(last)}")
-    if last.percentage < 100 and percentage < 100:
+    if last.percentage < 100 and release.percentage < 100:
         raise ReleaseError(
             f"release {last.number} is staged at {last.percentage:g}%; "
             "complete or withdraw it before another staged rollout"
         )
-    number = last.number + 1
-    release = Release(number, model, unix_time, percentage, number, evaluation_id=evaluation_id)
+    release = structs.replace(release, number=last.number + 1, rollout_seed=last.number + 1)
     return (*history, release)[-MAX_RELEASE_COUNT:]
 
 
-def extend_rollout(history: History, number: int, percentage: float) -> History:
+def extend_rollout(history: History, number: int, percentage: float, operator: str) -> History:
     last, _ = _get_changeable_release(history, number)
     if percentage < last.percentage:
         raise ReleaseError(
             f"percentage is {percentage:g}; expected at least {last.percentage:g}, because no "
             "device may return to a lower release number; withdraw the release instead"
         )
-    return (*history[:-1], structs.replace(last, percentage=percentage))
+    names = last.rollout_operators or ()
+    if percentage > last.percentage and operator not in (last.operator, *names):
+        names = (*names, operator)[-_MAX_ROLLOUT_OPERATOR_COUNT:]
+    extended = structs.replace(last, percentage=percentage, rollout_operators=names or UNSET)
+    return (*history[:-1], extended)
 
 
 def withdraw_release(
-    history: History,
-    number: int,
-    unix_time: float,
-    flagged_digests: Container[str] = (),
-    absent_models: Container[ReleasedModel] = (),
-    equal_models: Iterable[ReleasedModel] = (),
+    history: History, number: int, unix_time: float, fallback: Release | None
 ) -> History:
-    """Serve the last other unflagged model that reached all devices, under a new number.
+    """Serve the model of `fallback`, which is one of `list_fallbacks`, under a new number.
 
-    The releases that it skips are withdrawn too, so that they keep no model and no job.
-    So are all of `equal_models`, which have the withdrawn tensors with other metadata.
+    The fallbacks that it skips are withdrawn too, so that they keep no model and no job.
     """
     _, model = _get_changeable_release(history, number)
-    marked = _mark_withdrawn(history, [model, *equal_models])
-    candidates = list_pinned_models(item for item in marked if item.percentage == 100)
-    while candidates and (
-        candidates[-1].digest in flagged_digests or candidates[-1] in absent_models
-    ):
-        skipped = candidates.pop()
-        marked = tuple(
-            structs.replace(item, is_withdrawn=True) if item.model == skipped else item
-            for item in marked
-        )
-    return _add_replacement(marked, candidates[-1] if candidates else None, unix_time)
+    skipped = [r for r in list_fallbacks(history) if not fallback or r.number > fallback.number]
+    marked = tuple(
+        structs.replace(item, is_withdrawn=True)
+        if item in skipped or model.has_same_weights(item.model)
+        else item
+        for item in history
+    )
+    return _add_replacement(marked, fallback, unix_time)
 
 
 def skip_release_numbers(history: History, last_number: int) -> History:
@@ -197,16 +227,16 @@ def restore_releases(
         )
     if served_number in (None, last.number):
         return renumbered
-    models = {r.number: r.model for r in history if r.percentage == 100 and not r.is_withdrawn}
-    if served_number and served_number not in models:
+    complete = {release.number: release for release in _list_complete_releases(history)[::-1]}
+    if served_number and served_number not in complete:
         raise ReleaseError(
-            f"served_release is {served_number}; expected one of {[0, *models]}, which had reached "
-            f"all devices, or {last.number}"
+            f"served_release is {served_number}; expected one of {[0, *complete]}, which had "
+            f"reached all devices, or {last.number}"
         )
-    model = models.get(served_number or 0)
+    fallback = complete.get(served_number or 0, Release(0))
     later_models = list_pinned_models(r for r in history if r.number > (served_number or 0))
-    withdrawn_models = [item for item in later_models if not item.has_same_weights(model)]
-    return _add_replacement(_mark_withdrawn(renumbered, withdrawn_models), model, unix_time)
+    withdrawn_models = [item for item in later_models if not item.has_same_weights(fallback.model)]
+    return _add_replacement(_mark_withdrawn(renumbered, withdrawn_models), fallback, unix_time)
 
 
 def get_release_state(history: History, release: Release) -> str:
@@ -227,21 +257,31 @@ def describe_release(release: Release) -> str:
     model = release.model
     content = f"version {model.version} of job {model.job_id}" if model else "no model"
     share = f", staged at {release.percentage:g}%" if release.percentage < 100 else ""
-    return f"release {release.number} ({content}{share})"
+    scope = f", for {describe_targeting(release.targeting)}" if release.targeting else ""
+    return f"release {release.number} ({content}{scope}{share})"
 
 
-def _find_evaluation_id(history: History, model: ReleasedModel | None) -> int | None:
-    """Return the last comparison with which `model` passed a gate."""
-    for item in reversed(history):
-        if item.evaluation_id and item.model and item.model.has_same_weights(model):
-            return item.evaluation_id
-    return None
+def describe_operators(release: Release) -> str:
+    names = ", ".join(release.rollout_operators or ())
+    return (release.operator or "unknown") + (names and f"; extended by {names}")
 
 
-def _add_replacement(history: History, model: ReleasedModel | None, unix_time: float) -> History:
-    """The new release records the gate of `model`, whose first release leaves the history."""
-    number, evaluation_id = get_last_release(history).number, _find_evaluation_id(history, model)
-    replacement = Release(number + 1, model, unix_time, evaluation_id=evaluation_id)
+def _list_complete_releases(history: History) -> list[Release]:
+    """Return those that have reached 100% and are not withdrawn, newest first."""
+    return [item for item in reversed(history) if item.percentage == 100 and not item.is_withdrawn]
+
+
+def _add_replacement(history: History, fallback: Release | None, unix_time: float) -> History:
+    """The new release has the gate and the targeting of `fallback`, which may leave the history."""
+    number = get_last_release(history).number + 1
+    replacement = structs.replace(
+        fallback or Release(0),
+        number=number,
+        unix_time=unix_time,
+        rollout_seed=0,
+        operator=None,
+        rollout_operators=UNSET,
+    )
     return (*history, replacement)[-MAX_RELEASE_COUNT:]
 
 

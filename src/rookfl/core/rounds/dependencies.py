@@ -3,14 +3,13 @@
 Retention, pruning, deletion and restoration all decide from `list_dependencies`.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
 from msgspec import structs
 
-from rookfl.core.quality.flags import add_flagged_range
 from rookfl.core.quality.guard import list_reference_versions
-from rookfl.core.records.releases import ReleasedModel, list_pinned_models, list_served_releases
+from rookfl.core.records.releases import Release, list_pinned_models, list_served_releases
 from rookfl.core.rounds.jobs import Job
 
 DependencyKind = Literal[
@@ -96,15 +95,16 @@ def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
     ]
 
 
-def find_deletion_conflict(
-    jobs: Mapping[str, Job],
-    job_id: str,
-    flagged_fallbacks: Collection[tuple[str, ReleasedModel]] = (),
-) -> str | None:
-    """Return why `job_id` cannot be deleted. Devices depend on the releases that it serves.
+def is_release_flagged(jobs: Mapping[str, Job], release: Release) -> bool:
+    """Return whether `release` passed no gate, and the guard has flagged its version."""
+    model = release.model
+    if model is None or release.evaluation_id or model.job_id not in jobs:
+        return False
+    return jobs[model.job_id].is_flagged(model.version)
 
-    `flagged_fallbacks` has the models that withdrawals skip, each with the releasing job's ID.
-    """
+
+def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
+    """Return why `job_id` cannot be deleted. Devices depend on the releases that it serves."""
     for job in jobs.values():
         for dependency in list_dependencies(job):
             if job.job_id == job_id:
@@ -116,12 +116,10 @@ def find_deletion_conflict(
                 remedy = "withdraw its releases" if job.job_id == job_id else remedy
                 return f"job {job.job_id!r} {usage.format(dependency)}; {remedy} first"
     for job in jobs.values():
-        # A withdrawal never returns to a release that reached only some devices.
-        for model in list_pinned_models(item for item in job.releases if item.percentage == 100):
-            if (
-                job.job_id != job_id == model.job_id
-                and (job.job_id, model) not in flagged_fallbacks
-            ):
+        # A withdrawal returns to no release that is flagged, or that reached only some devices.
+        fallbacks = (r for r in job.releases if not is_release_flagged(jobs, r))
+        for model in list_pinned_models(item for item in fallbacks if item.percentage == 100):
+            if job.job_id != job_id == model.job_id:
                 return (
                     f"job {job.job_id!r} would serve version {model.version} of job {job_id!r} "
                     "after a withdrawal; `rookfl job prune` deletes the other models"
@@ -129,13 +127,8 @@ def find_deletion_conflict(
     return None
 
 
-def remove_references(
-    jobs: Mapping[str, Job], job_id: str, flagged_copy_ids: Collection[str] = ()
-) -> list[Job]:
-    """Return the other jobs that lose pins or staged releases when `job_id` is deleted.
-
-    A job that started from a flagged version of it takes over that flag, as do `flagged_copy_ids`.
-    """
+def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
+    """Return the other jobs that lose pins or staged releases when `job_id` is deleted."""
     changed_jobs = []
     for job in jobs.values():
         pins = {key: versions for key, versions in job.release_pins.items() if key != job_id}
@@ -145,12 +138,6 @@ def remove_references(
             if all(model.job_id != job_id for model in list_pinned_models([release]))
         )
         changed = structs.replace(job, release_pins=pins, releases=history)
-        source, deleted = job.config.source, jobs.get(job_id)
-        if job.job_id in flagged_copy_ids or (
-            source and source.job_id == job_id and deleted and deleted.is_flagged(source.version)
-        ):
-            ranges = add_flagged_range(job.flagged_ranges, 0, 0)
-            changed = structs.replace(changed, flagged_ranges=ranges)
         if job.job_id != job_id and changed != job:
             changed_jobs.append(changed)
     return changed_jobs

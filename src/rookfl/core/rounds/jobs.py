@@ -15,6 +15,7 @@ from rookfl.core.quality.guard import MetricTrend
 from rookfl.core.records.identifiers import BlobId, JobState
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.outliers import OutlierCount, merge_outlier_counts
+from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.quality import FleetEvaluation, Regression
 from rookfl.core.records.releases import History
 from rookfl.core.records.rounds import Progress, Round
@@ -77,6 +78,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     last_erased_version: int = 0
     is_privacy_state_erased: bool = False
     pinned_versions: tuple[int, ...] = ()
+    # That of version 0. A job from before format 6 has none.
+    provenance: Provenance | UnsetType = UNSET
     releases: History = ()
     # By the ID of another job: the versions of this one that its releases and evaluations need.
     release_pins: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)

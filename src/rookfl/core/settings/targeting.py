@@ -2,15 +2,17 @@
 
 import functools
 import hashlib
+import math
 import re
 from collections.abc import Mapping, Sequence
 from typing import Annotated
 
 import msgspec
-from msgspec import Meta, structs
+from msgspec import Meta, Struct, structs
 
 from rookfl.core.devices.locales import (
     DECLARED_LOCALE_PATTERN,
+    UNDETERMINED_LOCALE,
     list_language_ranges,
     normalize_language_range,
 )
@@ -79,6 +81,14 @@ class TargetingConfig(Settings, frozen=True):
             structs.force_setattr(self, "locales", locales)
 
 
+class DeviceProfile(Struct, frozen=True):
+    """What a device declares when it reads a release. A default value is undeclared."""
+
+    locale: Annotated[str, Meta(pattern=DECLARED_LOCALE_PATTERN)] = UNDETERMINED_LOCALE
+    app_version: Annotated[str, Meta(max_length=64)] = ""
+    attributes: dict[AttributeName, str] = msgspec.field(default_factory=dict)
+
+
 def compute_percentile(experiment: str, device_id: str) -> float:
     """Return a value in [0, 100). The hash has no key, so a rotation or a restore keeps it."""
     content = f"{experiment}/{device_id}".encode(errors="surrogatepass")
@@ -102,6 +112,40 @@ def is_targeted(
         return True
     start, end = targeting.arm
     return start <= compute_percentile(targeting.experiment, device_id) < end
+
+
+def get_conditions(targeting: TargetingConfig | None) -> TargetingConfig | None:
+    """Return the keys that describe devices, if any is set. An arm is a random sample of those."""
+    conditions = targeting and structs.replace(targeting, entry_job=None, experiment=None, arm=None)
+    return None if conditions == TargetingConfig() else conditions
+
+
+def matches_profile(
+    conditions: TargetingConfig, profile: DeviceProfile, *, allows_undeclared: bool
+) -> bool:
+    """With `allows_undeclared`, only the values that `profile` declares must match."""
+    locale, app_version, attributes = profile.locale, profile.app_version, profile.attributes
+    # Each condition's result, and whether its value is declared.
+    results = [
+        (_covers_locale(conditions, locale), locale not in ("", UNDETERMINED_LOCALE)),
+        (_covers_app_version(conditions, app_version), bool(app_version)),
+        *((attributes.get(k) in v, k in attributes) for k, v in conditions.attributes.items()),
+    ]
+    return all(is_met or (allows_undeclared and not is_declared) for is_met, is_declared in results)
+
+
+def covers_targeting(conditions: TargetingConfig, targeting: TargetingConfig | None) -> bool:
+    """Return whether every device that `targeting` accepts meets `conditions`."""
+    inner = targeting or TargetingConfig()
+    locales = inner.locales or [UNDETERMINED_LOCALE]
+    return (
+        all(_covers_locale(conditions, locale) for locale in locales)
+        and _covers_app_versions(conditions, inner)
+        and all(
+            name in inner.attributes and {*inner.attributes[name]} <= {*values}
+            for name, values in conditions.attributes.items()
+        )
+    )
 
 
 def find_conflict(first: TargetingConfig, second: TargetingConfig) -> str | None:
@@ -169,6 +213,24 @@ def _covers_app_version(targeting: TargetingConfig, app_version: str) -> bool:
     parts = _parse_version(app_version)
     is_too_low = _pad_version(parts) < _parse_version(minimum or "0")
     return bool(parts) and not is_too_low and not _exceeds_maximum(app_version, maximum)
+
+
+def _covers_app_versions(outer: TargetingConfig, inner: TargetingConfig) -> bool:
+    named_versions = inner.app_versions or outer.excluded_app_versions
+    if any(_covers_app_version(inner, v) > _covers_app_version(outer, v) for v in named_versions):
+        return False
+    if inner.app_versions or outer.app_versions:
+        return bool(inner.app_versions)
+    if not (inner.min_app_version or inner.max_app_version):
+        return not (outer.min_app_version or outer.max_app_version)
+    (outer_low, outer_high), (inner_low, inner_high) = map(_get_version_range, (outer, inner))
+    return outer_low <= inner_low and inner_high <= outer_high
+
+
+def _get_version_range(targeting: TargetingConfig) -> tuple[tuple[float, ...], tuple[float, ...]]:
+    """Return the inclusive bounds. A maximum includes every version that it is a prefix of."""
+    minimum = _pad_version(_parse_version(targeting.min_app_version or "0"))
+    return minimum, (*_parse_version(targeting.max_app_version or ""), math.inf)
 
 
 def _exceeds_maximum(app_version: str | None, maximum: str | None) -> bool:

@@ -1,6 +1,7 @@
 package rookfl
 
 import java.io.File
+import java.net.URLEncoder
 import java.util.concurrent.CancellationException
 import kotlin.math.max
 import kotlin.random.Random
@@ -209,7 +210,13 @@ constructor(
     private fun Session.updateRelease() {
         // Version 0.4.0 stored the number with the state of rounds.
         val minimum = max(state.highestRelease, readFields(stateFile).optLong("highest_release"))
-        val reply = fetchMonotonic("$jobPath/released?highest_release=$minimum", "release", minimum)
+        val profile =
+            mapOf("locale" to options.locale, "app_version" to options.appVersion) +
+                options.attributes.mapKeys { "attribute.${it.key}" }
+        val query =
+            profile.entries.joinToString("") { "&${it.key}=${URLEncoder.encode(it.value, "UTF-8")}" }
+        val target = "$jobPath/released?highest_release=$minimum$query"
+        val reply = fetchMonotonic(target, "release", minimum)
         state.highestRelease = reply.getLong("release")
         state.fetchedRelease = readCompletedRelease()
         state.previousRelease = findStoredRelease()

@@ -1,0 +1,113 @@
+"""The rules that keep a model from devices that its job does not target, or protects less."""
+
+import contextlib
+import itertools
+
+import pytest
+from hypothesis import given, strategies
+from msgspec import UNSET, structs
+
+from rookfl.core.config import JobConfig, SecureAggregationConfig
+from rookfl.core.records import releases
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.provenance import Provenance, extend_provenance, find_weaker_privacy
+from rookfl.core.records.releases import Release, ReleasedModel, ReleaseError
+from rookfl.core.settings.targeting import (
+    DeviceProfile,
+    TargetingConfig,
+    covers_targeting,
+    get_conditions,
+    is_targeted,
+    matches_profile,
+)
+
+CONDITIONS = [
+    [{}, *({"locales": item} for item in [("en",), ("en-US",), ("de", "en"), ("zh-Hant",)])],
+    [
+        {},
+        {"app_versions": ("2.3", "3.0")},
+        {"app_versions": ("3.0",)},
+        {"excluded_app_versions": ("2.3",)},
+        {"min_app_version": "2"},
+        {"min_app_version": "3"},
+        {"max_app_version": "2"},
+        {"max_app_version": "2.3"},
+        {"min_app_version": "2.3", "max_app_version": "2.3.5"},
+    ],
+    [{}, {"attributes": {"tier": ("mid",)}}, {"attributes": {"tier": ("mid", "high")}}],
+]
+TARGETINGS = [TargetingConfig(**a, **b, **c) for a, b, c in itertools.product(*CONDITIONS)]
+PROFILES = [
+    DeviceProfile(*values)
+    for values in itertools.product(
+        ["und", "en-US", "en-GB", "de", "zh-TW", "zh-CN"],
+        ["", "1.0", "2.0", "2.3", "2.3.1", "2.3.9", "2.10", "3.0", "4.0"],
+        [{}, {"tier": "low"}, {"tier": "mid"}, {"tier": "high"}],
+    )
+]
+
+
+def test_targeting_is_covered_exactly_if_all_of_its_devices_are():
+    devices = [
+        {i for i, x in enumerate(PROFILES) if is_targeted(targeting, "", *structs.astuple(x))}
+        for targeting in TARGETINGS
+    ]
+    for targeting, indices in zip(TARGETINGS, devices, strict=True):
+        matches = [matches_profile(targeting, x, allows_undeclared=False) for x in PROFILES]
+        assert {index for index, is_match in enumerate(matches) if is_match} == indices
+        for inner, inner_indices in zip(TARGETINGS, devices, strict=True):
+            assert covers_targeting(targeting, inner) == (inner_indices <= indices)
+
+
+def test_arm_is_no_condition():
+    assert get_conditions(TargetingConfig("entry", "rate", (0, 50))) is None
+
+
+@given(
+    strategies.lists(
+        strategies.tuples(
+            strategies.sampled_from(["add", "add", "extend", "withdraw"]),
+            strategies.sampled_from([None, "2", "3"]),
+            strategies.sampled_from([50, 100]),
+        ),
+        min_size=20,
+        max_size=40,
+    )
+)
+def test_device_gets_no_untargeted_or_withdrawn_model_and_no_lower_number(commands):
+    history, minimums, withdrawn_models = (), {}, set()
+    current = dict.fromkeys(itertools.product("abcd", "123"), Release(0))
+    for version, (name, minimum, percentage) in enumerate(commands):
+        last = releases.get_last_release(history)
+        with contextlib.suppress(ReleaseError):
+            if name == "add":
+                model = ReleasedModel("job", version, str(version), 1)
+                targeting = TargetingConfig(min_app_version=minimum) if minimum else UNSET
+                release = Release(0, model, percentage=percentage, targeting=targeting)
+                history, minimums[model] = releases.add_release(history, release), minimum
+            elif name == "extend":
+                history = releases.extend_rollout(history, last.number, 100, "operator")
+            else:
+                fallback = next(iter(releases.list_fallbacks(history)), None)
+                history = releases.withdraw_release(history, last.number, 0, fallback)
+                withdrawn_models.add(last.model)
+        for (device_id, app_version), old in current.items():
+            profile = DeviceProfile(app_version=app_version)
+            new = releases.select_release(history, "job", device_id, old.number, profile)
+            assert new.number > old.number or (new.number, new.model) == (old.number, old.model)
+            assert app_version >= (minimums.get(new.model) or "")
+            assert new.model not in withdrawn_models
+            current[device_id, app_version] = new
+
+
+@pytest.mark.parametrize("is_trained_securely", [False, True])
+def test_secure_job_serves_only_securely_trained_models_and_its_source(is_trained_securely):
+    secure = JobConfig(secure_aggregation=SecureAggregationConfig())
+    config = secure if is_trained_securely else JobConfig()
+    record = VersionRecord(1, 1, "manifest", "model", 1, None, None)
+    provenance = extend_provenance(Provenance(), "source", config, record)
+    descendant = extend_provenance(provenance, "descendant", secure, record)
+    for item in (provenance, descendant):
+        assert (find_weaker_privacy(item, secure, Provenance()) is None) == is_trained_securely
+        assert find_weaker_privacy(item, secure, provenance) is None
+        assert find_weaker_privacy(item, JobConfig(), Provenance()) is None
