@@ -37,6 +37,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [target-mix](target-mix.md): The target mix: a bounded boost for small locales
 - [cold-start](cold-start.md): The first rounds of a job
 - [drift](drift.md): Drift correction: a step budget and a proximal term
+- [proximal-term](proximal-term.md): The proximal term is applied by the optimizer's step
 - [server-optimizer](server-optimizer.md): Server optimizer: whitened steps, relative to each tensor
 - [adaptive-rate](adaptive-rate.md): A rate that is safe from 3 to 6,000 updates
 - [step-size-control](step-size-control.md): Step sizes from the devices' updates
@@ -159,7 +160,6 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [absent-model-hides-flagged-copy](bugs/absent-model-hides-flagged-copy.md): A copy of a flagged model is not recognized if a file for the comparison is gone
 - [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
-- [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns gets the proximal term again
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
@@ -204,6 +204,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [adapter-stores-packed-base](bugs/adapter-stores-packed-base.md): An adapter contained the packed weights of a Quanto base
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
 - [archive-into-data-directory-loses-manifests](bugs/archive-into-data-directory-loses-manifests.md): An archive in a coordinator's data directory lost every copy
+- [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns got the proximal term again
 - [async-client-hangs-on-stop-iteration](bugs/async-client-hangs-on-stop-iteration.md): The asynchronous clients hung if `train` raised `StopIteration`
 - [audit-archive-trusts-damaged-copy](bugs/audit-archive-trusts-damaged-copy.md): `audit archive` deleted entries whose saved copy was damaged
 - [averaged-tensor-precision](bugs/averaged-tensor-precision.md): Averaged tensors did not get the weighted mean delta
@@ -419,6 +420,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [private-secure-slices-shorten-mean](bugs/private-secure-slices-shorten-mean.md): A private secure job published a fraction of the mean delta
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
 - [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
+- [proximal-term-lost-with-opacus](bugs/proximal-term-lost-with-opacus.md): An optimizer that rebuilds `.grad` dropped the proximal term
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
 - [punctual-call-leaves-its-round](bugs/punctual-call-leaves-its-round.md): A call that started on time left the round that selected it
 - [python-uses-truncated-prefetch](bugs/python-uses-truncated-prefetch.md): The Python SDK used a truncated prefetch as verified

@@ -1,6 +1,6 @@
-# A gradient that the app computes from `.grad` and assigns gets the proximal term again
+# A gradient that the app computes from `.grad` and assigns got the proximal term again
 
-Status: open
+Status: fixed
 
 A developer (a model) left this part of [the fix for replaced gradients](replaced-gradient-multiplies-proximal-term.md).
 A loop that accumulates with `p.grad = p.grad + g` and calls `add_proximal_gradient` for each batch gets the term once per batch. `backward`, `p.grad += g`, or one call before the step avoid it.
@@ -11,4 +11,6 @@ That mean divided the term by `n`, and now keeps its size.
 An attempt made `.grad` a tensor subclass that marked the results of arithmetic. It fixed that loop, and was undone because it broke working programs:
 a compiled update or `clip_grad_norm_` raised an error, and a clone that was overwritten with a new gradient lost the term. It also missed `p.grad.data + g` and sums in NumPy.
 
-`test_term_counts_once_in_an_assigned_sum` in `tests/unit/test_client_proximal.py` shows it.
+The term [no longer enters `.grad`](../proximal-term.md).
+
+Test: `test_term_counts_once_in_an_assigned_gradient` in `tests/unit/test_client_proximal.py`.

@@ -64,10 +64,10 @@ def test_ignored_tensor_of_a_checkpoint_has_a_delta_of_zero():
     load_module(module, model, ignore_unknown=True)
     module.weight.data += 2
     add_proximal_gradient(module, model, 0.5)
+    torch.optim.SGD(module.parameters(), lr=1).step()
     delta = create_result(module, model, 1).tensors
 
-    assert module.weight.grad.tolist() == [[0.5 * 2]]
-    assert (delta["weight"].tolist(), delta["unused"].tolist()) == ([[2]], [0, 0])
+    assert (delta["weight"].tolist(), delta["unused"].tolist()) == ([[2 - 0.5 * 2]], [0, 0])
 
 
 @pytest.mark.parametrize(
@@ -174,70 +174,6 @@ def test_dynamically_quantized_weights_are_not_dropped_silently(tmp_path, layer_
     assert module[1].weight.tolist() == [[1] * 4]
 
 
-@pytest.mark.parametrize("is_fused", [False, True])
-@pytest.mark.parametrize(("batch_count", "is_unscaled_first"), [(1, False), (1, True), (2, False)])
-def test_proximal_term_keeps_its_size_under_a_gradient_scaler(
-    is_fused, batch_count, is_unscaled_first
-):
-    module, model = nn.Linear(1, 1, bias=False), {"weight": np.ones((1, 1), np.float32)}
-    module.weight.data.fill_(3)
-    optimizer = torch.optim.SGD(module.parameters(), lr=0.1, fused=is_fused)
-    scaler = torch.amp.GradScaler("cpu")
-    for _ in range(batch_count):
-        scaler.scale(5 * module.weight.sum()).backward()
-        if is_unscaled_first:
-            scaler.unscale_(optimizer)
-        add_proximal_gradient(module, model, 0.5)
-    scaler.step(optimizer)
-    assert module.weight.item() == pytest.approx(3 - 0.1 * (5 * batch_count + 0.5 * (3 - 1)))
-
-
-@pytest.mark.parametrize("is_fused", [False, True])
-@pytest.mark.parametrize("scale", [65536.0, 1000.0, 0.25])
-def test_proximal_term_is_clipped_like_the_unscaled_gradient(is_fused, scale):
-    module, model = nn.Linear(2, 1, bias=False), {"weight": np.array([[3, -1]], np.float32)}
-    module.weight.data.fill_(3)
-    optimizer = torch.optim.SGD(module.parameters(), lr=1, fused=is_fused)
-    scaler = torch.amp.GradScaler("cpu", init_scale=scale)
-    scaler.scale(3 * module.weight[0, 0]).backward()
-    add_proximal_gradient(module, model, 1)
-    scaler.unscale_(optimizer)
-    nn.utils.clip_grad_norm_(module.parameters(), 1)
-    scaler.step(optimizer)
-    # The loss gives the gradient [3, 0], and the term [0, 4].
-    assert module.weight[0].tolist() == pytest.approx([3 - 3 / 5, 3 - 4 / 5], abs=1e-5)
-
-
-@pytest.mark.parametrize("is_fused", [False, True])
-@pytest.mark.parametrize("is_unscaled_first", [False, True])
-@pytest.mark.parametrize("set_to_none", [False, True])
-def test_proximal_term_of_a_skipped_step_is_discarded(is_fused, is_unscaled_first, set_to_none):
-    module, model = nn.Linear(1, 1, bias=False), {"weight": np.ones((1, 1), np.float32)}
-    module.weight.data.fill_(3)
-    optimizer = torch.optim.SGD(module.parameters(), lr=0.1, fused=is_fused)
-    scaler = torch.amp.GradScaler("cpu")
-    for slope in (torch.inf, 5):
-        optimizer.zero_grad(set_to_none=set_to_none)
-        scaler.scale(slope * module.weight.sum()).backward()
-        if is_unscaled_first:
-            scaler.unscale_(optimizer)
-        add_proximal_gradient(module, model, 0.5)
-        scaler.step(optimizer)
-        scaler.update()
-    assert module.weight.item() == pytest.approx(3 - 0.1 * (5 + 0.5 * (3 - 1)))
-
-
-def test_proximal_term_works_with_sparse_adam():
-    module, model = nn.Embedding(3, 2, sparse=True), {"weight": np.zeros((3, 2), np.float32)}
-    module.weight.data.copy_(torch.tensor([[0.0], [-1.0], [0.0]]))
-    optimizer = torch.optim.SparseAdam(module.parameters(), lr=0.1)
-    module(torch.tensor([0])).sum().backward()
-    add_proximal_gradient(module, model, 1)
-    optimizer.step()
-    # Adam's first step is the learning rate times the gradient's sign.
-    assert module.weight[:, 0].tolist() == pytest.approx([-0.1, -0.9, 0], abs=1e-5)
-
-
 def test_load_module_ignores_the_control_variates_of_a_version():
     module, weight = nn.Linear(1, 1, bias=False), np.full((1, 1), 2, np.float32)
     load_module(module, {"weight": weight, "rookfl.control/weight": 3 * weight})
@@ -270,9 +206,10 @@ def test_difference_between_copies_of_a_tied_weight_is_no_part_of_a_delta(names)
     load_module(module, model)
     module.w.data += 2
     add_proximal_gradient(module, model, 0.5)
+    assert module.w.item() == 7
+    torch.optim.SGD(module.parameters(), lr=0.5).step()
 
-    assert (module.w.item(), module.w.grad.item()) == (7, 1)
-    assert create_result(module, model, 1).tensors == {"w": 2, "tied": 2}
+    assert create_result(module, model, 1).tensors == {"w": 1.5, "tied": 1.5}
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from rookfl.client.pytorch.names import match_names
-from rookfl.client.pytorch.proximal import add_gradient_term
+from rookfl.client.pytorch.proximal import discard_term, is_term_lost, set_term
 from rookfl.client.tied_copies import record_base_names
 from rookfl.client.training import Metrics, TrainingResult, subtract_tensor
 from rookfl.tensors import Metadata, Tensors, encode_tensors
@@ -126,17 +126,21 @@ def load_module(
             )
     for name in _select_loaded_names(targets).values():
         targets[name].detach().copy_(torch.tensor(model[name]))
+        discard_term(targets[name])
 
 
 def add_proximal_gradient(module: torch.nn.Module, model: Tensors, proximal_mu: float) -> None:
-    """Add the gradient of `proximal_mu / 2 * |module - model|^2`. Call it after `backward`."""
+    """Make the next optimizer step also subtract `lr * proximal_mu * (module - model)`.
+
+    Call it at least once before each step. It leaves `.grad` unchanged.
+    """
     targets = _match_tensors(module, model)
     # A file that stores both names of a tied weight must not double its term.
     for name in _select_loaded_names(targets).values():
         parameter = targets[name]
         if parameter.requires_grad:
             difference = parameter.detach() - torch.tensor(model[name]).to(parameter)
-            add_gradient_term(parameter, proximal_mu * difference)
+            set_term(parameter, difference, proximal_mu)
 
 
 def create_result(
@@ -152,12 +156,8 @@ def create_result(
         )
     loaded_names = _select_loaded_names(targets)
     bases = {name: model[loaded_names[id(target)]] for name, target in targets.items()}
-    # The base is rounded to the module's dtype here, because NumPy has no bfloat16.
     delta = {
-        name: subtract_tensor(
-            _convert_to_array(targets[name]),
-            _convert_to_array(torch.tensor(bases[name]).to(targets[name].dtype)),
-        )
+        name: _compute_delta(name, targets[name], bases[name])
         if name in targets
         else np.zeros(array.shape, np.float32)
         for name, array in model.items()
@@ -167,6 +167,18 @@ def create_result(
     return TrainingResult(
         delta, example_count, is_delta=True, metrics=metrics or {}, base_names=base_names
     )
+
+
+def _compute_delta(name: str, tensor: torch.Tensor, base_array: NDArray[Any]) -> NDArray[Any]:
+    # The base is rounded to the module's dtype here, because NumPy has no bfloat16.
+    base = torch.tensor(base_array).to(tensor.dtype)
+    if is_term_lost(tensor, base):
+        raise ValueError(
+            f"tensor {name!r} was trained without its proximal term, which only the step of a "
+            "torch.optim.Optimizer applies; use one, or replace add_proximal_gradient by adding "
+            "proximal_mu * (parameter - downloaded value) to each gradient"
+        )
+    return subtract_tensor(_convert_to_array(tensor), _convert_to_array(base))
 
 
 def _match_tensors(module: torch.nn.Module, model: Tensors) -> dict[str, torch.Tensor]:
