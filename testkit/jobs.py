@@ -180,6 +180,12 @@ class Job:
         await self.operator.create_job(self.job_id, config, content)
         self.is_secure = config.secure_aggregation is not None
         self.devices = [Device(self, f"device-{index}") for index in range(config.cohort_size)]
+        if self.is_secure:
+            self.replace_devices()
+
+    def replace_devices(self):
+        """Key holders refuse a device that is in an earlier sum of the same model, in any job."""
+        self.devices = [Device(self, f"device-{secrets.token_hex(8)}") for _ in self.devices]
 
     async def open_round(self):
         """Check in every device, and return them once all are assigned."""

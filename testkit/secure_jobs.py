@@ -22,7 +22,7 @@ def create_secure_config(cohort_size, quorum, **changes):
     settings = {
         "secure_aggregation": SecureAggregationConfig(bit_count=24),
         "max_example_count": 8,
-        "clip_norm": 1000.0,
+        "clip_norm": 100.0,
     }
     return create_config(cohort_size, quorum, **settings | changes)
 
@@ -38,13 +38,7 @@ async def check_version(job, version, updates, receipts):
     parent = decode_values(await job.operator.get_model(job.job_id, version - 1))["w"]
     deltas, weights = zip(*((delta["w"], count) for delta, count in updates), strict=True)
     expected = np.average(deltas, axis=0, weights=weights)
-    step, factor = np.subtract(values, parent), 1
-    plan = (await job.operator.get_manifest(job.job_id, version)).plan
-    if plan.is_normalized and not plan.secure.max_summed_norm:
-        # The restored norm comes from a histogram, whose bins are 25% wide.
-        factor = step @ expected / (expected @ expected)
-        assert 0.8 < factor < 1.25
-    np.testing.assert_allclose(step, factor * expected, atol=_TOLERANCE)
+    np.testing.assert_allclose(np.subtract(values, parent), expected, atol=_TOLERANCE)
     assert await job.get_update_ids(version) == list_update_ids(receipts)
 
 

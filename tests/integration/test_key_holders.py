@@ -227,6 +227,7 @@ async def test_holder_without_a_new_enrollment_key_counts_as_down_and_is_named(
                 await holders.send_list(3, descriptor, reports)
             await holders.check_unmasking(descriptor, reports)
 
+            holders.base_digest = secrets.token_hex(32)
             descriptor = await holders.open_attempt(2, 1)
             old_report = holders.create_report(descriptor, "d0")
             report = create_device_report(descriptor, key_path.read_text(), "n0")
@@ -372,7 +373,8 @@ async def test_attempts_with_equal_counts_yield_one_list(holders):
     reports = holders.create_reports(first)
     for index in range(4):
         await holders.send_list(index, first, reports)
-    await holders.check_refusal(second, holders.create_reports(second), "same base version")
+    others = [holders.create_report(second, f"new{index}") for index in range(8)]
+    await holders.check_refusal(second, others, "same base version")
 
 
 async def test_count_changes_with_an_endorsement_and_with_a_lost_disk(holders):
@@ -391,77 +393,40 @@ async def test_count_changes_with_an_endorsement_and_with_a_lost_disk(holders):
     assert abs(changes[3]) > 1
 
 
-@pytest.mark.parametrize(
-    ("weights", "effective_size"),
-    [
-        ([1] * 11, 1),
-        ([1] * 14, 2),
-        ([5] * 11, 1),
-        ([1] * 11 + [2], 1),
-        ([1] * 9, None),
-        ([1] * 12, None),
-        ([5] * 12, None),
-    ],
-)
-async def test_second_sum_of_a_model_must_not_isolate_a_device(holders, weights, effective_size):
+@pytest.mark.parametrize("endorser_indices", [(0, 1, 2, 3), (0, 1, 2)])
+async def test_device_is_in_at_most_one_sum_of_a_model(holders, endorser_indices):
     first = await holders.open_attempt()
     first_reports = holders.create_reports(first, 12)
-    for index in range(4):
+    for index in endorser_indices:
         await holders.send_list(index, first, first_reports)
     await holders.restart_holders(0)
+    await holders.restart_holders(1, erase_disk=True)
+    await asyncio.gather(*map(holders.client.fetch_status, range(4)))
     holders.job_id += "-other"
     second = await holders.open_attempt(base_version=7)
-    reports = [holders.create_report(second, f"d{i}", weight=w) for i, w in enumerate(weights)]
-    if effective_size:
-        await holders.check_refusal(second, reports, f"by an effective size of {effective_size}.0")
-        # Nothing was endorsed, so enough other devices still make the list acceptable.
-        reports += [holders.create_report(second, f"new{i}", weight=weights[0]) for i in range(3)]
-    await holders.check_unmasking(second, reports)
+    repeated = holders.create_reports(second, 12)
+    others = [holders.create_report(second, f"new{index}") for index in range(8)]
+    for report in repeated:
+        with pytest.raises(RefusalError, match="in an earlier sum of the same model"):
+            await holders.register_reports(second, [report])
+    assert (await holders.client.fetch_status(0)).problem is None
+    assert all(connection.is_accepting for connection in holders.client.connections)
+    for reports in repeated, [*others, repeated[0]]:
+        with pytest.raises(AttemptLostError, match="in an earlier sum of the same model"):
+            await holders.endorse_list(second, reports)
+    await holders.check_unmasking(second, others)
 
 
-async def test_third_sum_of_a_model_must_not_isolate_a_device(holders):
-    async def open_attempt(base_version, indices):
-        descriptor = await holders.open_attempt(base_version + 1, base_version=base_version)
-        return descriptor, [holders.create_report(descriptor, f"d{index}") for index in indices]
-
-    await holders.check_unmasking(*await open_attempt(0, range(17)))
-    holders.job_id += "-other"
-    await holders.check_unmasking(*await open_attempt(0, range(8)))
-    repeat, reports = await open_attempt(1, range(8, 17))
-    await holders.check_refusal(repeat, reports[:-1], "by an effective size of 1.0")
-    await holders.check_unmasking(repeat, reports)
-
-
-async def test_only_holder_with_every_earlier_list_is_not_outvoted(holders):
-    def create_reports(descriptor, indices):
-        return [holders.create_report(descriptor, f"d{index}") for index in indices]
-
-    for version in range(3):
-        descriptor = await holders.open_attempt(version + 1, version)
-        reports = create_reports(descriptor, range(8 * version, 8 * version + 8))
-        for index in {0, 1, 2, 3} - {version}:
-            await holders.send_list(index, descriptor, reports)
-    descriptor = await holders.open_attempt(4, 3)
-    with pytest.raises(AttemptLostError, match="in a combination"):
-        await holders.endorse_list(descriptor, create_reports(descriptor, range(25)))
-
-
-async def test_refusal_after_the_dry_run_is_not_outvoted(holders, monkeypatch):
-    descriptor, other_job = await holders.open_attempt(), Harness(holders.cluster, holders.client)
+async def test_concurrent_attempts_on_one_model_cannot_share_a_device(holders):
+    other_job = Harness(holders.cluster, holders.client)
     other_job.base_digest = holders.base_digest
-    other, connection = await other_job.open_attempt(), holders.client.connections[3]
-    send_request = connection.send_request
-
-    async def send_after_other_list(request, *arguments):
-        if request.descriptor == descriptor and not request.is_dry_run:
-            await other_job.send_list(3, other, other_job.create_reports(other, 12))
-        return await send_request(request, *arguments)
-
-    monkeypatch.setattr(connection, "send_request", send_after_other_list)
-    # The result must not depend on the speed of the holder's disk.
-    monkeypatch.setattr(client_module, "_FOURTH_CHECK_SECONDS", WAIT_TIMEOUT_SECONDS)
-    with pytest.raises(AttemptLostError, match="key-holder-3: the list differs"):
-        await holders.endorse_list(descriptor, holders.create_reports(descriptor, 11))
+    first, second = await holders.open_attempt(), await other_job.open_attempt()
+    reports = other_job.create_reports(second)
+    await other_job.register_reports(second, reports)
+    first_reports = holders.create_reports(first)
+    for index in range(4):
+        await holders.send_list(index, first, first_reports)
+    await other_job.check_refusal(second, reports, "in an earlier sum of the same model")
 
 
 async def test_holder_that_is_restored_from_a_copy_states_no_earlier_count(holders, tmp_path):
@@ -494,6 +459,7 @@ async def test_new_attempt_ends_the_previous_one_at_its_first_report(holders):
     endorsed = await holders.open_attempt(1)
     endorsed_reports = holders.create_reports(endorsed)
     await holders.check_unmasking(endorsed, endorsed_reports)
+    holders.base_digest = secrets.token_hex(32)
     abandoned = await holders.open_attempt(2, base_version=1)
     reports = holders.create_reports(abandoned)
     await holders.register_reports(abandoned, reports[:4])
@@ -577,22 +543,6 @@ async def test_holder_with_a_key_that_is_not_listed_is_left_out(holder_cluster):
         assert (await Harness(holder_cluster, client).open_attempt()).holder_indices == [0, 2, 3]
         with pytest.raises(UnavailableError, match="not in its public_keys"):
             await client.fetch_status(1)
-
-
-async def test_refusal_of_a_stricter_holder_names_it_and_its_minimum(tmp_path):
-    cluster = HolderCluster.create(tmp_path, use_key_holders=True, holder_policy=POLICY)
-    path = tmp_path / "key-holder-3/node.toml"
-    path.write_text(path.read_text().replace("min_effective_size = 3", "min_effective_size = 6"))
-    with cluster:
-        async with open_key_holder_client(cluster.read_node_config("aggregator-0")) as client:
-            holders = Harness(cluster, client)
-            first = await holders.open_attempt()
-            reports = holders.create_reports(first, 12)
-            for index in range(4):
-                await holders.send_list(index, first, reports)
-            repeat = await holders.open_attempt(2, 1)
-            with pytest.raises(AttemptLostError, match=r"key-holder-3: .*min_effective_size is 6"):
-                await holders.endorse_list(repeat, holders.create_reports(repeat, 8))
 
 
 async def test_idle_and_surplus_attempts_are_erased(tmp_path):

@@ -17,8 +17,6 @@ from testkit.secure_jobs import (
     check_version,
     create_secure_config,
     create_updates,
-    decline_round,
-    lose_sum,
     publish_round,
     wait_for_blocked_reason,
 )
@@ -147,16 +145,8 @@ async def test_job_names_the_rollback_after_two_holders_have_lost_their_disks(jo
         await devices[0].upload_values({"w": [1] * SIZE})
     await job.report_updates()
     await wait_for_blocked_reason(job, "`rookfl job rollback --to 0`")
-
-
-async def test_masked_garbage_needs_an_operator_only_after_two_sums_of_a_model(job):
-    for version in (0, 1):
-        status = await lose_sum(job)
-        assert status.latest.version == version
-        await decline_round(job)
-    await wait_for_blocked_reason(job, "`rookfl job rollback --to 1`")
-    await job.operator.roll_back_job(job.job_id, 1)
-    await publish_round(job, 3)
+    await job.operator.roll_back_job(job.job_id, 0)
+    await publish_round(job, 2)
 
 
 SMALL_MODEL_POINTS = [

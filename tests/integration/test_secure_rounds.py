@@ -17,7 +17,7 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.node.key_holders.client import open_key_holder_client
-from rookfl.protocol.device import MASKED_ENCODING, MASKED_EXACT_ENCODING, Assignment, CheckIn
+from rookfl.protocol.device import MASKED_ENCODING, MASKED_ENCODINGS, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
 from testkit.secure_jobs import (
@@ -25,8 +25,6 @@ from testkit.secure_jobs import (
     SIZE,
     create_secure_config,
     create_updates,
-    decline_round,
-    lose_sum,
     publish_round,
     wait_for_blocked_reason,
 )
@@ -169,8 +167,8 @@ async def test_devices_without_support_or_a_bound_key_are_not_selected(create_jo
     await publish_round(job, 1)
 
 
-async def test_app_without_exact_values_is_refused_only_where_they_are_needed(create_job):
-    job = await create_job(2, 2, model=MODEL | {"bn.running_var": [1e-6, 1e6]})
+async def test_app_without_exact_values_is_refused_by_every_secure_job(create_job):
+    job = await create_job(2, 2)
     other = await create_job(1, 1, secure_aggregation=None)
 
     async def check_in(*other_job_ids):
@@ -185,9 +183,12 @@ async def test_app_without_exact_values_is_refused_only_where_they_are_needed(cr
 
     token = Device(job, "old-app").token
     for other_job_ids in [(), ("unknown",)]:
-        (await check_in(*other_job_ids)).assert_refusal(400, "invalid_request", "'masked_exact'")
+        (await check_in(*other_job_ids)).assert_refusal(400, "invalid_request", "update the app")
     assert (await check_in(other.job_id)).json["job_id"] == other.job_id
 
+
+async def test_statistics_of_any_magnitude_are_exact(create_job):
+    job = await create_job(2, 2, model=MODEL | {"bn.running_var": [1e-6, 1e6]})
     await job.open_round()
     await job.report_updates(*[({"w": [0.1] * SIZE, "bn.running_var": [1e-7, 1e5]}, 1)] * 2)
     variances = (await job.wait_for_values(1))["bn.running_var"]
@@ -196,8 +197,7 @@ async def test_app_without_exact_values_is_refused_only_where_they_are_needed(cr
 
 async def test_old_masking_app_stays_with_the_entry_job(create_job):
     entry = await create_job(1, 1, secure_aggregation=None)
-    model, targeting = MODEL | {"bn.running_var": [1, 1]}, TargetingConfig(entry_job=entry.job_id)
-    routed = await create_job(2, 2, model=model, targeting=targeting)
+    routed = await create_job(2, 2, targeting=TargetingConfig(entry_job=entry.job_id))
     url = f"{entry.cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
     body = json.encode(CheckIn(encodings=(MASKED_ENCODING,), routed_round_ids={}))
     token, reply = Device(routed, "old-app").token, None
@@ -304,6 +304,7 @@ async def test_holders_erase_the_keys_of_a_round_however_it_ends(create_job, clu
         await publish_round(job, 1)
         await wait_for_erasure()
         for end_round in (partial(job.operator.roll_back_job, version=0), job.operator.stop_job):
+            job.replace_devices()
             await job.open_round()
             await job.devices[0].upload_values({"w": [1] * SIZE})
             await end_round(job.job_id)
@@ -328,7 +329,9 @@ async def test_routed_device_skips_the_evaluation_of_its_plain_entry_job(cluster
     await routed.create(create_secure_config(2, 2, targeting=targeting), MODEL)
     await entry.operator.start_evaluation(entry.job_id, 0)
     url = f"{cluster.device_urls[0]}/v1/jobs/{entry.job_id}/check-in"
-    request = CheckIn("de", encodings=(MASKED_ENCODING,), can_evaluate=True, routed_round_ids={})
+    request = CheckIn(
+        "de", encodings=tuple(MASKED_ENCODINGS), can_evaluate=True, routed_round_ids={}
+    )
 
     async def wait_for_assignment(device):
         while True:
@@ -370,22 +373,9 @@ async def test_restored_job_verifies_and_continues(create_job, tmp_path, lost_co
     status = await restore_job(job.operator, job.job_id, tmp_path, 1 + lost_count, 99)
     assert (await job.operator.verify_version(job.job_id, 1)).is_rederived
     await job.operator.resume_job(job.job_id)
+    if lost_count:
+        job.replace_devices()
     await publish_round(job, status.latest.version + 1)
-
-
-async def test_restored_job_names_the_rollback_if_devices_decline_its_base(create_job, tmp_path):
-    job = await create_job(3, 3, reject_outliers=False)
-    await publish_round(job, 1)
-    await back_up_job(job.operator, job.job_id, tmp_path)
-    await lose_sum(job)
-    await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 1, 99)
-    await job.operator.resume_job(job.job_id)
-
-    await decline_round(job)
-    await wait_for_blocked_reason(job, "`rookfl job rollback --to 1`")
-    await job.operator.roll_back_job(job.job_id, 1)
-    await publish_round(job, 3)
 
 
 async def test_only_an_administrator_reads_a_sum(create_job):
@@ -399,100 +389,25 @@ async def test_only_an_administrator_reads_a_sum(create_job):
     assert await job.operator.get_blob(job.job_id, 1, digest)
 
 
-@pytest.mark.parametrize("is_private", [False, True])
-async def test_job_continues_after_a_released_sum_was_unusable(create_job, is_private):
-    privacy = PrivacyConfig(5, 1e-8, round_count=3, min_separation=1)
-    settings = {"privacy": privacy} if is_private else {"adaptive_clipping": True}
-    job = await create_job(3, 3, reject_outliers=False, **settings)
-
-    async def publish_version(version):
-        await job.open_round()
-        receipts = await job.report_updates(*create_updates(3))
-        await job.wait_for_values(version)
-        assert await job.get_update_ids(version) == list_update_ids(receipts)
-
-    await publish_version(1)
-    await lose_sum(job)
-    status, ended = await decline_round(job)
-    assert (status.state, status.latest.version) == ("running", 2)
-    assert "version 2 repeats the model" in ended.abandon_reason
-    assert (await job.operator.verify_version(job.job_id, 2)).rollback_version == 1
-    base, repeat = [await job.operator.get_manifest(job.job_id, version) for version in (1, 2)]
-    assert repeat.learning_state == base.learning_state
-    await publish_version(3)
-
-
-async def test_enough_other_devices_train_a_base_without_a_repeat(create_job):
-    job = await create_job(5, 3, reject_outliers=False, adaptive_clipping=True)
-    await lose_sum(job)
-    job.devices[:3] = [Device(job, f"other-{index}") for index in range(3)]
-    for device in (await job.open_round())[3:]:
-        with pytest.raises(RefusalError, match="may be in a released sum"):
-            await device.upload_values({"w": [1] * SIZE})
-
-    receipts = await job.report_updates(*create_updates(3))
-
-    await job.wait_for_values(1)
-    assert await job.get_update_ids(1) == list_update_ids(receipts)
-
-
-@pytest.mark.parametrize("has_other_devices", [True, False])
-async def test_base_is_repeated_only_if_a_larger_cohort_cannot_help(create_job, has_other_devices):
-    job = await create_job(5, 4, reject_outliers=False, adaptive_clipping=True, max_cohort_size=10)
-    await lose_sum(job)
-    others = [Device(job, f"other-{index}") for index in range(4)]
-    job.devices[:3] = others[:3]
-    await job.open_round()
-    await job.report_updates(*create_updates(3))
-    status, _ = await job.wait_for_round_end()
-    assert (status.state, status.latest.version) == ("running", 0)
-
-    update_count = 3 + has_other_devices
-    job.devices[:update_count] = others[:update_count]
-    await job.open_round()
-    await job.report_updates(*create_updates(update_count))
-
-    await job.wait_for_values(1)
-    manifest = await job.operator.get_manifest(job.job_id, 1)
-    assert manifest.rollback_version == (None if has_other_devices else 0)
-
-
-async def test_repeated_base_never_finishes_a_job(create_job):
-    job = await create_job(3, 3, max_version=1)
-    await lose_sum(job)
-    status, _ = await decline_round(job)
-    assert (status.state, status.latest.version) == ("blocked", 0)
-    assert "raise max_version" in status.blocked_reason
-
-
-async def test_job_lowers_a_clip_norm_that_is_far_above_its_first_updates(create_job):
-    job = await create_job(3, 3, reject_outliers=False, max_example_count=1000)
-    updates = [({"w": [1e-5] * SIZE}, 10)] * 3
+async def test_fixed_clip_norm_that_is_too_coarse_is_refused_before_any_device_trains(create_job):
+    with pytest.raises(RefusalError, match="set adaptive_clipping = true"):
+        await create_job(3, 3, max_example_count=1000)
+    job = await create_job(3, 3, reject_outliers=False)
+    with pytest.raises(RefusalError, match="set adaptive_clipping = true"):
+        await job.operator.update_config(job.job_id, {"max_example_count": 1000})
+    updates = [({"w": [1e-4] * SIZE}, 8)] * 3
     await job.open_round()
     await job.report_updates(*updates)
-    assert "rounding error" in (await job.wait_for_round_end())[1].abandon_reason
-    assert (await decline_round(job))[0].state == "running"
-    await job.open_round()
+    base = (await job.wait_for_values(1))["w"]
+
+    opening = asyncio.create_task(job.open_round())
+    await wait_for_blocked_reason(job, "lower clip_norm to 20")
+    await job.operator.update_config(job.job_id, {"clip_norm": 20})
+    await opening
     await job.report_updates(*updates)
-    assert (await job.wait_for_values(2))["w"] == pytest.approx([1e-5] * SIZE, rel=0.01)
-
-
-async def test_rollback_restores_the_clip_norm_that_fits_its_model(create_job):
-    job = await create_job(3, 3, reject_outliers=False, max_example_count=1000)
-
-    async def check_step(version, value):
-        await job.open_round()
-        await job.report_updates(*[({"w": [value] * SIZE}, 10)] * 3)
-        assert (await job.wait_for_round_end())[1].abandon_reason is None
-        base, values = [(await job.wait_for_values(v))["w"] for v in (version - 1, version)]
-        assert np.subtract(values, base).mean() == pytest.approx(value, rel=0.01)
-
-    for version in range(1, 11):
-        await check_step(version, 0.3 / 3**version)
-    # `clip_norm` does not resolve the updates of version 7, and the last norm clips those of 0.
-    for version, restored_version in [(12, 0), (14, 7)]:
-        await job.operator.roll_back_job(job.job_id, restored_version)
-        await check_step(version, 0.1 / 3**restored_version)
+    step = np.subtract((await job.wait_for_values(2))["w"], base)
+    assert np.linalg.norm(step - 1e-4) < 0.01 * np.linalg.norm(step)
+    assert len((await job.operator.get_job(job.job_id)).ended_rounds) == 2
 
 
 async def test_range_that_devices_would_round_too_coarsely_is_refused(create_job):
@@ -519,32 +434,3 @@ async def test_mean_does_not_favor_a_small_locale(create_job, monkeypatch):
     await job.wait_for_values(1)
     mean = (await job.operator.get_manifest(job.job_id, 1)).evaluation["loss"].mean
     assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.001)
-
-
-@pytest.mark.parametrize("has_installed_app", [False, True])
-async def test_plan_has_fields_that_installed_apps_refuse_only_without_them(
-    create_job, has_installed_app
-):
-    settings = {"correct_dropout": True, "population_shares": {"locale": {"de": 0.1}}}
-    job = await create_job(20, 19, adaptive_clipping=True, **settings)
-    device = job.devices.pop()
-    url = f"{job.cluster.device_urls[0]}/v1/jobs/{job.job_id}/check-in"
-    encodings = (MASKED_ENCODING, MASKED_EXACT_ENCODING)[: 2 - has_installed_app]
-    body = json.encode(CheckIn("de-DE", encodings=encodings))
-
-    async def join_round():
-        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            while True:
-                reply = await send_request(job.transport, "POST", url, device.token, body=body)
-                if reply.json["status"] == "assigned":
-                    return json.decode(json.encode(reply.json), type=Assignment)
-                await asyncio.sleep(0.05)
-
-    device.assignment, _ = await asyncio.gather(join_round(), job.open_round())
-    plan = json.decode(device.assignment.secure.descriptor.plan)
-    for field in ("max_summed_norm", "has_metric_factors"):
-        assert (field in plan) != has_installed_app
-    await device.abort_update()
-    await job.report_updates(*[({"w": [1] * SIZE}, 1)] * 19)
-    tolerance = 0.125 if has_installed_app else 0.002
-    assert (await job.wait_for_values(1))["w"] == pytest.approx([1] * SIZE, abs=tolerance)

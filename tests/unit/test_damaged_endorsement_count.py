@@ -6,14 +6,13 @@ import sqlite3
 import pytest
 
 from rookfl.core.masking.descriptor import Attempt
-from rookfl.core.masking.policy import HolderPolicy
-from rookfl.key_holder.endorsement_counts import DATABASE_FILE, ComparedList, EndorsementCounts
+from rookfl.key_holder.endorsement_counts import DATABASE_FILE, EndorsementCounts
 from rookfl.protocol.errors import UnavailableError
 
 
 @pytest.mark.parametrize("count", [2**60, -5, "x"])
 def test_invalid_initial_count_fails_the_health_check(tmp_path, count):
-    counts = EndorsementCounts(tmp_path / DATABASE_FILE, HolderPolicy())
+    counts = EndorsementCounts(tmp_path / DATABASE_FILE)
     counts.check_health()
     with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE)) as database, database:
         database.execute("UPDATE counts SET count = ?", (count,))
@@ -23,8 +22,10 @@ def test_invalid_initial_count_fails_the_health_check(tmp_path, count):
 
 def endorse_list(counts, round_id):
     attempt = Attempt("job", round_id, round_id, "0" * 64)
-    compared = ComparedList({f"device-{round_id}-{index}": 1 for index in range(200)})
-    assert counts.increment_count(attempt, counts.read_count(attempt), compared)
+    device_ids = [f"device-{round_id}-{index}" for index in range(200)]
+    assert counts.increment_count(
+        attempt, counts.read_count(attempt), [attempt.base_digest], device_ids
+    )
 
 
 def assert_damage_is_reported(counts, path):
@@ -32,19 +33,19 @@ def assert_damage_is_reported(counts, path):
     for _ in range(3):
         with pytest.raises(UnavailableError, match="is damaged; move it aside"):
             counts.check_health()
-        counts = EndorsementCounts(path, HolderPolicy())
+        counts = EndorsementCounts(path)
 
 
-@pytest.mark.parametrize("name", ["lists", "lists_by_base", "weights"])
+@pytest.mark.parametrize("name", ["device_lists", "lists_by_model", "tags"])
 def test_damage_that_fails_an_endorsement_fails_the_health_check(tmp_path, name):
     path = tmp_path / DATABASE_FILE
-    counts = EndorsementCounts(path, HolderPolicy())
+    counts = EndorsementCounts(path)
     endorse_list(counts, 1)
     with contextlib.closing(sqlite3.connect(path)) as database, database:
         (page_size,) = database.execute("PRAGMA page_size").fetchone()
         root_pages = dict(database.execute("SELECT name, rootpage FROM sqlite_master"))
-        if name == "weights":
-            database.execute("UPDATE lists SET weights = substr(weights, 2)")
+        if name == "tags":
+            database.execute("UPDATE device_lists SET tags = substr(tags, 2)")
     if name in root_pages:
         content = bytearray(path.read_bytes())
         content[(root_pages[name] - 1) * page_size] ^= 0x80
@@ -56,7 +57,7 @@ def test_damage_that_fails_an_endorsement_fails_the_health_check(tmp_path, name)
 
 def test_temporary_error_is_not_remembered_as_damage(tmp_path):
     (directory := tmp_path / "data").mkdir()
-    counts = EndorsementCounts(directory / DATABASE_FILE, HolderPolicy())
+    counts = EndorsementCounts(directory / DATABASE_FILE)
     moved_directory = directory.rename(tmp_path / "moved")
     with pytest.raises(UnavailableError):
         endorse_list(counts, 1)
@@ -64,12 +65,10 @@ def test_temporary_error_is_not_remembered_as_damage(tmp_path):
     counts.check_health()
 
 
-@pytest.mark.parametrize(
-    "column", [b"weights", b"rule", b"norm_counts", b"descriptor_digest BLOB)"]
-)
+@pytest.mark.parametrize("column", [b"tags", b"model_digest"])
 def test_damaged_column_name_fails_the_health_check(tmp_path, column):
     path = tmp_path / DATABASE_FILE
-    counts = EndorsementCounts(path, HolderPolicy())
+    counts = EndorsementCounts(path)
     endorse_list(counts, 1)
     path.write_bytes(path.read_bytes().replace(column, b"v" + column[1:]))
     with pytest.raises(UnavailableError):
@@ -80,18 +79,17 @@ def test_damaged_column_name_fails_the_health_check(tmp_path, column):
 @pytest.mark.parametrize("is_moved", [False, True])
 def test_restart_with_an_intact_database_passes_the_health_check(tmp_path, is_moved):
     path = tmp_path / DATABASE_FILE
-    counts = EndorsementCounts(path, HolderPolicy())
+    counts = EndorsementCounts(path)
     endorse_list(counts, 1)
-    counts.store_norm_counts(b"", {3: 200})
     content = path.read_bytes()
-    path.write_bytes(content.replace(b"weights", b"veights"))
+    path.write_bytes(content.replace(b"tags", b"vags"))
     with pytest.raises(UnavailableError, match="is damaged"):
         endorse_list(counts, 2)
     if is_moved:
         path.rename(tmp_path / "moved")
     else:
         path.write_bytes(content)
-    counts = EndorsementCounts(path, HolderPolicy())
+    counts = EndorsementCounts(path)
     counts.check_health()
     endorse_list(counts, 2)
     assert not path.with_suffix(".damaged").exists()
@@ -99,7 +97,7 @@ def test_restart_with_an_intact_database_passes_the_health_check(tmp_path, is_mo
 
 def test_read_only_database_fails_the_health_check(tmp_path):
     path, write_version_offset = tmp_path / DATABASE_FILE, 18
-    counts = EndorsementCounts(path, HolderPolicy())
+    counts = EndorsementCounts(path)
     content = bytearray(path.read_bytes())
     counts.check_health()
     assert path.read_bytes() == content

@@ -1,9 +1,8 @@
 """Controls and statistics change neither the verdict on an update nor the trained tensors' step."""
 
-import itertools
-
 import numpy as np
 import pytest
+from msgspec import structs
 from safetensors.numpy import load, save
 
 from rookfl.aggregator.uploads.parser import UpdateParser
@@ -13,15 +12,13 @@ from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.records.manifest import decode_manifest
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
-from rookfl.core.secure import encoding as secure_encoding
+from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import get_schema
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.unit.builders import STRATUM
 from tests.unit.test_sum_precision import SECURE, InProcessJob
 
@@ -207,57 +204,22 @@ def test_secure_controls_reach_the_mean_gradient_with_a_tiny_local_rate(rate, ro
     assert compute_relative_error(job.model["rookfl.control/w"], draw_gradients(0).mean(0)) < 0.01
 
 
-def test_secure_job_scales_the_controls_of_apps_that_measure_the_whole_delta(monkeypatch):
-    monkeypatch.setattr(secure_encoding, "find_control_span", lambda *_: None)
-    job = create_secure_job()
-    publish_secure_round(job, 8, 1e-3)
-    assert max(publish_secure_round(job, 8, 1e-3)) < 0.02
-
-
-@pytest.mark.parametrize("rate", [1e-3, 2e-5, 1e-7])
-@pytest.mark.parametrize("installed_count", [8, 32, 56])
-def test_secure_step_is_the_mean_if_installed_and_current_apps_send_controls(
-    installed_count, rate, monkeypatch
-):
-    encode_vector, indices = secure_encoding.encode_vector, itertools.cycle(range(DEVICE_COUNT))
-
-    def encode_by_release(*arguments):
-        # Release 0.5.0 has no `control_span` and `spans`, which are the last arguments.
-        return encode_vector(*arguments[: -2 if next(indices) < installed_count else None])
-
-    monkeypatch.setattr(secure_encoding, "encode_vector", encode_by_release)
-    job = create_secure_job()
-    job.supports_masked_exact = False
-    for index in range(7):
-        if index == 4:
-            job.roll_back()
-        error = publish_secure_round(job, DEVICE_COUNT, rate)[0]
-        assert error < (0.125 if job.manifest.plan.is_normalized else 0.05)
-
-
-@mark_known_bug("installed-apps-limit-secure-statistics")
 @pytest.mark.parametrize(("rate", "is_upgraded"), [(2e-4, False), (2e-5, False), (0.02, True)])
 @pytest.mark.parametrize("control_count", [20, 32, 40])
 def test_controls_of_some_apps_do_not_amplify_a_normalized_secure_step(
     rate, is_upgraded, control_count
 ):
     job = create_secure_job()
-    job.supports_masked_exact = is_upgraded
     if is_upgraded:
-        job.config = upgrade_config(downgrade_config(job.config, 4))
-    publish_secure_round(job, control_count, rate)
-    # The trained deltas of the devices with controls are nearly absent from the sum.
-    expected = -rate * draw_gradients(0)[control_count:].mean(axis=0)
-    error = compute_relative_error(job.model["w"], expected)
-    with expect_bug():
-        assert error < 0.2
+        job.config = structs.replace(job.config, initial_format_version=4)
+    assert publish_secure_round(job, control_count, rate)[0] < 0.125
+    assert job.manifest.plan.is_normalized
 
 
 @pytest.mark.parametrize("rate", [0.2, 2e-3, 2e-5])
 @pytest.mark.parametrize("has_controls", [False, True])
 def test_spread_norms_do_not_shorten_a_step_if_all_or_no_apps_send_controls(rate, has_controls):
     job = create_secure_job()
-    job.supports_masked_exact = False
     factors = np.geomspace(1, 10, DEVICE_COUNT, dtype=np.float32)
     gradients = np.multiply.outer(factors, draw_gradients(0)[0])
     deltas = [create_delta(job.model, gradient, has_controls, rate) for gradient in gradients]
@@ -267,19 +229,9 @@ def test_spread_norms_do_not_shorten_a_step_if_all_or_no_apps_send_controls(rate
 
 def test_unequal_step_counts_do_not_shorten_a_secure_step_if_all_apps_send_controls():
     job, gradient = create_secure_job(), draw_gradients(0)[0]
-    job.supports_masked_exact = False
     rates = [0.16] * 20 + [0.01] * (DEVICE_COUNT - 20)
     job.publish_round([create_delta(job.model, gradient, rate=x) for x in rates], [1] * len(rates))
     assert compute_relative_error(job.model["w"], -np.mean(rates) * gradient) < 0.125
-
-
-@mark_known_bug("installed-apps-limit-secure-statistics")
-def test_normalized_secure_step_with_an_installed_app_is_the_mean_if_half_send_controls():
-    job = create_secure_job()
-    job.supports_masked_exact = False
-    error = publish_secure_round(job, DEVICE_COUNT // 2, 2e-5)[0]
-    with expect_bug():
-        assert error < 0.125
 
 
 def test_secure_job_bounds_or_refuses_faulty_controls_and_gradients():

@@ -35,7 +35,6 @@ from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import (
     create_initial_version,
-    derive_base_repeat,
     derive_rollback,
     derive_version,
 )
@@ -265,11 +264,11 @@ def test_rollback_to_zero_makes_the_model_young_again():
 
 
 def test_repeated_model_keeps_its_age():
-    """As in successive restores, and in the repeats of a secure job's base."""
+    """As in successive restores."""
     job = Job(np.zeros(VALUE_COUNT, np.float32), quorum=3)
     job.run_attempt(3 * [NOISE])
     for _ in range(20):
-        job.latest = derive_base_repeat(job.latest.record, job.latest.blobs, job.config)
+        job.roll_back(job.latest)
     assert (job.latest.record.version, job.manifest.model_age) == (21, 1)
 
 

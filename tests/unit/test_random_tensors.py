@@ -10,7 +10,6 @@ from msgspec import structs
 
 from rookfl.core.records.migrations import downgrade_config, upgrade_config
 from rookfl.core.settings.optimizer import AdamConfig
-from rookfl.core.versions.publication import derive_base_repeat
 from rookfl.tensors import decode_tensors
 from testkit.reference.aggregation import ReferenceModel, SentUpdate
 from tests.robustness.update_checks import _derive_noises
@@ -41,7 +40,7 @@ def apply_events(history, frozen_tensors=()):
             job.train_rounds(1)
             assert job.is_version_rederived()
         elif event == "repeat":
-            job.version = derive_base_repeat(job.version.record, job.version.blobs, job.config)
+            job.restore_version(job.version)
         elif event.startswith("rollback-"):
             job.restore_version(versions[int(event.removeprefix("rollback-"))])
         elif event == "upgrade":

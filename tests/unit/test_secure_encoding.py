@@ -28,7 +28,6 @@ from rookfl.core.versions import publication
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import estimate_transfer_sizes
 from rookfl.protocol.job_config import convert_job_config
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
 
@@ -140,11 +139,9 @@ def test_each_norm_is_within_its_bin():
     assert NORM_BINS.find_bin(1e38) == NORM_BINS.bin_count - 1
 
 
-@pytest.mark.parametrize("bit_count", [12, 16, 20, 24, 32])
+@pytest.mark.parametrize("bit_count", [24, 32])
 def test_masks_of_any_value_cancel(bit_count):
-    job = SecureJob({"slice_count": 3, "bit_count": min(bit_count, 24)}, adaptive_clipping=False)
-    if bit_count < 32:
-        job.config = structs.replace(job.config, format_version=4)
+    job = SecureJob({"slice_count": 3}, adaptive_clipping=bit_count < 32)
     masked = job.sum_deltas(job.draw_deltas())
     assert masked.descriptor.bits == bit_count
     zeros = masked.create_unmasking().mask_sums
@@ -162,11 +159,7 @@ def test_masks_of_any_value_cancel(bit_count):
     "table", [{}, {"adaptive_clipping": False}, {"reject_outliers": False}], ids=str
 )
 def test_step_is_the_weighted_mean_for_any_magnitude(norm, table):
-    job = SecureJob(**table)
-    if table and norm < 1:
-        with pytest.raises(publication.InvalidRoundError, match="lower clip_norm"):
-            job.run_round(job.draw_deltas(norm))
-        job = SecureJob(clip_norm=1.0, **table)
+    job = SecureJob(clip_norm=1.0 if "adaptive_clipping" in table and norm < 1 else 100.0, **table)
     # The first round restores the magnitude from a bin of a quarter of an octave.
     for max_error in 0.13, 0.02, 0.02:
         deltas = job.draw_deltas(norm)
@@ -245,16 +238,6 @@ def test_device_refuses_a_faulty_delta():
         "weights",
     ]
     assert len(job.manifest.updates) == DEVICE_COUNT - 6
-
-
-def test_wrapped_sum_is_refused_and_the_retry_succeeds():
-    job = SecureJob(adaptive_clipping=False, reject_outliers=False)
-    job.config = structs.replace(job.config, format_version=4)
-    job.run_round(job.draw_deltas(0.01))
-    deltas = job.draw_deltas(1)
-    with pytest.raises(publication.InvalidRoundError, match="RMS exceeds 1/6 of the modulus"):
-        job.run_round(deltas)
-    assert compute_error(job.run_round(deltas), deltas) < 0.15
 
 
 @pytest.mark.parametrize("tail_index", [0, 1, 2, 340, -1, -2, -71])
@@ -336,20 +319,16 @@ def measure_private_step(slice_count, initial_format_version):
     return steps[1] - steps[0]
 
 
-@mark_known_bug("upgraded-private-job-divides-mean-by-slices")
 def test_upgraded_private_job_has_the_step_of_a_new_one():
     step, expected = (measure_private_step(2, version).mean() for version in (4, 5))
-    with expect_bug():
-        assert step == pytest.approx(expected, rel=0.01)
+    assert step == pytest.approx(expected, rel=0.01)
 
 
 @pytest.mark.parametrize("slice_count", [2, 4])
 @pytest.mark.parametrize("initial_format_version", [4, 5])
 def test_private_step_is_independent_of_the_slice_count(slice_count, initial_format_version):
     step = measure_private_step(slice_count, initial_format_version)
-    # An upgraded job keeps the scale of its optimizer state.
-    divisor = slice_count if initial_format_version == 4 else 1
-    assert step.mean() == pytest.approx(0.01 * 2.5 / 4 / divisor, rel=0.01)
+    assert step.mean() == pytest.approx(0.01 * 2.5 / 4, rel=0.01)
 
 
 def test_private_step_follows_the_mean():

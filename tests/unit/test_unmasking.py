@@ -7,7 +7,6 @@ import pytest
 from msgspec import structs
 
 from rookfl.coordinator.leader.unmasking import RoundUnmasker
-from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.masking.policy import HolderPolicy, sum_weights
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.rounds import Phase, Round
@@ -37,7 +36,7 @@ class EndorsementRequestedError(Exception):
     pass
 
 
-async def endorse_list(descriptor, reports, tensor_digest):
+async def endorse_list(descriptor, reports):
     raise EndorsementRequestedError
 
 
@@ -51,7 +50,7 @@ def start_unmasking(phase, head):
     view = SimpleNamespace(node=node, snapshot=snapshot, events=SnapshotEvents())
     unmasker = RoundUnmasker(view, SimpleNamespace(endorse_list=endorse_list))
     descriptor = HolderKeys().create_descriptor()
-    return view, asyncio.create_task(unmasker.unmask_round(PLANNED, descriptor, [head], [], ""))
+    return view, asyncio.create_task(unmasker.unmask_round(PLANNED, descriptor, [head], []))
 
 
 @pytest.mark.parametrize(
@@ -80,19 +79,3 @@ async def test_list_below_the_holders_policy_is_not_sent(weights, message):
     )
     with pytest.raises(UnavailableError, match=message):
         await task
-
-
-@pytest.mark.parametrize(("is_secure", "expected"), [(True, {"new"}), (False, {"new", "old"})])
-async def test_follower_that_outvotes_a_refusal_derives_no_secure_version(is_secure, expected):
-    async def record_call(url, request):
-        called_urls.add(url)
-        raise UnavailableError("the round has ended")
-
-    called_urls, formats = set(), {"leader": 5, "new": 5, "old": 4}
-    heartbeats = {name: SimpleNamespace(format_version=value) for name, value in formats.items()}
-    node, snapshot = SimpleNamespace(name="leader"), Snapshot(heartbeats=heartbeats)
-    view, urls = SimpleNamespace(node=node, snapshot=snapshot, store=None), {x: x for x in formats}
-    replicator = BlobReplicator(view, SimpleNamespace(call=record_call), None, urls)
-    tasks = replicator.request_derivations(SimpleNamespace(is_secure=is_secure), None)
-    await asyncio.gather(*tasks.values(), return_exceptions=True)
-    assert called_urls == tasks.keys() == expected

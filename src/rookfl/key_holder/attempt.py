@@ -21,8 +21,7 @@ from rookfl.core.masking.endorsements import (
     decode_header,
     verify_endorsements,
 )
-from rookfl.key_holder.contribution_rules import decode_contribution_rule
-from rookfl.key_holder.endorsement_counts import ComparedList, EndorsementCounts
+from rookfl.key_holder.endorsement_counts import EndorsementCounts, ListedDevices
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.secure import envelopes, masks
@@ -41,6 +40,8 @@ class UnusedKey:
     key: AttemptKey
     private_key: X25519PrivateKey
     created_at: float
+    # As of `created_at`. Reports are checked against it, and the list against the database.
+    listed_devices: ListedDevices
 
 
 class InvalidTokenError(MaskingError):
@@ -69,8 +70,7 @@ class _Registration(NamedTuple):
 class _CheckedList(NamedTuple):
     headers: frozenset[bytes]
     message: bytes
-    # By device ID.
-    weights: dict[str, int]
+    device_ids: list[str]
 
 
 class AttemptState:
@@ -82,6 +82,8 @@ class AttemptState:
         self.created_at = key.created_at
         self.used_at = time.monotonic()
         self._config = config
+        self._listed_devices = key.listed_devices
+        self._model_digests = list(key.listed_devices.tags)
         self._private_key: X25519PrivateKey | None = key.private_key
         self._lock = threading.Lock()
         # All coordinators send the list, and only the first needs to expand the missing masks.
@@ -123,7 +125,6 @@ class AttemptState:
         headers: Sequence[bytes],
         sealed: Mapping[int, bytes],
         counts: EndorsementCounts,
-        tensor_digest: str,
     ) -> list[int]:
         """Return the indices of the headers whose envelopes are missing, or raise a refusal."""
         if len(set(headers)) < len(headers):
@@ -137,21 +138,19 @@ class AttemptState:
                     self.register_report(headers[index], sealed[index], None)
             checked = self._get_checked_list(headers)
             if self._endorsed_list is None:
-                compared = self._describe_list(checked, tensor_digest)
-                counts.check_overlap(self.descriptor.attempt, compared)
+                counts.read_devices(self._model_digests).check_devices(checked.device_ids)
         return []
 
-    def endorse_list(
-        self, headers: Sequence[bytes], counts: EndorsementCounts, tensor_digest: str
-    ) -> bytes:
+    def endorse_list(self, headers: Sequence[bytes], counts: EndorsementCounts) -> bytes:
         """Return the message to sign. `check_list` has found no envelope missing."""
         with self._list_lock:
             checked = self._get_checked_list(headers)
             if self._endorsed_list is None:
                 # Devices reported under the stated count, and a rise would have made them refuse.
                 attempt, count = self.descriptor.attempt, self.key.endorsement_count
-                compared = self._describe_list(checked, tensor_digest)
-                if not counts.increment_count(attempt, count, compared):
+                if not counts.increment_count(
+                    attempt, count, self._model_digests, checked.device_ids
+                ):
                     raise create_violation("another list is endorsed for the same base version")
                 with self._lock:
                     self._endorsed_list = checked
@@ -170,10 +169,6 @@ class AttemptState:
             self._private_key, self._seeds = None, {}
         return self._sums
 
-    def _describe_list(self, checked: _CheckedList, tensor_digest: str) -> ComparedList:
-        rule = decode_contribution_rule(self.descriptor.plan)
-        return ComparedList(checked.weights, rule, tensor_digest, self.descriptor.digest)
-
     def _add_report(self, encoded: bytes, envelope: bytes, device_id: str | None) -> _Registration:
         descriptor, private_key = self.descriptor, self._private_key
         if private_key is None or self.is_endorsed:
@@ -191,6 +186,7 @@ class AttemptState:
             raise InvalidTokenError(error.message, content.token, grace_seconds) from error
         envelopes.verify_device_signature(descriptor, header, content, device.public_key)
         _check_device_id(device.device_id, device_id)
+        self._listed_devices.check_devices([device.device_id])
         if device_id is not None and self._report_counts[device_id] >= MAX_REPORTS_PER_DEVICE:
             raise MaskingError(f"the device has made {MAX_REPORTS_PER_DEVICE} reports already")
         mask = masks.expand_mask(descriptor, content.seed)
@@ -219,9 +215,9 @@ class AttemptState:
         if self._endorsed_list:
             raise create_violation("another list is endorsed for this attempt")
         registrations = [self._registrations[header] for header in listed]
-        weights = {item.device_id: item.header.update.weight for item in registrations}
+        device_ids = [item.device_id for item in registrations]
         message = self._compute_message(registrations)
-        self._last_checked_list = _CheckedList(listed, message, weights)
+        self._last_checked_list = _CheckedList(listed, message, device_ids)
         return self._last_checked_list
 
     def _compute_message(self, registrations: Sequence[_Registration]) -> bytes:

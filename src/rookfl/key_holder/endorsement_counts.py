@@ -1,19 +1,16 @@
-"""A key holder's only durable state: its endorsed lists by base version, and its past keys."""
+"""A key holder's only durable state: its counts, each model's listed devices, and its past keys."""
 
 import contextlib
 import secrets
 import shutil
 import sqlite3
-from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from rookfl.core.masking.descriptor import Attempt, MaskingError
-from rookfl.core.masking.policy import HolderPolicy
-from rookfl.key_holder.contribution_rules import ContributionRule
 from rookfl.protocol.errors import UnavailableError
 from rookfl.system.serialization.hashing import hash_parts
 
@@ -25,28 +22,37 @@ _INITIAL_COUNT_KEY = b""
 _COUNT_INCREMENT = 2**36
 _MAX_COUNT = 2**53
 _MIN_FREE_BYTES = 2**20
-# A list takes about 8 bytes per device.
-_RETAINED_LIST_COUNT = 10_000
-# The search for a combination needs 8 bytes per list and distinct device.
-_COMBINED_LIST_COUNT = 8
+# A list takes 5 bytes per device, and is stored once for each digest of its model.
+_RETAINED_LIST_COUNT = 20_000
 _DEVICE_TAG_SIZE = 4
-_INTEGER_MAP_DECODER = msgspec.msgpack.Decoder(dict[int, int])
+_TAGS_DECODER = msgspec.msgpack.Decoder(frozenset[int])
 # All statements are constant, so only a changed schema makes one fail with `SQLITE_ERROR`.
 _DAMAGE_ERROR_CODES = sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR
-_SELECT_LISTS = (
-    "SELECT weights, rule, norm_counts FROM lists LEFT JOIN histograms "
-    "USING (descriptor_digest) WHERE base_digest = ? ORDER BY lists.rowid"
-)
-_INSERT_LIST = "INSERT INTO lists VALUES (?, ?, ?, ?)"
+_SELECT_TAGS = "SELECT CAST(tags AS BLOB) FROM device_lists WHERE model_digest = ?"
+_INSERT_TAGS = "INSERT INTO device_lists VALUES (?, ?)"
 
 
-class ComparedList(NamedTuple):
-    # By device ID.
-    weights: Mapping[str, int]
-    rule: ContributionRule = ContributionRule()
-    # `EndorseList.tensor_digest`
-    tensor_digest: str = ""
-    descriptor_digest: bytes = b""
+class ListedDevices(NamedTuple):
+    """The devices in the endorsed lists of one model, of any job and version."""
+
+    # By each digest that identifies the model.
+    tags: dict[str, frozenset[int]]
+
+    @property
+    def device_count(self) -> int:
+        return max(map(len, self.tags.values()))
+
+    def check_devices(self, device_ids: Collection[str]) -> None:
+        """The difference of two sums with one device could be that device's update."""
+        for digest, tags in self.tags.items():
+            if tags and not tags.isdisjoint(_tag_devices(digest, device_ids)):
+                raise RepeatedDeviceError(
+                    "the device is in an earlier sum of the same model, and may be in only one"
+                )
+
+
+class RepeatedDeviceError(MaskingError):
+    """Neither the device nor the key holder is faulty."""
 
 
 class EndorsementCounts:
@@ -56,9 +62,8 @@ class EndorsementCounts:
     A copy of the database may lack endorsements, so its counts start anew too.
     """
 
-    def __init__(self, path: Path, policy: HolderPolicy) -> None:
+    def __init__(self, path: Path) -> None:
         self._path = path
-        self._policy = policy
         self._is_damaged = False
         self._damage_marker = path.with_suffix(".damaged")
         with self._open_transaction() as database:
@@ -66,16 +71,12 @@ class EndorsementCounts:
                 "CREATE TABLE IF NOT EXISTS counts (key BLOB PRIMARY KEY, count INTEGER NOT NULL)"
             )
             database.execute(
-                "CREATE TABLE IF NOT EXISTS lists (base_digest TEXT, weights BLOB, rule BLOB)"
+                "CREATE TABLE IF NOT EXISTS device_lists (model_digest TEXT, tags BLOB)"
             )
-            columns = database.execute("SELECT name FROM pragma_table_info('lists')").fetchall()
-            if ("descriptor_digest",) not in columns:
-                database.execute("ALTER TABLE lists ADD COLUMN descriptor_digest BLOB")
             database.execute(
-                "CREATE TABLE IF NOT EXISTS histograms "
-                "(descriptor_digest BLOB PRIMARY KEY, norm_counts BLOB)"
+                "CREATE INDEX IF NOT EXISTS lists_by_model ON device_lists (model_digest)"
             )
-            database.execute("CREATE INDEX IF NOT EXISTS lists_by_base ON lists (base_digest)")
+            _migrate_weight_lists(database)
             database.execute("CREATE TABLE IF NOT EXISTS file_ids (file_id TEXT)")
             file_id = _read_file_id(path)
             # A database of release 0.5.0 has no ID.
@@ -118,43 +119,35 @@ class EndorsementCounts:
         with self._open_transaction() as database:
             return _select_count(database, attempt)
 
-    def check_overlap(self, attempt: Attempt, compared: ComparedList) -> None:
-        """Raise `MaskingError` if the list nearly repeats another."""
+    def read_devices(self, model_digests: Iterable[str]) -> ListedDevices:
         with self._open_transaction() as database:
-            for digest in _list_digests(attempt, compared):
-                self._check_earlier_lists(database, digest, compared)
+            return _select_devices(database, model_digests)
 
     def increment_count(
-        self, attempt: Attempt, expected_count: int, compared: ComparedList
+        self,
+        attempt: Attempt,
+        expected_count: int,
+        model_digests: Collection[str],
+        device_ids: Collection[str],
     ) -> bool:
-        """Return True after the fsync, or False if the count is not `expected_count`.
+        """Store the list. Return True after the fsync, or False if `expected_count` is outdated.
 
-        Raises like `check_overlap`, and otherwise stores the list.
+        Raises `RepeatedDeviceError`.
         """
         with self._open_transaction() as database:
             if _select_count(database, attempt) != expected_count:
                 return False
-            for digest in _list_digests(attempt, compared):
-                tagged_weights = self._check_earlier_lists(database, digest, compared)
-                row = digest, *map(msgspec.msgpack.encode, (tagged_weights, compared.rule))
-                database.execute(_INSERT_LIST, (*row, compared.descriptor_digest))
+            _select_devices(database, model_digests).check_devices(device_ids)
+            for digest in model_digests:
+                _insert_tags(database, digest, _tag_devices(digest, device_ids))
             database.execute(
-                "DELETE FROM lists WHERE rowid <= last_insert_rowid() - ?", (_RETAINED_LIST_COUNT,)
+                "DELETE FROM device_lists WHERE rowid <= last_insert_rowid() - ?",
+                (_RETAINED_LIST_COUNT,),
             )
             database.execute(
                 "REPLACE INTO counts VALUES (?, ?)", (_compute_key(attempt), expected_count + 1)
             )
         return True
-
-    def store_norm_counts(self, descriptor_digest: bytes, norm_counts: Mapping[int, int]) -> None:
-        """The histogram may precede this holder's endorsement, if the other three were faster."""
-        with self._open_transaction() as database:
-            row = descriptor_digest, msgspec.msgpack.encode(norm_counts)
-            database.execute("INSERT OR IGNORE INTO histograms VALUES (?, ?)", row)
-            database.execute(
-                "DELETE FROM histograms WHERE rowid <= last_insert_rowid() - ?",
-                (_RETAINED_LIST_COUNT,),
-            )
 
     def _verify_database(self) -> None:
         """Keep reporting the damage that an earlier process found, unless every list is intact."""
@@ -162,43 +155,12 @@ class EndorsementCounts:
         with contextlib.suppress(UnavailableError), self._open_transaction() as database:
             if database.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
                 return
-            database.execute(f"EXPLAIN {_INSERT_LIST}", 4 * [None]).fetchall()
+            database.execute(f"EXPLAIN {_INSERT_TAGS}", (None, None)).fetchall()
             # The empty digest runs the query even if there is no list.
-            for (digest,) in {("",), *database.execute("SELECT base_digest FROM lists")}:
-                for row in database.execute(_SELECT_LISTS, (digest,)):
-                    _decode_list(*row)
+            for row in {("",), *database.execute("SELECT model_digest FROM device_lists")}:
+                _select_devices(database, row)
             self._damage_marker.unlink()
             self._is_damaged = False
-
-    def _check_earlier_lists(
-        self, database: sqlite3.Connection, digest: str, compared: ComparedList
-    ) -> dict[int, int]:
-        """Return the weights by device tag.
-
-        A rollback or another job can have the same model, so only its digest selects the lists.
-        """
-        policy, weights = self._policy, _tag_devices(digest, compared.weights)
-        recent: deque[tuple[dict[int, int], bool]] = deque(maxlen=_COMBINED_LIST_COUNT)
-        for row in database.execute(_SELECT_LISTS, (digest,)):
-            earlier_weights, rule, counts = _decode_list(*row)
-            if violation := policy.find_overlap_violation(earlier_weights, weights):
-                raise MaskingError(violation)
-            size = compared.rule.bound_difference_size(rule, counts, earlier_weights.values())
-            is_repeatable = policy.can_hide_update(size)
-            if not is_repeatable and (
-                violation := policy.find_clipping_violation(earlier_weights, weights)
-            ):
-                raise MaskingError(violation)
-            recent.append((earlier_weights, is_repeatable))
-        recent_lists = [item for item, _ in recent]
-        violation = policy.find_combination_violation(recent_lists, weights)
-        repeatable_lists = [item for item, is_repeatable in recent if is_repeatable]
-        if not (violation or policy.find_residual_violation(repeatable_lists, weights)):
-            # A combination that cancels the weights would need a sum with another rule.
-            violation = policy.find_residual_violation(recent_lists, weights)
-        if violation:
-            raise MaskingError(violation)
-        return weights
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
@@ -229,33 +191,38 @@ def _select_count(database: sqlite3.Connection, attempt: Attempt) -> int:
     return int(count)
 
 
-def _decode_list(
-    weights: bytes, rule: bytes, norm_counts: bytes | None
-) -> tuple[dict[int, int], ContributionRule, dict[int, int]]:
-    try:
-        return (
-            _INTEGER_MAP_DECODER.decode(weights),
-            msgspec.msgpack.decode(rule, type=ContributionRule),
-            _INTEGER_MAP_DECODER.decode(norm_counts) if norm_counts else {},
-        )
-    except TypeError as error:
-        raise msgspec.DecodeError(f"a stored value is not a BLOB: {error}") from error
+def _select_devices(database: sqlite3.Connection, model_digests: Iterable[str]) -> ListedDevices:
+    tags = dict.fromkeys(model_digests, frozenset[int]())
+    for digest in tags:
+        for (content,) in database.execute(_SELECT_TAGS, (digest,)):
+            tags[digest] |= _TAGS_DECODER.decode(content or b"")
+    return ListedDevices(tags)
+
+
+def _insert_tags(database: sqlite3.Connection, digest: str, tags: Iterable[int]) -> None:
+    database.execute(_INSERT_TAGS, (digest, msgspec.msgpack.encode(sorted(tags))))
+
+
+def _migrate_weight_lists(database: sqlite3.Connection) -> None:
+    """Before release 0.6.0, the table `lists` had each list's weights by device tag."""
+    if database.execute("SELECT 1 FROM sqlite_master WHERE name = 'lists'").fetchall():
+        query = "SELECT base_digest, CAST(weights AS BLOB) FROM lists ORDER BY rowid"
+        for digest, content in database.execute(query):
+            weights = msgspec.msgpack.decode(content or b"", type=dict[int, int])
+            _insert_tags(database, digest, weights)
+        database.execute("DROP TABLE lists")
+        database.execute("DROP TABLE IF EXISTS histograms")
 
 
 def _compute_key(attempt: Attempt) -> bytes:
     return hash_parts("subject", *attempt.subject)
 
 
-def _list_digests(attempt: Attempt, compared: ComparedList) -> list[str]:
-    """Devices verify only `base_digest`, so a `tensor_digest` never replaces it."""
-    return sorted({attempt.base_digest, compared.tensor_digest or attempt.base_digest})
-
-
-def _tag_devices(digest: str, weights: Mapping[str, int]) -> dict[int, int]:
+def _tag_devices(digest: str, device_ids: Iterable[str]) -> set[int]:
     """The disk holds no device ID, and a device has another tag for each model."""
     return {
-        int.from_bytes(hash_parts("device-tag", digest, key)[:_DEVICE_TAG_SIZE]): weight
-        for key, weight in weights.items()
+        int.from_bytes(hash_parts("device-tag", digest, key)[:_DEVICE_TAG_SIZE])
+        for key in device_ids
     }
 
 

@@ -84,7 +84,7 @@ async def run_key_holder(config: KeyHolderConfig) -> None:
     signing_key = read_signing_key(config.secrets_directory / SIGNING_KEY_FILE)
     check_token = _create_token_middleware(config)
     create_data_directory(config.data_directory)
-    counts = EndorsementCounts(config.data_directory / DATABASE_FILE, config.policy)
+    counts = EndorsementCounts(config.data_directory / DATABASE_FILE)
     holder = KeyHolder(config, signing_key, counts)
     _logger.info("holder %d signs with %s", config.holder_index, holder.public_key.hex())
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:

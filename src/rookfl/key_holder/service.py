@@ -17,7 +17,7 @@ from rookfl.key_holder.attempt import (
     create_violation,
     estimate_memory,
 )
-from rookfl.key_holder.endorsement_counts import EndorsementCounts
+from rookfl.key_holder.endorsement_counts import EndorsementCounts, RepeatedDeviceError
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -60,7 +60,7 @@ class KeyHolder:
         try:
             match request:
                 case messages.CreateAttemptKey():
-                    return self._create_key(request.attempt, request.quorum)
+                    return self._create_key(request)
                 case messages.RegisterReports():
                     return self._register_reports(request)
                 case messages.EndorseList():
@@ -68,9 +68,6 @@ class KeyHolder:
                 case messages.ReleaseSums():
                     sums = self._open_attempt(request.descriptor).release_sums(request.signatures)
                     return messages.ReleasedSums(sums.tail.ravel().data, sums.words.ravel().data)
-                case messages.StoreNormCounts():
-                    self._counts.store_norm_counts(request.descriptor_digest, request.norm_counts)
-                    return None
                 case messages.EraseAttempts():
                     self._erase_round(request.job_id, request.round_id)
                     return None
@@ -102,8 +99,8 @@ class KeyHolder:
             self._erase_unused_keys(lambda item: is_erased(item.attempt))
             self._erase_attempts(lambda state: is_erased(state.descriptor.attempt))
 
-    def _create_key(self, attempt: Attempt, quorum: int) -> messages.CreatedKey:
-        policy = self.config.policy
+    def _create_key(self, request: messages.CreateAttemptKey) -> messages.CreatedKey:
+        policy, attempt, quorum = self.config.policy, request.attempt, request.quorum
         if max(len(attempt.job_id), len(attempt.base_digest)) > _MAX_IDENTIFIER_LENGTH:
             raise create_violation(f"job_id or base_digest exceeds {_MAX_IDENTIFIER_LENGTH} bytes")
         if quorum < policy.min_update_count:
@@ -112,11 +109,18 @@ class KeyHolder:
                 f"{policy.min_update_count}"
             )
         count = self._counts.read_count(attempt)
+        # Devices verify only `base_digest`, so a `tensor_digest` never replaces it.
+        digests = attempt.base_digest, request.tensor_digest or attempt.base_digest
+        listed = self._counts.read_devices(digests)
         with self._lock:
             unused = [k for k in self._unused_keys.values() if k.attempt.job_id == attempt.job_id]
             for item in unused:
-                if (item.attempt, item.key.endorsement_count) == (attempt, count):
-                    return messages.CreatedKey(item.key, policy, compares_lists=True)
+                if (item.attempt, item.key.endorsement_count, item.listed_devices) == (
+                    attempt,
+                    count,
+                    listed,
+                ):
+                    return messages.CreatedKey(item.key, policy, listed.device_count)
             if len(unused) >= _MAX_UNUSED_KEYS_PER_JOB:
                 del self._unused_keys[unused[0].key.encryption_key]
             elif len(self._unused_keys) >= _MAX_ATTEMPT_COUNT:
@@ -125,8 +129,10 @@ class KeyHolder:
             public_key = private_key.public_key().public_bytes_raw()
             index = self.config.holder_index
             key = sign_attempt_key(self._signing_key, attempt, index, public_key, count)
-            self._unused_keys[public_key] = UnusedKey(attempt, key, private_key, time.monotonic())
-        return messages.CreatedKey(key, policy, compares_lists=True)
+            self._unused_keys[public_key] = UnusedKey(
+                attempt, key, private_key, time.monotonic(), listed
+            )
+        return messages.CreatedKey(key, policy, listed.device_count)
 
     def _register_reports(
         self, request: messages.RegisterReports
@@ -136,8 +142,7 @@ class KeyHolder:
         unknown_keys = [key for key in caller_keys if key not in self.config.enrollment_keys]
         del unknown_keys[_MAX_UNKNOWN_KEY_COUNT:]
         with self._lock:
-            # An aggregator of release 0.5.0 states no keys.
-            if caller_keys and self._missing_enrollment_key not in caller_keys:
+            if self._missing_enrollment_key not in caller_keys:
                 self._missing_enrollment_key = None
         return [self._register_report(state, report, unknown_keys) for report in request.reports]
 
@@ -148,6 +153,10 @@ class KeyHolder:
         try:
             residual = state.register_report(report.header, report.envelope, report.device_id)
             result = messages.RegistrationResult(residual)
+        except RepeatedDeviceError as error:
+            with self._lock:
+                self.report_counts["refused"] += 1
+            return messages.RegistrationResult(b"", str(error), is_policy_refusal=True)
         except MaskingError as error:
             if isinstance(error, InvalidTokenError):
                 missing_key = error.find_enrollment_key(unknown_keys)
@@ -185,13 +194,11 @@ class KeyHolder:
 
     def _endorse_list(self, request: messages.EndorseList) -> bytes | list[int]:
         state = self._open_attempt(request.descriptor, len(request.envelopes))
-        missing_indices = state.check_list(
-            request.headers, request.envelopes, self._counts, request.tensor_digest
-        )
+        missing_indices = state.check_list(request.headers, request.envelopes, self._counts)
         if missing_indices or request.is_dry_run:
             return missing_indices
         was_endorsed = state.is_endorsed
-        message = state.endorse_list(request.headers, self._counts, request.tensor_digest)
+        message = state.endorse_list(request.headers, self._counts)
         if not was_endorsed:
             attempt = state.descriptor.attempt
             _logger.info(

@@ -8,7 +8,7 @@ from msgspec import structs
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_conditions
 from rookfl.core.settings.targeting import TargetingConfig, is_targeted
-from rookfl.protocol.device import MASKED_ENCODING, CheckIn
+from rookfl.protocol.device import MASKED_ENCODINGS, CheckIn
 
 
 class _Route(NamedTuple):
@@ -57,7 +57,7 @@ class JobRouter:
             for is_training, job_id, targeting, is_secure in self._routes[entry_id]:
                 # A finished job would answer `job_finished`, which ends the device's check-ins.
                 has_work = is_training or request.can_evaluate
-                is_supported = not is_secure or MASKED_ENCODING in request.encodings
+                is_supported = not is_secure or MASKED_ENCODINGS.issubset(request.encodings)
                 if has_work and is_supported and matches_check_in(targeting, device_id, request):
                     round_id = request.routed_round_ids.get(job_id, 0)
                     return job_id, structs.replace(

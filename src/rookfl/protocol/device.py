@@ -40,8 +40,10 @@ SCORES_UPDATE_ID = "0" * 32
 DIFFERENCE_ENCODING = "difference"
 # In `CheckIn.encodings`: the device accepts an assignment with `secure`.
 MASKED_ENCODING = "masked"
-# In `CheckIn.encodings`, beside "masked": the device accepts a plan with `exact`.
+# In `CheckIn.encodings`, beside "masked": the device implements every field of a plan.
 MASKED_EXACT_ENCODING = "masked_exact"
+# A secure job needs both.
+MASKED_ENCODINGS = frozenset({MASKED_ENCODING, MASKED_EXACT_ENCODING})
 NONCE_PARAMETER = "nonce"
 HIGHEST_RELEASE_PARAMETER = "highest_release"
 # A release read declares `locale`, `app_version`, and each attribute's name after this prefix.

@@ -7,7 +7,7 @@ from rookfl.aggregator.checkin.absences import AbsenceTracker
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
-from rookfl.aggregator.checkin.masking_support import MaskingSupport
+from rookfl.aggregator.checkin.masking_support import check_masking_support
 from rookfl.aggregator.checkin.pacing import CheckInPacer
 from rookfl.aggregator.checkin.replies import MemberReplies, Membership, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
@@ -40,8 +40,6 @@ class Target(NamedTuple):
     device_id: str
     request: CheckIn
     route: Route | None = None
-    # A secure job that targets the device, but needs a newer app.
-    skipped_job_id: str | None = None
 
 
 class CheckInService:
@@ -54,7 +52,6 @@ class CheckInService:
         self.pacer = CheckInPacer(view, self.absences)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
-        self.masking_support = MaskingSupport(view, caches)
         self.fleet_sampler = FleetSampler(view, caches, self._router)
         self._view = view
         self._caches = caches
@@ -78,9 +75,6 @@ class CheckInService:
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)
-        routed = self._view.snapshot.jobs.get(job_id) if job_id != entry_id else None
-        if routed and await self.masking_support.is_outdated(routed, request):
-            return Target(entry_id, entry_id, device_id, request, skipped_job_id=job_id)
         entry = self._view.snapshot.jobs.get(entry_id)
         if job_id != entry_id and entry and entry.pending_evaluations and request.can_evaluate:
             route = await self._find_evaluator_route(
@@ -162,9 +156,9 @@ class CheckInService:
 
     async def wait_for_reply(self, target: Target) -> CheckInReply:
         """Call it within `hold_limit`."""
-        _, job_id, device_id, request, route, _ = target
+        _, job_id, device_id, request, route = target
         transaction_count = self._view.transaction_count
-        await self.masking_support.check_device(await self._view.get_job(job_id), request)
+        check_masking_support(await self._view.get_job(job_id), request)
         job = await self._view.get_job(job_id)
         # A finished job can be continued or restored, and its refusal is final for the device.
         if request.highest_version > job.latest.version or is_finished(job, request):
@@ -237,11 +231,8 @@ class CheckInService:
             has_waited = True
 
     def _is_rerouted(self, target: Target) -> bool:
-        entry_id, job_id, device_id, request, _, skipped_id = target
-        return self._router.route_check_in(entry_id, device_id, request)[0] not in (
-            job_id,
-            skipped_id,
-        )
+        entry_id, job_id, device_id, request, _ = target
+        return self._router.route_check_in(entry_id, device_id, request)[0] != job_id
 
     def _has_counted_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> bool:
         """Return whether the device's last slot of a fixed period is in the running selection.

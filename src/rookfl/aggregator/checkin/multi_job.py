@@ -8,6 +8,7 @@ from msgspec import structs
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.handler import CheckInService, Target, is_finished
+from rookfl.aggregator.checkin.masking_support import check_masking_support
 from rookfl.core.devices.job_priority import Selection, choose_job
 from rookfl.core.records.rounds import Phase, Round, is_accepting_updates
 from rookfl.core.rounds.jobs import Job
@@ -109,7 +110,7 @@ class MultiJobService:
                 with contextlib.suppress(RefusalError):
                     target = await self._check_ins.find_target(entry_id, device_id, entry_request)
                     job = await self._caches.rounds.load_cohorts(target.job_id)
-                    await self._check_ins.masking_support.check_device(job, request)
+                    check_masking_support(job, request)
                     is_listed = any(item.job is job for item in states)
                     if not is_listed and (state := self._get_state(target, job)):
                         states.append(state)
@@ -117,7 +118,7 @@ class MultiJobService:
                 return states
 
     def _get_state(self, target: Target, job: Job) -> _DeviceState | None:
-        _, _, device_id, request, route, _ = target
+        _, _, device_id, request, route = target
         if not route and self._check_ins.is_excluded(job, device_id, request):
             return _DeviceState(target, job, is_excluded=True)
         if is_finished(job, request):

@@ -30,7 +30,6 @@ from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.precision import find_precision_violation
-from rookfl.core.aggregation.secure_scales import can_limit_fixed_clip_norm, restore_expected_norms
 from rookfl.core.config import JobConfig, PluginConfig
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers.plugins import check_plugin
@@ -40,7 +39,7 @@ from rookfl.core.privacy.rules import (
     find_undeclared_start,
 )
 from rookfl.core.records.evaluation import find_unresolved_range
-from rookfl.core.records.manifest import LearningState, VersionRecord, decode_manifest
+from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import (
     check_config_format,
     have_equal_settings,
@@ -268,10 +267,6 @@ class JobCommands:
         salt, parent = job.salt, (await self._view.get_job(job_id)).latest
         blob_id = job.create_blob_id(parent.version, parent.manifest_digest)
         manifest = decode_manifest(await self._replicator.read_blob(blob_id))
-        if can_limit_fixed_clip_norm(job.config):
-            earlier = await self._read_measured_state(job, restored)
-            learning_state = restore_expected_norms(manifest.learning_state, earlier)
-            manifest = structs.replace(manifest, learning_state=learning_state)
         state = b""
         if (digest := parent.privacy_digest) and not job.is_privacy_state_erased:
             state = await self._replicator.read_blob(job.create_blob_id(parent.version, digest))
@@ -303,19 +298,6 @@ class JobCommands:
 
         description = f"version {parent.version + 1} restores version {version}"
         await self.commit_change(job_id, command, description, change, publication)
-
-    async def _read_measured_state(self, job: Job, restored: VersionRecord) -> LearningState:
-        """Return the state after the round that trained `restored`, or else before it."""
-        record = restored
-        for version in range(restored.version + 1, job.latest.version + 1):
-            later = await self._replicator.versions.read_version(job, version)
-            record = later if later.sum_digest else record
-            if later.sum_digest or later.model_digest != restored.model_digest:
-                break
-        if record.version < job.first_manifest_version:
-            return LearningState(job.config.clip_norm)
-        blob_id = job.create_blob_id(record.version, record.manifest_digest)
-        return decode_manifest(await self._replicator.read_blob(blob_id)).learning_state
 
     async def _check_roles(self, job: Job) -> None:
         blob_id = job.create_blob_id(job.latest.version, job.latest.model_digest)

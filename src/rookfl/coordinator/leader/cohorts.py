@@ -28,7 +28,6 @@ class TrackedCohort:
     def __init__(self, cohort: Cohort) -> None:
         # By pseudonym, in the cohort's order.
         self.strata = cohort.decode_members()
-        self.supports_masked_exact = cohort.supports_masked_exact
         # The size of the file that the members prefetch, or 0 if none has been told to.
         self.prefetch_size = 0
         # An upper bound, and the local time since which it is below the quorum.

@@ -46,7 +46,6 @@ from rookfl.storage.state.rounds import read_planned_round
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.step_timer import StepTimer
 from rookfl.system.tasks import has_failed, start_task
-from rookfl.tensors.control_variates import compute_tensor_digest
 
 logger = logging.getLogger(__name__)
 
@@ -213,10 +212,8 @@ class VersionDeriver:
             reports_timer.end_step("reports")
             if inputs.descriptor:
                 seeds = accumulator.sealed_seeds.values()
-                model = inputs.blobs[job.latest.model_digest]
-                tensor_digest = await asyncio.to_thread(compute_tensor_digest, model)
                 return await self._unmasker.unmask_round(
-                    inputs.planned, inputs.descriptor, heads, seeds, tensor_digest
+                    inputs.planned, inputs.descriptor, heads, seeds
                 )
             entries, outliers = accumulator.entries.values(), accumulator.outliers.values()
             evaluation, histograms = await asyncio.to_thread(
@@ -237,8 +234,6 @@ class VersionDeriver:
             summary_task.cancel()
             inputs_task.cancel()
         timer.end_step("summary")
-        if isinstance(summary, Unmasking) and not (inputs.plan.is_normalized or job.is_private):
-            self._unmasker.send_norm_counts(summary, accumulator.total)
         input_digests = [job.latest.manifest_digest, *(str(head.digest) for head in heads)]
         derive = partial(
             arithmetic.derive_version,

@@ -21,20 +21,22 @@ from rookfl.core.aggregation.evaluation_rounds import (
 )
 from rookfl.core.aggregation.outliers import choose_relaxation
 from rookfl.core.aggregation.planning import count_cells, derive_plan, plan_round
+from rookfl.core.aggregation.precision import find_imprecise_plan
 from rookfl.core.aggregation.tensor_scales import (
     remove_tensor_rules,
 )
+from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Cohort
 from rookfl.core.placement.shares import assign_shards, choose_owners
 from rookfl.core.privacy.floor import find_floor_violation
 from rookfl.core.records.budgets import RoundBudget
-from rookfl.core.records.manifest import RoundPlan, decode_manifest
+from rookfl.core.records.manifest import LearningState, RoundPlan, decode_manifest
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import opening, transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.nodes import count_domains
-from rookfl.core.rounds.secure_rounds import get_retry_norm, select_attempt_keys
+from rookfl.core.rounds.secure_rounds import select_attempt_keys
 from rookfl.core.weighting.device_classes import classify_members
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
@@ -201,8 +203,8 @@ class RoundOpener:
             job, cohort, is_evaluation
         )
         created = await self._attempts.take_keys(job)
-        keys, holder_policy, compares_lists = created or ((), None, False)
-        attempt_keys, base_counts = select_attempt_keys(job, keys, compares_lists)
+        keys, holder_policy, listed_counts = created or ((), None, {})
+        attempt_keys, base_counts = select_attempt_keys(job, keys, listed_counts)
         timer.end_step("plan")
         if self._find_domain_shortage(job):
             return
@@ -248,11 +250,10 @@ class RoundOpener:
         latest = await asyncio.to_thread(decode_manifest, manifest)
         state, members = latest.learning_state, cohort.list_members()
         relaxation = choose_relaxation(config, latest, job.last_training_round)
-        options = relaxation, cohort.supports_masked_exact, get_retry_norm(job)
         if early := await self.classifier.get_result(job, latest, cohort):
             cells = count_cells(members, early.device_classes)
-            plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)
-            return remove_tensor_rules(plan, config), early.device_classes, early.budget
+            plan = await asyncio.to_thread(derive_plan, config, state, cells, relaxation)
+            return _check_plan(config, state, plan), early.device_classes, early.budget
         budget = await self._budgets.choose_budget(
             job, latest, cohort.list_timed_members(), is_evaluation
         )
@@ -261,9 +262,16 @@ class RoundOpener:
             device_classes = classify_members(config, members)
         else:
             plan, device_classes = await asyncio.to_thread(
-                plan_round, config, state, members, budget, *options
+                plan_round, config, state, members, budget, relaxation
             )
-        return remove_tensor_rules(plan, config), device_classes, budget
+        return _check_plan(config, state, plan), device_classes, budget
+
+
+def _check_plan(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:
+    """Return the plan that the round stores, or raise `JobBlockedError`."""
+    if reason := find_imprecise_plan(config, state, plan):
+        raise JobBlockedError(reason)
+    return remove_tensor_rules(plan, config)
 
 
 def _place_shards(snapshot: Snapshot, job: Job, cohort: TrackedCohort) -> tuple[list[str], bytes]:

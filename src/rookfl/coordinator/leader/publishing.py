@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from msgspec import structs
 
 from rookfl.coordinator.evaluations.queue import has_private_devices
-from rookfl.coordinator.leader.base_repeats import BaseRepeater
 from rookfl.coordinator.leader.closing import RoundCloser, has_live_holder
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.preparation import (
@@ -30,11 +29,7 @@ from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads
-from rookfl.core.rounds.secure_rounds import (
-    can_repeat_base,
-    find_exhausted_base,
-    format_rollback_advice,
-)
+from rookfl.core.rounds.secure_rounds import find_exhausted_base
 from rookfl.core.versions.publication import InvalidRoundError
 from rookfl.node.key_holders.client import AttemptLostError
 from rookfl.storage.state import records
@@ -67,7 +62,6 @@ class RoundPublisher:
         self._deriver = deriver
         self._preparer = preparer
         self._attempts = attempts
-        self._repeater = BaseRepeater(view, writer, replicator)
 
     async def finish_drain(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         """Seal `active`, and publish in the same transaction if its version gets ready first."""
@@ -83,10 +77,7 @@ class RoundPublisher:
         heads = select_summed_heads(snapshot.shard_heads[job.job_id])
         progress = snapshot.get_progress(job.job_id)
         if progress.update_count < job.config.quorum:
-            if cause := find_exhausted_base(job, progress):
-                if can_repeat_base(job):
-                    return await self._repeater.repeat_base(snapshot, job, active, cause)
-                reason = f"{cause}; {format_rollback_advice(job)}"
+            if reason := find_exhausted_base(job, progress):
                 return await self._writer.fail_round(snapshot, job, active, reason)
             reason = rounds.format_update_shortage(job.config, progress)
             return await self._writer.abandon_round(snapshot, job, active, reason)
@@ -105,7 +96,7 @@ class RoundPublisher:
                 return await self._complete_evaluation(snapshot, job, active, heads)
             prepared = await self._preparer.prepare_version(job, heads)
         except (InvalidRoundError, OptimizerError) as error:
-            return await self._end_invalid_round(snapshot, job, active, error)
+            return await self._writer.fail_round(snapshot, job, active, format_reason(str(error)))
         except AttemptLostError as error:
             return await self._writer.fail_round(snapshot, job, active, format_attempt_loss(error))
         except UnreachableCheckpointError:
@@ -116,17 +107,6 @@ class RoundPublisher:
             reason = "the holders of a checkpoint are unreachable"
             return await self._writer.fail_round(snapshot, job, active, reason)
         return await self._commit_publication(snapshot, job, active, prepared, timer)
-
-    async def _end_invalid_round(
-        self, snapshot: Snapshot, job: Job, active: Round, error: Exception
-    ) -> None:
-        reason, counts = format_reason(str(error)), job.base_counts
-        if isinstance(error, InvalidRoundError) and error.max_norm and counts:
-            job = structs.replace(job, base_counts=structs.replace(counts, max_norm=error.max_norm))
-            if not counts.max_norm:
-                # The next attempt's clip norm fits, so the job needs no operator.
-                return await self._writer.abandon_round(snapshot, job, active, reason)
-        return await self._writer.fail_round(snapshot, job, active, reason)
 
     async def _commit_publication(
         self,

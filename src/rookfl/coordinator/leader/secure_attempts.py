@@ -54,7 +54,8 @@ class SecureAttempts:
         if job.is_secure and not is_current:
             if request:
                 request.task.cancel()
-            task = start_task(self._key_holders.create_attempt_keys(attempt, quorum))
+            digest = job.latest.tensor_digest or ""
+            task = start_task(self._key_holders.create_attempt_keys(attempt, quorum, digest))
             self._key_request = _KeyRequest(attempt, quorum, now + self._view.timeout_seconds, task)
 
     async def take_keys(self, job: Job) -> AttemptKeys | None:

@@ -26,7 +26,6 @@ from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
     are_devices_pending,
 )
-from rookfl.core.rounds.secure_rounds import choose_invited_count
 from rookfl.core.rounds.shortage_timer import ShortageTimer
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
@@ -252,9 +251,7 @@ def _get_selection_end(job: Job, selecting: Round) -> float:
 def _create_cohort(job: Job, candidates: Mapping[bytes, Candidate]) -> Cohort:
     strata = {pseudonym: candidate.stratum for pseudonym, candidate in candidates.items()}
     prefetchers = {pseudonym for pseudonym, item in candidates.items() if item.can_prefetch}
-    cohort = select_cohort(strata, choose_invited_count(job), prefetchers)
-    if job.is_secure and all(candidates[p].supports_masked_exact for p in cohort.decode_members()):
-        cohort = structs.replace(cohort, supports_masked_exact=True)
+    cohort = select_cohort(strata, job.cohort_size, prefetchers)
     if job.next_evaluation is None:
         return cohort
     members = [candidates[pseudonym] for pseudonym in cohort.decode_members()]

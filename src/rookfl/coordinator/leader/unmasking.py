@@ -16,15 +16,13 @@ from rookfl.core.masking.endorsements import compute_header_digest, decode_heade
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead, select_summed_heads
 from rookfl.core.rounds.secure_rounds import find_slice_shortage
-from rookfl.core.secure.sums import MaskSums, unmask_tail
-from rookfl.core.secure.tail import count_tail_words, split_tail
+from rookfl.core.secure.sums import MaskSums
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import format_endorsement_key, format_head_key
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.notifications import wait_for_event
 from rookfl.system.tasks import start_task
-from rookfl.tensors import IntVector
 
 _SEAL_POLL_SECONDS = 0.02
 
@@ -34,7 +32,6 @@ class RoundUnmasker:
         self._view = view
         self._key_holders = key_holders
         self._erasure_tasks: set[asyncio.Task[None]] = set()
-        self._histogram_tasks: set[asyncio.Task[None]] = set()
         view.events.job_listeners.append(self._erase_ended_round)
 
     async def unmask_round(
@@ -43,7 +40,6 @@ class RoundUnmasker:
         descriptor: Descriptor,
         heads: Sequence[ShardHead],
         seeds: Collection[SealedSeeds],
-        tensor_digest: str,
     ) -> Unmasking:
         """`seeds` are those in the checkpoints of `heads`, which may precede the seal."""
         reports = [(decode_header(descriptor, item.header), item.envelopes) for item in seeds]
@@ -54,7 +50,7 @@ class RoundUnmasker:
             raise UnavailableError(reason)
         fence = await self._wait_for_seal(heads)
         try:
-            signatures = await self._key_holders.endorse_list(descriptor, reports, tensor_digest)
+            signatures = await self._key_holders.endorse_list(descriptor, reports)
         except UnavailableError as error:
             # A blocked job's reason would otherwise be the detail, which names no key holder.
             error.detail = None
@@ -68,14 +64,6 @@ class RoundUnmasker:
         # The sums are stored, so their unused bits must not depend on which holders answered.
         mask_sums = MaskSums(np.bitwise_and(words, 2**descriptor.bits - 1), tails)
         return Unmasking(descriptor, header_digest, stored_signatures, mask_sums)
-
-    def send_norm_counts(self, unmasking: Unmasking, masked_total: IntVector) -> None:
-        """Give the holders the sum's histogram. The publication does not wait for them."""
-        tail = unmask_tail(unmasking.descriptor, masked_total, unmasking.mask_sums)
-        counts = split_tail(tail[: count_tail_words(0)].tolist(), {}).norm_counts
-        task = start_task(self._key_holders.store_norm_counts(unmasking.descriptor, counts))
-        self._histogram_tasks.add(task)
-        task.add_done_callback(self._histogram_tasks.discard)
 
     def _erase_ended_round(self, job_id: str, before: Job | None, job: Job | None) -> None:
         """Every coordinator asks, because a job can be stopped while it has no leader."""

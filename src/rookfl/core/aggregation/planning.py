@@ -12,21 +12,13 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
 from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
-from rookfl.core.aggregation.metric_weights import plan_metric_factors
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
     create_outlier_rule,
     list_app_versions,
     select_reference_updates,
 )
-from rookfl.core.aggregation.secure_scales import (
-    advance_encoding,
-    derive_retry_norm,
-    limit_expected_norms,
-    limit_fixed_clip_norm,
-    plan_encoding,
-    raise_retry_clip_norm,
-)
+from rookfl.core.aggregation.secure_scales import advance_encoding, plan_encoding
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.aggregation.tensor_scales import compute_tensor_scales
 from rookfl.core.config import JobConfig
@@ -38,7 +30,6 @@ from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
 from rookfl.core.records.outliers import OutlierEntry, Relaxation
 from rookfl.core.records.secure import SecureRecord
-from rookfl.core.secure.encoding import MAX_EXACT_WEIGHT
 from rookfl.core.tensor_roles import resolve_roles
 from rookfl.core.weighting import direction_classes, round_weights
 from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS, classify_members, classify_update
@@ -57,13 +48,11 @@ def plan_round(
     members: Sequence[Member],
     budget: RoundBudget | None = None,
     relaxation: Relaxation = "none",
-    supports_masked_exact: bool = True,
-    retry_norm: float | UnsetType = UNSET,
 ) -> tuple[RoundPlan, list[int]]:
     """Return the plan and each member's device class."""
     device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
-    plan = derive_plan(config, state, cell_counts, relaxation, supports_masked_exact, retry_norm)
+    plan = derive_plan(config, state, cell_counts, relaxation)
     return plan, device_classes
 
 
@@ -87,12 +76,8 @@ def derive_plan(
     state: LearningState,
     cell_counts: Mapping[Cell, int],
     relaxation: Relaxation,
-    supports_masked_exact: bool = True,
-    retry_norm: float | UnsetType = UNSET,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
-    if retry_norm:
-        state = limit_expected_norms(config, state, retry_norm)
     clip_norm = config.clip_norm
     if config.adaptive_clipping:
         clip_norm = min(clip_norm, state.clip_norm)
@@ -113,22 +98,7 @@ def derive_plan(
         # A private job of release 0.2.0 has stored other factors, which its plans do not use.
         scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
         plan = bound_plan(config, structs.replace(plan, tensor_scales=scales))
-    plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
-    plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
-    secure = plan_encoding(config, state.secure, plan, relaxation)
-    if secure:
-        retry_norm = retry_norm or derive_retry_norm(config, state, plan.clip_norm)
-        secure = structs.replace(secure, retry_norm=retry_norm)
-    if secure and supports_masked_exact and config.rules.has_exact_sums:
-        is_upgraded = not config.initial_rules.has_exact_sums
-        secure = structs.replace(
-            secure,
-            max_summed_norm=config.clip_norm if secure.is_normalized else UNSET,
-            metric_factors=plan_metric_factors(config, state, plan),
-            allows_exact=(is_upgraded and config.max_weight <= MAX_EXACT_WEIGHT) or UNSET,
-        )
-    plan = structs.replace(plan, secure=secure)
-    return structs.replace(plan, clip_norm=raise_retry_clip_norm(config, plan))
+    return structs.replace(plan, secure=plan_encoding(config, state, plan))
 
 
 def compute_weight(
@@ -168,7 +138,7 @@ def advance_learning_state(
         config, state.outlier_limits, measured, outliers
     )
     limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
-    if limits and secure and config.rules.lists_secure_app_versions:
+    if limits and secure:
         # The norms are anonymous, so if some have changed, any new app version may be the cause.
         previous = state.outlier_limits if len(references) < len(measured) else None
         app_versions = previous.app_versions if previous else list_app_versions(entries)
@@ -178,7 +148,7 @@ def advance_learning_state(
         clip_norm=compute_next_clip_norm(plan, references),
         control_clip_norm=advance_control_clip_norm(plan, references),
         outlier_limits=limits,
-        secure=advance_encoding(config, plan, measured, secure),
+        secure=advance_encoding(config, plan, measured),
         convergence=advance_convergence(config, state.convergence, evaluation or {}),
     )
     return round_weights.advance_weights(config, state, plan, [*entries], sketch_sums)

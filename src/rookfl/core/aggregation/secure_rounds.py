@@ -8,16 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from rookfl.core.aggregation.secure_noise import NoiseFilter
-from rookfl.core.aggregation.secure_scales import (
-    MIN_SPAN,
-    WORST_CASE_SPAN,
-    can_limit_fixed_clip_norm,
-    compute_norm_headroom,
-    compute_retry_clip_norm,
-    compute_scale_norm,
-    estimate_rounding_error,
-    is_clip_norm_typical,
-)
+from rookfl.core.aggregation.secure_scales import MIN_SPAN
 from rookfl.core.aggregation.secure_statistics import is_tail_possible
 from rookfl.core.config import JobConfig
 from rookfl.core.masking import endorsements
@@ -36,7 +27,6 @@ from rookfl.core.secure.rotation import unrotate_words
 from rookfl.core.secure.slices import get_slice_index, iterate_spans
 from rookfl.core.secure.sums import MaskSums, get_sum_length, remove_masks
 from rookfl.core.secure.tail import (
-    NORM_BINS,
     NORM_UNIT,
     TAIL_UNIT,
     TailTotals,
@@ -47,24 +37,10 @@ from rookfl.core.secure.tail import (
 )
 from rookfl.tensors import IntVector, Tensors, get_schema
 
-# The largest expected norm of the mean delta's rounding error, over the updates' typical norm.
-_MAX_ERROR_FRACTION = 0.01
 # Covers the floating-point error of a device's norm and rotation.
 _NORM_TOLERANCE = 1.001
 # With a smaller mean word of `SecurePlan.max_summed_norm`, the histogram is more precise.
 _MIN_NORM_WORD = 8
-# A retry's cohort may lack the norms above this quantile.
-_TRIMMED_MEAN_QUANTILE = 0.95
-# This part of `compute_norm_headroom` is left for a retry's larger norms and weights.
-_RESERVED_HEADROOM = 4.0
-
-
-class ImpreciseSumError(MaskingError):
-    """The round's clip norm does not fit its norms. `InvalidRoundError` describes `max_norm`."""
-
-    def __init__(self, message: str, max_norm: float) -> None:
-        super().__init__(message)
-        self.max_norm = max_norm
 
 
 class Unmasking(NamedTuple):
@@ -74,6 +50,18 @@ class Unmasking(NamedTuple):
     header_digest: bytes
     signatures: Mapping[int, bytes]
     mask_sums: MaskSums
+
+
+class UnmaskedWords(NamedTuple):
+    parameters: EncodingParameters
+    # Both are by slice: the sum of the bodies, and its RMS.
+    bodies: IntVector
+    deviations: list[float]
+    # The parts of the tails' sum. `totals` is from `statistics`.
+    statistics: list[int]
+    totals: TailTotals
+    limbs: IntVector
+    norm_word: int
 
 
 class DecodedSum(NamedTuple):
@@ -122,6 +110,19 @@ def decode_sum(
     unmasking: Unmasking,
 ) -> DecodedSum:
     """`model` is the round's base. Raises `MaskingError`."""
+    words = unmask_words(config, plan, model, masked_total, entries, unmasking)
+    check_bounds(plan, entries, words)
+    return decode_words(config, plan, model, entries, unmasking, words, not config.privacy)
+
+
+def unmask_words(
+    config: JobConfig,
+    plan: RoundPlan,
+    model: Tensors,
+    masked_total: IntVector,
+    entries: Collection[UpdateEntry],
+    unmasking: Unmasking,
+) -> UnmaskedWords:
     schema = get_schema(model)
     descriptor, parameters = unmasking.descriptor, create_encoding_parameters(config, plan, schema)
     if descriptor != create_descriptor(parameters, descriptor.attempt, descriptor.attempt_keys):
@@ -132,20 +133,23 @@ def decode_sum(
     tail, norm_words = np.split(tail, [tail.size - bool(parameters.max_summed_norm)])
     norm_word = int(norm_words.sum())
     tail, limbs = np.split(tail, [count_tail_words(len(config.metrics))])
-    deviations = [_compute_deviation(body) for body in bodies]
-    deviation, modulus = max(deviations), 1 << parameters.bit_count
-    # With a raised clip norm, `_check_bounds` tells invalid values from an overflow.
-    if deviation * MIN_SPAN > modulus and compute_scale_norm(config, plan) == plan.clip_norm:
-        raise MaskingError(
-            f"{UNDECODABLE_SUM_REASON}: its RMS exceeds 1/{MIN_SPAN:g} of the modulus, so a "
-            "device has sent invalid values, or the updates exceed a scale of format 4"
-        )
     totals = split_tail(tail.tolist(), config.metrics)
+    deviations = [_compute_deviation(body) for body in bodies]
     if not (is_tail_possible(totals, len(entries)) and 0 <= norm_word <= len(entries) * NORM_UNIT):
         raise MaskingError(f"{UNDECODABLE_SUM_REASON}: a device has sent invalid statistics")
-    if config.rules.bounds_secure_sums:
-        _check_bounds(config, plan, parameters, entries, deviations, totals)
+    return UnmaskedWords(parameters, bodies, deviations, tail.tolist(), totals, limbs, norm_word)
 
+
+def decode_words(
+    config: JobConfig,
+    plan: RoundPlan,
+    model: Tensors,
+    entries: Collection[UpdateEntry],
+    unmasking: Unmasking,
+    words: UnmaskedWords,
+    removes_noise: bool,
+) -> DecodedSum:
+    parameters, bodies, deviations, statistics, totals, limbs, norm_word = words
     total, factors = np.zeros(parameters.parameter_count), _compute_factors(parameters, entries)
     slice_sums = [unrotate_words(body, parameters.rotation_seed) for body in bodies]
     for index, values in enumerate(slice_sums):
@@ -157,23 +161,23 @@ def decode_sum(
         total[:] = 0
     norm_unit = parameters.max_weight * plan.clip_norm * plan.unit_scale / TAIL_UNIT
     norm_total = totals.clipped_norm_total * norm_unit
-    if config.rules.removes_secure_noise and not parameters.is_private:
+    if removes_noise:
         noise_filter = NoiseFilter(plan, parameters, model, entries, norm_total)
         noise_filter.restore_zeros(config, total, factors)
         noise_filter.equalize_copies(total, slice_sums)
     signatures = dict(sorted(unmasking.signatures.items()))
-    listed_tail = suppress_small_metrics(tail.tolist(), config.min_metric_group_size)
+    listed_tail = suppress_small_metrics(statistics, config.min_metric_group_size)
     return DecodedSum(
         total,
         norm_total,
         min(1.0, parameters.body_length / parameters.parameter_count),
         SecureRecord(
-            descriptor,
+            unmasking.descriptor,
             unmasking.header_digest,
             signatures,
-            deviation,
+            max(deviations),
             listed_tail,
-            compute_density_scale(config, plan, schema),
+            compute_density_scale(plan, get_schema(model)),
         ),
         decode_limbs(limbs) * parameters.max_weight,
         _decode_mean_norm(parameters, norm_word, totals),
@@ -188,83 +192,23 @@ def _decode_mean_norm(parameters: EncodingParameters, norm_word: int, totals: Ta
     return limit * min(1.0, norm_word / NORM_UNIT / weight)
 
 
-def _check_bounds(
-    config: JobConfig,
-    plan: RoundPlan,
-    parameters: EncodingParameters,
-    entries: Collection[UpdateEntry],
-    deviations: list[float],
-    totals: TailTotals,
-) -> None:
-    """Raise `MaskingError` unless the listed weights rule out overflow and excessive rounding."""
+def check_bounds(plan: RoundPlan, entries: Collection[UpdateEntry], words: UnmaskedWords) -> None:
+    """Raise `MaskingError` unless each slice is a possible sum of the listed, clipped updates."""
     assert plan.secure
-    count, errors = parameters.slice_count, []
+    count = plan.secure.slice_count
     slices = sum_weights_by_slice((get_slice_index(e.pseudonym, count), e.weight) for e in entries)
-    max_weights = max(e.weight for e in entries), max(item.weight for item in slices.values())
-    headroom = compute_norm_headroom(config, plan, *max_weights)
-    norm_limit, clipped_count = min(plan.clip_norm, headroom * compute_scale_norm(config, plan)), 0
-    if can_limit_fixed_clip_norm(config) and norm_limit < config.clip_norm:
-        # One clipped update can hold most of the mean, so none is tolerated.
-        clipped_count = sum(totals.norm_counts[NORM_BINS.find_bin(norm_limit) :])
-    tolerance = _NORM_TOLERANCE * (plan.clip_norm / norm_limit if clipped_count else 1)
     for index, item in slices.items():
-        max_deviation = item.weight * norm_limit * plan.secure.norm_scale
-        if max_deviation * WORST_CASE_SPAN > 1 << parameters.bit_count:
+        max_deviation = item.weight * plan.clip_norm * plan.secure.norm_scale
+        if max_deviation * MIN_SPAN > 1 << plan.secure.bit_count:
             raise MaskingError(
                 f"slice {index} has a weight of {item.weight:g}, with which its sum can overflow; "
                 "lower secure_aggregation.slice_count"
             )
-        if deviations[index] > tolerance * max_deviation + item.update_count:
+        if words.deviations[index] > _NORM_TOLERANCE * max_deviation + item.update_count:
             raise MaskingError(
                 f"{UNDECODABLE_SUM_REASON}: slice {index} exceeds the sum of its clipped updates, "
                 "so a device has sent invalid values"
             )
-        errors.append(estimate_rounding_error(plan.secure, item.update_count, item.weight))
-    error, norm = math.sqrt(math.fsum(x * x for x in errors)), plan.clip_norm
-    # A zero delta is encoded without rounding.
-    if not is_clip_norm_typical(config, plan) and any(totals.norm_counts[1:]):
-        weight_ratio = parameters.max_weight / sum(entry.weight for entry in entries)
-        norm *= totals.clipped_norm_total / TAIL_UNIT * weight_ratio
-    if error <= _MAX_ERROR_FRACTION * norm and not clipped_count:
-        return
-    max_norm = _find_resolving_norm(config, plan, totals, error, headroom) or 0.0
-    message = (
-        f"the sum's rounding error of {error:.2g} exceeds {_MAX_ERROR_FRACTION:.0%} of the "
-        f"updates' norm of {norm:.2g}; lower clip_norm ({config.clip_norm:g}) or "
-        f"max_example_count ({config.max_example_count})"
-    )
-    if clipped_count:
-        message = (
-            f"{clipped_count} updates exceed the round's clip norm of {norm_limit:.2g}, which "
-            f"was lowered from clip_norm ({config.clip_norm:g}) for earlier, smaller updates"
-        )
-        message += "" if max_norm else "; lower clip_norm or max_example_count"
-    raise ImpreciseSumError(message, max_norm)
-
-
-def _find_resolving_norm(
-    config: JobConfig, plan: RoundPlan, totals: TailTotals, error: float, headroom: float
-) -> float | None:
-    """Return `ImpreciseSumError.max_norm`, or None if no lower clip norm shrinks `error` enough."""
-    if is_clip_norm_typical(config, plan):
-        return None
-    # `clipped_norm_total` rounds norms far below the clip norm to 0, and the histogram does not.
-    indices = np.repeat(np.arange(NORM_BINS.bin_count), totals.norm_counts).tolist()
-    mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, indices)) / len(indices)
-    trimmed = indices[: max(1, int(_TRIMMED_MEAN_QUANTILE * len(indices)))]
-    trimmed_mean_norm = math.fsum(map(NORM_BINS.get_lower_bound, trimmed)) / len(trimmed)
-    max_norm = NORM_BINS.get_lower_bound(indices[-1] + 1)
-    scale_norm = compute_scale_norm(config, plan)
-    min_limit = min(max_norm, config.clip_norm) / max(1.0, headroom / _RESERVED_HEADROOM)
-    # If possible, the retry also resolves a smaller cohort that lacks the few large updates.
-    for expected_norm in (trimmed_mean_norm / 2, trimmed_mean_norm, mean_norm):
-        norm = max_norm
-        # The retry may lose its margin, but it would fail if it clipped one update.
-        while (limit := compute_retry_clip_norm(config, norm)) >= min_limit:
-            if error * limit / scale_norm <= _MAX_ERROR_FRACTION * expected_norm:
-                return norm
-            norm /= 2
-    return None
 
 
 def _compute_deviation(words: IntVector) -> float:

@@ -1,214 +1,87 @@
 """The scale of a secure round's words (journal/secure-encoding.md).
 
 A larger scale makes rounding less noisy, until the sum wraps around the modulus. The scale
-follows from the largest possible sum. Format 4 predicts the sum from the previous round's.
+follows from the largest possible sum, so a round's rounding error is known before it opens.
 """
 
 import math
-import sys
 from collections.abc import Collection
 
 from msgspec import UNSET, UnsetType, structs
 
-from rookfl.core.aggregation.clipping import compute_next_clip_norm
+from rookfl.core.aggregation.metric_weights import plan_metric_factors
 from rookfl.core.aggregation.outliers import digest_training
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
-from rookfl.core.records.outliers import Relaxation
-from rookfl.core.records.secure import SecurePlan, SecureRecord, SecureState
+from rookfl.core.records.secure import SecurePlan, SecureState
 from rookfl.core.secure.encoding import MAX_WORD_RMS
-from rookfl.core.secure.tail import NORM_BINS
 from rookfl.core.settings.secure import MAX_BIT_COUNT, MIN_BIT_COUNT
 
-# The largest expected norm of the mean delta's rounding error, over the round's clip norm.
-MAX_CLIP_ERROR_FRACTION = 0.001
-# The largest predicted rounding error of a sum, over its norm, that keeps a fixed clip norm.
-_MAX_PREDICTED_ERROR_FRACTION = 0.0025
-# The same after a change of the training settings, which may have lowered the local rate.
-_MAX_UNCERTAIN_ERROR_FRACTION = _MAX_PREDICTED_ERROR_FRACTION / 16
-# The smallest ratio of a lowered fixed clip norm to the previous round's 90th percentile of norms.
-_MIN_CLIP_NORM_RATIO = 32.0
-# The same for its largest norm. A device with large updates would otherwise fail every round.
-_MIN_LARGEST_NORM_RATIO = 2.0
-# A retry's clip norm over the norm that its scale allows if all devices have the largest weight.
-_RETRY_CLIP_NORM_RATIO = 32.0
-
-# A span is the modulus over the RMS of a slice's sum. At this one, 0.3% of the words wrap around,
-# and add a tenth to the sum's square.
-MIN_SPAN = 6.0
-# Over the expected RMS, the span is the largest at which rounding adds about this fraction of it.
-_ROUNDING_ERROR_FRACTION = 0.012
-_MIN_EXPECTED_SPAN = 24.0
-_ROUNDING_VARIANCE = 1 / 6
-# Over the RMS of equal updates from all invited devices. No round needs more.
-WORST_CASE_SPAN = 16.0
-# A wrapped word would void the guarantee. Even for equal updates, its probability is below 1e-21.
-_PRIVATE_SPAN = 20.0
+# A span is the modulus over the RMS of a slice's sum. This one is for equal updates from all
+# invited devices, with which a word wraps around with a probability below 1e-21.
+PLANNED_SPAN = 20.0
+# The least span of a slice's listed weights, which can exceed the planned ones.
+MIN_SPAN = 16.0
+# The largest rounding error of the mean, over the clip norm, for words of `MIN_BIT_COUNT` bits.
+_MAX_NARROW_ERROR_FRACTION = 0.001
 # In standard deviations of the weight that pseudonyms assign to one slice.
 _IMBALANCE_MARGIN = 4.0
 
 
 def plan_encoding(
-    config: JobConfig, state: SecureState | UnsetType, plan: RoundPlan, relaxation: Relaxation
+    config: JobConfig, state: LearningState, plan: RoundPlan
 ) -> SecurePlan | UnsetType:
     """`plan` has its final weights."""
-    if (settings := config.secure_aggregation) is None:
+    if config.secure_aggregation is None:
         return UNSET
-    state, is_private = state or SecureState(), config.privacy is not None
-    slice_count, bit_count = settings.get_slice_count(config.quorum, is_private), settings.bit_count
-    worst_span = _PRIVATE_SPAN if is_private else WORST_CASE_SPAN
-    total, square_total = _sum_invited_weights(config, plan)
-    imbalance = _IMBALANCE_MARGIN * math.sqrt(square_total * (slice_count - 1)) / slice_count
-    max_sum_norm = max(1.0, min(total, total / slice_count + imbalance)) * plan.clip_norm
-    if config.rules.bounds_secure_sums:
-        return _plan_bounded_encoding(config, plan, slice_count, max_sum_norm, state.rotation_seed)
-    modulus_norm = worst_span * max_sum_norm
-    is_predictable = (
-        state.sum_norm > 0
-        and state.training_digest == digest_training(config)
-        and relaxation == "none"
-        and not plan.is_normalized
+    # An adaptive clip norm that has not adapted yet may be far above every norm.
+    is_unadapted = config.adaptive_clipping and not has_measured_norms(config, state)
+    is_normalized = plan.is_normalized or is_unadapted
+    rotation_seed = state.secure.rotation_seed if state.secure else 0
+    return structs.replace(
+        plan_bounded_encoding(config, plan, rotation_seed, is_normalized),
+        max_summed_norm=config.clip_norm if is_normalized else UNSET,
+        metric_factors=plan_metric_factors(config, state, plan),
     )
-    if is_predictable:
-        device_count = max(1, sum(plan.invited_counts.values())) / slice_count
-        rounding_error = math.sqrt(_ROUNDING_VARIANCE * device_count)
-        span = max(_MIN_EXPECTED_SPAN, (1 << bit_count) * _ROUNDING_ERROR_FRACTION / rounding_error)
-        modulus_norm = min(modulus_norm, span * state.sum_norm * max(1, total) / slice_count)
-    is_normalized = not (is_predictable or is_private)
-    norm_scale = (1 << bit_count) / modulus_norm
-    return SecurePlan(slice_count, bit_count, norm_scale, state.rotation_seed, is_normalized)
 
 
-def _plan_bounded_encoding(
-    config: JobConfig, plan: RoundPlan, slice_count: int, max_sum_norm: float, rotation_seed: int
+def has_measured_norms(config: JobConfig, state: LearningState) -> bool:
+    """Return whether `state.clip_norm` is a quantile of norms under the settings of `config`."""
+    return bool(state.secure and state.secure.training_digest == digest_training(config))
+
+
+def plan_bounded_encoding(
+    config: JobConfig, plan: RoundPlan, rotation_seed: int, is_normalized: bool
 ) -> SecurePlan:
+    assert config.secure_aggregation
+    is_private = config.privacy is not None
+    slice_count = config.secure_aggregation.get_slice_count(config.quorum, is_private)
+    max_sum_norm = bound_slice_norm(config, plan, slice_count)
     max_weight = _list_corrections(plan)[-1] * config.max_example_count
     # A device would shorten an update whose words are larger.
     max_scale = MAX_WORD_RMS / (max_weight * plan.clip_norm)
 
     def create_encoding(bit_count: int) -> SecurePlan:
-        norm_scale = min(max_scale, (1 << bit_count) / (_PRIVATE_SPAN * max_sum_norm))
-        return SecurePlan(slice_count, bit_count, norm_scale, rotation_seed, plan.is_normalized)
+        norm_scale = min(max_scale, (1 << bit_count) / (PLANNED_SPAN * max_sum_norm))
+        return SecurePlan(slice_count, bit_count, norm_scale, rotation_seed, is_normalized)
 
     narrow = create_encoding(MIN_BIT_COUNT)
+    is_adapted = config.adaptive_clipping and plan.clip_norm < config.clip_norm
     is_precise = (
-        is_clip_norm_typical(config, plan)
+        # Any other clip norm may be far above the norms.
+        (is_normalized or is_adapted or is_private)
         # Statistics can account for nearly all of the norm.
         and not any(plan.tensor_scales.values())
-        and estimate_worst_error(config, plan, narrow) <= MAX_CLIP_ERROR_FRACTION
+        and estimate_worst_error(config, plan, narrow) <= _MAX_NARROW_ERROR_FRACTION
     )
     return narrow if is_precise else create_encoding(MAX_BIT_COUNT)
 
 
-def can_limit_fixed_clip_norm(config: JobConfig) -> bool:
-    """Return True if plans need the previous sum's norm to choose a clip norm that resolves it."""
-    is_bounded = config.secure_aggregation is not None and config.rules.bounds_secure_sums
-    return is_bounded and not (config.adaptive_clipping or config.privacy)
-
-
-def limit_fixed_clip_norm(config: JobConfig, state: LearningState, plan: RoundPlan) -> float:
-    """Return `plan.clip_norm`, or less if its scale cannot resolve a sum like the previous one."""
-    sum_norm = state.secure.sum_norm if state.secure else 0.0
-    if plan.is_normalized or not (plan.secure and sum_norm and can_limit_fixed_clip_norm(config)):
-        return plan.clip_norm
-    slice_count = plan.secure.slice_count
-    update_count = max(1, sum(plan.invited_counts.values())) / slice_count
-    weight = max(1, _sum_invited_weights(config, plan)[0]) / slice_count
-    error = estimate_rounding_error(plan.secure, update_count, weight)
-    is_unchanged = state.secure and state.secure.training_digest == digest_training(config)
-    fraction = _MAX_PREDICTED_ERROR_FRACTION if is_unchanged else _MAX_UNCERTAIN_ERROR_FRACTION
-    # The error is proportional to the clip norm.
-    max_clip_norm = plan.clip_norm * fraction * sum_norm / error
-    min_clip_norm = (state.secure or SecureState()).min_clip_norm or 0.0
-    lower_bounds = _MIN_CLIP_NORM_RATIO * state.clip_norm, min_clip_norm
-    return min(plan.clip_norm, _round_up_to_bin_bound(max(max_clip_norm, *lower_bounds)))
-
-
-def _round_up_to_bin_bound(norm: float) -> float:
-    """With such a clip norm, the histogram of norms counts exactly the clipped updates."""
-    index = NORM_BINS.find_bin(math.nextafter(norm, 0))
-    return max(norm, NORM_BINS.get_lower_bound(index + 1))
-
-
-def compute_retry_clip_norm(config: JobConfig, max_norm: float) -> float:
-    """Return the clip norm that follows `limit_expected_norms`. It clips none of those updates."""
-    return min(
-        config.clip_norm, max_norm * (1 if config.adaptive_clipping else _MIN_CLIP_NORM_RATIO)
-    )
-
-
-def _get_retry_ratio(config: JobConfig) -> float:
-    # The histogram of norms omits the controls, so it would not bound their words.
-    can_raise = can_limit_fixed_clip_norm(config) and not config.control_variates
-    return _RETRY_CLIP_NORM_RATIO if can_raise else 1.0
-
-
-def derive_retry_norm(
-    config: JobConfig, state: LearningState, clip_norm: float
-) -> float | UnsetType:
-    """Return the `retry_norm` with the scale of `clip_norm`, if the previous norms need a raise.
-
-    `clip_norm` is from `limit_fixed_clip_norm`, which returns it for that `retry_norm` too.
-    """
-    required_norm = (state.secure or SecureState()).min_raised_clip_norm or 0.0
-    if _get_retry_ratio(config) == 1 or clip_norm >= min(config.clip_norm, required_norm):
-        return UNSET
-    return clip_norm / _MIN_CLIP_NORM_RATIO
-
-
-def raise_retry_clip_norm(config: JobConfig, plan: RoundPlan) -> float:
-    """Return the clip norm of `plan`, whose scale is final.
-
-    A retry must clip no update, and weights below the largest leave room for larger norms.
-    """
-    if not (plan.secure and plan.secure.retry_norm):
-        return plan.clip_norm
-    return min(config.clip_norm, _get_retry_ratio(config) * plan.clip_norm)
-
-
-def compute_scale_norm(config: JobConfig, plan: RoundPlan) -> float:
-    """Return the clip norm before `raise_retry_clip_norm`, from which the scale follows."""
-    if not (plan.secure and plan.secure.retry_norm) or _get_retry_ratio(config) == 1:
-        return plan.clip_norm
-    norm = compute_retry_clip_norm(config, plan.secure.retry_norm)
-    return min(plan.clip_norm, _round_up_to_bin_bound(norm))
-
-
-def compute_norm_headroom(
-    config: JobConfig, plan: RoundPlan, max_weight: int, max_slice_weight: float
-) -> float:
-    """Return the multiple of `compute_scale_norm` that a retry with these weights can encode.
-
-    A larger norm may be clipped, be shortened to `MAX_WORD_RMS`, or overflow the sum.
-    """
-    assert plan.secure
-    max_sum_rms = (1 << plan.secure.bit_count) / _PRIVATE_SPAN
-    limit = min(MAX_WORD_RMS / max_weight, max_sum_rms / max_slice_weight) / plan.secure.norm_scale
-    return min(_get_retry_ratio(config), max(1.0, limit / compute_scale_norm(config, plan)))
-
-
-def limit_expected_norms(config: JobConfig, state: LearningState, max_norm: float) -> LearningState:
-    """Return `state` after an attempt whose clip norm did not fit norms of at most `max_norm`."""
-    secure = state.secure
-    if can_limit_fixed_clip_norm(config):
-        # The sum's norm is unknown, so the plan must resolve the smallest one that it can.
-        secure = structs.replace(
-            secure or SecureState(), sum_norm=sys.float_info.min, min_clip_norm=UNSET
-        )
-    return structs.replace(state, clip_norm=max_norm, secure=secure)
-
-
-def restore_expected_norms(state: LearningState, earlier: LearningState) -> LearningState:
-    """Return `state` with the values from which `limit_fixed_clip_norm` followed in `earlier`."""
-    rotation_seed = (state.secure or SecureState()).rotation_seed
-    secure = structs.replace(earlier.secure or SecureState(), rotation_seed=rotation_seed)
-    return structs.replace(state, clip_norm=earlier.clip_norm, secure=secure)
-
-
-def is_clip_norm_typical(config: JobConfig, plan: RoundPlan) -> bool:
-    """Return False if `plan.clip_norm` is only a limit, which may be far above every norm."""
-    is_adapted = config.adaptive_clipping and plan.clip_norm < config.clip_norm
-    return plan.is_normalized or is_adapted or config.privacy is not None
+def bound_slice_norm(config: JobConfig, plan: RoundPlan, slice_count: int) -> float:
+    """Return the norm of a slice's weighted sum if all invited devices send one largest update."""
+    total, square_total = sum_invited_weights(config, plan)
+    imbalance = _IMBALANCE_MARGIN * math.sqrt(square_total * (slice_count - 1)) / slice_count
+    return max(1.0, min(total, total / slice_count + imbalance)) * plan.clip_norm
 
 
 def estimate_rounding_error(secure: SecurePlan, update_count: float, weight: float) -> float:
@@ -233,37 +106,18 @@ def _list_corrections(plan: RoundPlan) -> list[int]:
 
 
 def advance_encoding(
-    config: JobConfig,
-    plan: RoundPlan,
-    measured: Collection[UpdateEntry],
-    record: SecureRecord | UnsetType,
+    config: JobConfig, plan: RoundPlan, measured: Collection[UpdateEntry]
 ) -> SecureState | UnsetType:
     """`measured` is from `list_measured_updates`."""
-    if not (plan.secure and record):
+    if not plan.secure:
         return UNSET
     # Devices receive the scale, so in a private job it must not depend on their data.
-    if config.privacy:
-        return SecureState(plan.secure.rotation_seed + 1)
-    # The next round may clip less, and a normalized round has changed the norms.
-    clip_norm = config.clip_norm
-    if config.adaptive_clipping:
-        clip_norm = min(clip_norm, compute_next_clip_norm(plan, measured))
-    norms = [entry.norm for entry in measured if entry.norm]
-    summed = [plan.clip_norm if plan.is_normalized else min(x, plan.clip_norm) for x in norms]
-    growth = math.fsum(min(x, clip_norm) for x in norms) / math.fsum(summed) if norms else 0.0
-    slice_weight = _sum_invited_weights(config, plan)[0] / plan.secure.slice_count
-    sum_norm = growth * record.deviation / (plan.secure.norm_scale * slice_weight)
-    state = SecureState(plan.secure.rotation_seed + 1, sum_norm, digest_training(config))
-    if not (norms and can_limit_fixed_clip_norm(config)):
-        return state
-    required_norm = min(plan.clip_norm, _MIN_LARGEST_NORM_RATIO * max(norms))
-    # A scale below this round's might not resolve the same updates.
-    min_clip_norm = min(compute_scale_norm(config, plan), required_norm)
-    raised_norm = required_norm if required_norm > min_clip_norm else UNSET
-    return structs.replace(state, min_clip_norm=min_clip_norm, min_raised_clip_norm=raised_norm)
+    has_norms = not config.privacy and any(entry.norm for entry in measured)
+    digest = digest_training(config) if has_norms else ""
+    return SecureState(plan.secure.rotation_seed + 1, training_digest=digest)
 
 
-def _sum_invited_weights(config: JobConfig, plan: RoundPlan) -> tuple[int, int]:
+def sum_invited_weights(config: JobConfig, plan: RoundPlan) -> tuple[int, int]:
     """Return the sums of the devices' largest weights, and of their squares."""
     cells = [
         (item.invited_count, item.correction_weight * config.max_example_count)

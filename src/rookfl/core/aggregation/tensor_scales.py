@@ -14,6 +14,7 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl import tensors
 from rookfl.core.aggregation.kernels import LIMB_COUNT, compute_norm, wrap_vector
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.secure_rules import get_encoding_rules
 from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.tensor_roles import select_tensors
 from rookfl.tensors import FloatVector, IntVector, Schema, Tensors
@@ -93,9 +94,7 @@ def _select_exact_tensors(
     config: JobConfig, model: Tensors, roles: Roles, is_allowed: bool = False
 ) -> set[str]:
     """Return the smallest averaged tensors that fit in `MAX_EXACT_VALUE_COUNT` values."""
-    # The installed apps of an upgraded secure job would refuse a plan with exact values.
-    rules = config.initial_rules if config.secure_aggregation else config.rules
-    if not (rules.has_exact_sums or is_allowed):
+    if not (get_encoding_rules(config).has_exact_sums or is_allowed):
         return set()
     names = [n for n in model if roles[n] == "averaged" and model[n].size and not is_control(n)]
     names.sort(key=lambda name: (model[name].size, name))
@@ -147,7 +146,7 @@ def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> di
         bound = magnitude * math.sqrt(len(names) * max(1, model[name].size))
         min_scale = _MIN_EXACT_STATISTIC_SCALE if name in exact_names else _MIN_STATISTIC_SCALE
         scales[name] = max(min_scale, 1 / _round_up_to_power_of_two(bound))
-    if config.secure_aggregation and config.initial_rules.separates_norms:
+    if config.secure_aggregation and get_encoding_rules(config).separates_norms:
         scales |= dict.fromkeys(filter(is_control, model), _SECURE_CONTROL_SCALE)
     return {name: scales[name] for name in sorted(scales) if scales[name] < 1}
 

@@ -18,10 +18,8 @@ from rookfl.core.aggregation.delta_parts import (
 from rookfl.core.aggregation.exact_sums import has_unchecked_outlier, split_exact_sum
 from rookfl.core.aggregation.outliers import advance_model_age
 from rookfl.core.aggregation.secure_rounds import (
-    ImpreciseSumError,
     Unmasking,
     check_endorsements,
-    decode_sum,
 )
 from rookfl.core.aggregation.secure_statistics import (
     compute_norm_correction,
@@ -35,6 +33,7 @@ from rookfl.core.aggregation.tensor_scales import (
 )
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.planning import advance_learning_state
+from rookfl.core.legacy.secure_sums import decode_sum, get_private_slice_count
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.optimizer_interface import OptimizerError, ReleaseInfo, Vector
 from rookfl.core.optimizers import dispatch
@@ -158,8 +157,6 @@ def derive_version(
             values, norm_total, update_fraction, secure, exact_total, mean_norm = decode_sum(
                 config, plan, model, total, updates, unmasking
             )
-        except ImpreciseSumError as error:
-            raise InvalidRoundError(str(error), error.max_norm) from error
         except MaskingError as error:
             raise InvalidRoundError(str(error)) from error
         sum_tensors |= zip(MASK_TENSOR_NAMES, unmasking.mask_sums, strict=True)
@@ -208,6 +205,7 @@ def derive_version(
                 total=total,
                 entries=updates,
                 noise_key=noise_key,
+                slice_count=get_private_slice_count(config, plan),
             )
         except mechanism.PrivacyViolationError as error:
             raise InvalidRoundError(str(error)) from error

@@ -15,7 +15,9 @@ from rookfl.core.aggregation.outliers import (
     list_app_versions,
     select_reference_updates,
 )
-from rookfl.core.aggregation.secure_scales import (
+from rookfl.core.aggregation.secure_statistics import list_measured_updates
+from rookfl.core.config import JobConfig
+from rookfl.core.legacy.secure_scales import (
     advance_encoding,
     derive_retry_norm,
     limit_expected_norms,
@@ -23,8 +25,6 @@ from rookfl.core.aggregation.secure_scales import (
     plan_encoding,
     raise_retry_clip_norm,
 )
-from rookfl.core.aggregation.secure_statistics import list_measured_updates
-from rookfl.core.config import JobConfig
 from rookfl.core.legacy.weighting import format_2, format_3, format_4
 from rookfl.core.privacy.plan import bound_plan
 from rookfl.core.records.directions import SketchSums

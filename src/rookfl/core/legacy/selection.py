@@ -8,6 +8,7 @@ from rookfl.core.aggregation import planning, tensor_scales
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.legacy import derivation as legacy_derivation
 from rookfl.core.legacy import planning as legacy_planning
+from rookfl.core.legacy.secure_scales import get_plan_inputs
 from rookfl.core.records.manifest import LearningState, RoundPlan
 from rookfl.core.versions import publication
 from rookfl.tensors import Tensors
@@ -21,6 +22,8 @@ class Arithmetic(NamedTuple):
     add_tensor_rules: Callable[..., RoundPlan] = tensor_scales.add_tensor_rules
     remove_tensor_rules: Callable[..., RoundPlan] = tensor_scales.remove_tensor_rules
     derive_plan: Callable[..., RoundPlan] = planning.derive_plan
+    # The further arguments of `derive_plan`, which only the plan itself records.
+    get_plan_inputs: Callable[[RoundPlan], tuple[object, ...]] = lambda _: ()
     compute_weight: Callable[..., int] = planning.compute_weight
     advance_learning_state: Callable[..., LearningState] = planning.advance_learning_state
     summarize_updates: Callable[..., publication.RoundSummary] = publication.summarize_updates
@@ -29,6 +32,7 @@ class Arithmetic(NamedTuple):
 
 _LEGACY_ARITHMETIC = Arithmetic(
     derive_plan=legacy_planning.derive_plan,
+    get_plan_inputs=get_plan_inputs,
     compute_weight=legacy_planning.compute_weight,
     advance_learning_state=legacy_planning.advance_learning_state,
     summarize_updates=legacy_derivation.summarize_updates,

@@ -86,8 +86,12 @@ def release_sum(
     total: IntVector,
     entries: Collection[UpdateEntry],
     noise_key: bytes,
+    slice_count: int = 1,
 ) -> Release:
-    """Add noise to `total` and charge one round. Raises `PrivacyViolationError`."""
+    """Add noise to `total` and charge one round. Raises `PrivacyViolationError`.
+
+    Each value of `total` has the devices of one of `slice_count` slices.
+    """
     assert config.privacy is not None
     if account.spent_round_count >= config.privacy.round_count:
         raise PrivacyViolationError(f"all {config.privacy.round_count} private rounds are spent")
@@ -101,9 +105,6 @@ def release_sum(
     deviation = compute_standard_deviation(config, account.noise_multiplier, total.size)
     independent = sample_discrete_gaussian(noise_key, deviation, total.size)
     noise, buffer = correlate_noise(independent, state.noise_buffer)
-    # Each value sums one slice's devices. An upgraded job keeps the scale of its optimizer state.
-    is_scaled = config.initial_rules.scales_private_slices
-    slice_count = plan.secure.slice_count if plan.secure and is_scaled else 1
     # The realized weight depends on example counts, and the scale of the noise would reveal it.
     denominator = config.quorum * get_max_weight(config) * plan.unit_scale / slice_count
     relative_deviation = PERSISTENT_FRACTION * account.noise_multiplier / config.quorum

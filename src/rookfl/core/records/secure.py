@@ -16,32 +16,26 @@ class SecurePlan(Struct, frozen=True):
     rotation_seed: int
     # Every update is scaled to the clip norm.
     is_normalized: bool = False
-    # Apps of release 0.5.0 would abort a round with one of the next three fields, so only a cohort
-    # without them gets these. Devices also sum their weighted norms, each limited to this value.
+    # Devices also sum their weighted norms, each limited to this value.
     max_summed_norm: float | UnsetType = UNSET
     # For each cell of `RoundPlan.cell_counts`, in sorted order: `SecureAssignment.metric_factor`.
     metric_factors: tuple[int, ...] | UnsetType = UNSET
-    # The round may have `RoundPlan.exact`, although release 0.5.0 created the job.
+    # Only format 5 sets the last two. A job of format 4 has `RoundPlan.exact` in this round.
     allows_exact: bool | UnsetType = UNSET
-    # The clip norm follows from it. It is `BaseCounts.max_norm`, or from `derive_retry_norm`.
+    # The clip norm follows from it, after an attempt whose clip norm did not fit the norms.
     retry_norm: float | UnsetType = UNSET
-
-    @property
-    def needs_masked_exact(self) -> bool:
-        return bool(self.max_summed_norm or self.metric_factors or self.allows_exact)
 
 
 class SecureState(Struct, frozen=True):
     """What a published round's sum implies for the next round's scale."""
 
     rotation_seed: int = 0
-    # The expected norm of a slice's sum over its invited weight, or 0 if unknown.
+    # Before format 6: the expected norm of a slice's sum over its invited weight.
     sum_norm: float = 0.0
-    # Identifies the `training` table and the tensor roles with which that norm holds.
+    # Identifies the `training` table and the tensor roles with which the norms were measured.
     training_digest: str = ""
-    # A lowered fixed clip norm needs this value to fit the largest update.
+    # In format 5: the lower bounds of a fixed clip norm, before and after a retry's factor.
     min_clip_norm: float | UnsetType = UNSET
-    # The clip norm that the largest update needs, if a retry's scale has limited `min_clip_norm`.
     min_raised_clip_norm: float | UnsetType = UNSET
 
 
@@ -56,11 +50,8 @@ class BaseCounts(Struct, frozen=True):
     # The job was restored or created again, and no round has published since. Devices may then have
     # reports that it has no record of.
     is_inherited: bool = False
-    # Before each attempt, a quorum of the holders had kept their disks and endorsed at most one
-    # list for this base. One of them would therefore compare another sum of the model with it.
-    has_single_list: bool | UnsetType = UNSET
-    # A bound on the norms in the last attempt on this model whose clip norm did not fit them.
-    max_norm: float | UnsetType = UNSET
+    # The most devices that one of the last attempt's key holders has in lists of the same model.
+    listed_device_count: int | UnsetType = UNSET
 
 
 class SecureRecord(Struct, frozen=True):

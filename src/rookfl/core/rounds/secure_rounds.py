@@ -1,22 +1,18 @@
 """What follows from the stored records of a secure round (journal/secure-rounds.md)."""
 
-import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
-from rookfl.core.masking.policy import OVERLAP_REASON, SliceTotals
+from rookfl.core.masking.policy import SliceTotals
 from rookfl.core.records.manifest import RoundPlan
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.secure.parameters import create_descriptor, create_encoding_parameters
 from rookfl.tensors import Schema
-
-# In standard deviations of a reduced cohort's update count.
-_DROPOUT_MARGIN = 2.0
 
 
 def derive_descriptor(
@@ -30,7 +26,7 @@ def derive_descriptor(
 
 
 def select_attempt_keys(
-    job: Job, keys: Sequence[AttemptKey], compares_lists: bool
+    job: Job, keys: Sequence[AttemptKey], listed_device_counts: Mapping[int, int]
 ) -> tuple[tuple[AttemptKey, ...], BaseCounts | UnsetType]:
     """Return the keys of the next attempt, and `Job.base_counts` once it is open.
 
@@ -41,36 +37,17 @@ def select_attempt_keys(
         return (), UNSET
     version, stored = job.latest.version, job.base_counts
     counts: list[int | None] = [None] * HOLDER_COUNT
-    has_single_list = job.config.rules.bounds_secure_sums
     if stored and stored.base_version == version:
-        counts, has_single_list = list(stored.counts), bool(stored.has_single_list)
+        counts = list(stored.counts)
     for key in keys:
         if counts[key.holder_index] is None:
             counts[key.holder_index] = key.endorsement_count
     unchanged = [key for key in keys if key.endorsement_count == counts[key.holder_index]]
     has_changed = len(unchanged) < HOLDER_QUORUM
-    # A holder with a new disk starts its counts at a random number.
-    single_count = sum(
-        counts[key.holder_index] in (key.endorsement_count, key.endorsement_count - 1)
-        for key in keys
-    )
-    has_single_list &= compares_lists and single_count >= HOLDER_QUORUM
-    base_counts = BaseCounts(
-        version,
-        tuple(counts),
-        has_changed,
-        _is_base_inherited(job),
-        has_single_list or UNSET,
-        get_retry_norm(job),
-    )
-    return tuple(keys if has_changed else unchanged), base_counts
-
-
-def get_retry_norm(job: Job) -> float | UnsetType:
-    """Return `BaseCounts.max_norm` if the latest version has the model that it was measured on."""
-    counts = job.base_counts
-    versions = [r.version for r in job.recent_versions if r.model_digest == job.latest.model_digest]
-    return counts.max_norm if counts and counts.base_version in versions else UNSET
+    selected = tuple(keys if has_changed else unchanged)
+    listed_count = max(listed_device_counts[key.holder_index] for key in selected)
+    fields = tuple(counts), has_changed, _is_base_inherited(job), listed_count or UNSET
+    return selected, BaseCounts(version, *fields)
 
 
 def _is_base_inherited(job: Job) -> bool:
@@ -93,27 +70,48 @@ def find_slice_shortage(planned: PlannedRound, heads: Sequence[ShardHead]) -> st
 
 
 def find_exhausted_base(job: Job, progress: Progress) -> str | None:
-    """Return the cause if a secure round lacks its quorum because its devices declined the base."""
-    counts = job.base_counts
-    if not (counts and (counts.has_changed or counts.is_inherited)):
+    """Return the cause if a secure round lacks its quorum because devices may not train its base.
+
+    Such a device aborts, either before it trains or after the key holders refuse its report.
+    """
+    counts, active = job.base_counts, job.active_round
+    if not (counts and active):
         return None
-    decline_count, active = progress.abort_count, job.active_round
-    if active and active.invited_at is not None and not counts.is_inherited:
-        # A cohort has no device of a round that was live at its invitation.
-        earlier_count = sum(
-            item.invited_count
-            for item in job.ended_rounds
-            if item.base_version == active.base_version
-            and item.phase_started_at <= active.invited_at
-        )
-        decline_count = min(decline_count, earlier_count)
+    decline_count = progress.abort_count
+    if not counts.is_inherited:
+        decline_count = min(decline_count, _count_excluded_devices(job, active, counts))
     if progress.update_count + decline_count < job.config.quorum:
         return None
-    if active and not counts.is_inherited and _should_retry_base(job, active, progress):
+    if not counts.is_inherited and _should_retry_base(job, active, progress):
         return None
-    return (
-        f"too many devices decline version {job.latest.version}, because the key holders may have "
-        "released a sum with their updates"
+    version = job.latest.version
+    if counts.listed_device_count:
+        return (
+            f"too few devices are left for version {version}, because a device is in at most one "
+            "sum of a model; the job continues when other devices join, or with a lower quorum"
+        )
+    reason = (
+        f"too many devices decline version {version}, because the key holders cannot show that "
+        f"it has had no sum; `rookfl job rollback --to {version}` lets them train it again"
+    )
+    if counts.is_inherited and job.generation:
+        reason += ", unless they trained a later version of a deleted job with this ID"
+    # The rollback would otherwise finish the job.
+    is_last = (job.next_config or job.config).max_version == version + 1
+    return f"{reason}; raise max_version first" if is_last else reason
+
+
+def _count_excluded_devices(job: Job, active: Round, counts: BaseCounts) -> int:
+    """Return an upper bound on the members of `active` that may not report on its base."""
+    if not counts.has_changed:
+        return counts.listed_device_count or 0
+    if active.invited_at is None:
+        return active.invited_count
+    # A cohort has no device of a round that was live at its invitation.
+    return (counts.listed_device_count or 0) + sum(
+        item.invited_count
+        for item in job.ended_rounds
+        if item.base_version == active.base_version and item.phase_started_at <= active.invited_at
     )
 
 
@@ -135,45 +133,3 @@ def _should_retry_base(job: Job, active: Round, progress: Progress) -> bool:
     has_update = progress.update_count > 0 or any(item.update_count for item in short_rounds)
     can_grow = active.invited_count < job.config.invitation_limit
     return (has_update or can_grow) and not has_retried
-
-
-def choose_invited_count(job: Job) -> int:
-    """Return `job.cohort_size`, or less after the key holders refused a nearly repeated list.
-
-    If they refuse the smaller list too, a full cohort follows, whose list may equal the lost one.
-    """
-    ended = reversed(job.ended_rounds)
-    refused = list(takewhile(lambda item: OVERLAP_REASON in (item.abandon_reason or ""), ended))
-    if job.active_round or not refused:
-        return job.cohort_size
-    quorum, largest = job.config.quorum, max(refused, key=lambda item: item.invited_count)
-    rate = max(1, largest.update_count) / largest.invited_count
-    required_count = math.ceil((quorum + _DROPOUT_MARGIN * math.sqrt(quorum * (1 - rate))) / rate)
-    # The omitted devices must not suffice for a third list, which would complete the first.
-    count = max(required_count, largest.invited_count - quorum // 2)
-    return min(count, job.cohort_size) if count < refused[0].invited_count else job.cohort_size
-
-
-def format_rollback_advice(job: Job) -> str:
-    advice = f"`rookfl job rollback --to {job.latest.version}` lets them train it again"
-    if job.base_counts and job.base_counts.is_inherited and job.generation:
-        advice += ", unless they trained a later version of a deleted job with this ID"
-    return advice if _has_spare_version(job) else f"{advice}; raise max_version first"
-
-
-def can_repeat_base(job: Job) -> bool:
-    """Return whether the leader may end the active round by publishing its base again.
-
-    Enough sums of one model isolate every device, so it must have had at most one in this job.
-    """
-    counts, latest = job.base_counts, job.latest
-    if not (counts and counts.has_single_list) or counts.is_inherited:
-        return False
-    is_rollback = latest.version > 0 and latest.sum_digest is None
-    return _has_spare_version(job) and not is_rollback
-
-
-def _has_spare_version(job: Job) -> bool:
-    """Return False if a rollback would finish the job."""
-    max_version = (job.next_config or job.config).max_version
-    return max_version is None or job.latest.version + 1 < max_version

@@ -74,9 +74,8 @@ class EncodingParameters(Struct, frozen=True, kw_only=True, forbid_unknown_field
         return count_tail_words(len(self.metric_ranges)) + limb_count + bool(self.max_summed_norm)
 
 
-def _has_trained_density(config: JobConfig, plan: RoundPlan, schema: Schema) -> bool:
-    # Apps of release 0.5.0 measure all values, and only such a job never has one.
-    if not (plan.exact and config.initial_rules.has_exact_sums):
+def _has_trained_density(plan: RoundPlan, schema: Schema) -> bool:
+    if not (plan.secure and plan.exact) or plan.secure.allows_exact:
         return False
     sizes = {n: math.prod(schema[n]) for n in schema.keys() - set(plan.frozen_tensors or ())}
     averaged_count = sum(sizes[n] for n in sizes if n in plan.tensor_scales and not is_control(n))
@@ -84,9 +83,9 @@ def _has_trained_density(config: JobConfig, plan: RoundPlan, schema: Schema) -> 
     return can_hide_noise(averaged_count, trained_count)
 
 
-def compute_density_scale(config: JobConfig, plan: RoundPlan, schema: Schema) -> float | UnsetType:
+def compute_density_scale(plan: RoundPlan, schema: Schema) -> float | UnsetType:
     """Return a device's density over that without the scaled controls, which it counts as zeros."""
-    if _has_trained_density(config, plan, schema):
+    if _has_trained_density(plan, schema):
         return UNSET
     sizes = {n: math.prod(schema[n]) for n in schema.keys() - set(plan.frozen_tensors or ())}
     control_count = sum(sizes[n] for n in sizes if is_control(n) and n in plan.tensor_scales)
@@ -104,7 +103,7 @@ def create_encoding_parameters(
     window_length = get_window_length(get_body_length(segments))
     weights = [c.correction_weight for s in plan.strata.values() for c in s.get_classes().values()]
     rule = plan.outlier_rule
-    if rule and rule.limits and (density_scale := compute_density_scale(config, plan, schema)):
+    if rule and rule.limits and (density_scale := compute_density_scale(plan, schema)):
         limits = structs.replace(rule.limits, max_density=density_scale * rule.limits.max_density)
         rule = structs.replace(rule, limits=limits)
     return EncodingParameters(
@@ -126,7 +125,7 @@ def create_encoding_parameters(
         exact=plan.exact,
         max_summed_norm=plan.secure.max_summed_norm,
         has_metric_factors=bool(plan.secure.metric_factors) or UNSET,
-        has_trained_density=_has_trained_density(config, plan, schema) or UNSET,
+        has_trained_density=_has_trained_density(plan, schema) or UNSET,
     )
 
 
@@ -173,5 +172,4 @@ def estimate_upload_size(config: JobConfig, lengths: Sequence[int]) -> int:
         lengths, settings.get_slice_count(config.quorum, is_private), is_private
     )
     tail_size = _TAIL_WORD_SIZE * count_tail_words(len(config.metrics))
-    bit_count = MIN_BIT_COUNT if config.rules.bounds_secure_sums else settings.bit_count
-    return get_body_length(segments) * bit_count // 8 + tail_size
+    return get_body_length(segments) * MIN_BIT_COUNT // 8 + tail_size

@@ -5,8 +5,6 @@ from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from msgspec import UNSET
-
 from rookfl.core.aggregation import clipping
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements
 from rookfl.core.aggregation.secure_statistics import get_metric_sums, is_tail_possible
@@ -223,13 +221,11 @@ def _verify_weights(arithmetic: Arithmetic, manifest: Manifest, parent: Manifest
         Counter((entry.stratum, entry.device_class) for entry in updates) <= invited_counts,
         "a stratum or one of its device classes has more updates than invitations",
     )
-    # The abandoned attempt that caused a relaxation or a `retry_norm` has no manifest.
+    # The abandoned attempt that caused a relaxation has no manifest.
     relaxation: Relaxation = "limits" if plan.is_normalized else "none"
     relaxation = plan.outlier_rule.relaxation if plan.outlier_rule else relaxation
-    supports_masked_exact = bool(plan.secure and plan.secure.needs_masked_exact)
-    retry_norm = plan.secure.retry_norm if plan.secure else UNSET
     expected_plan = arithmetic.derive_plan(
-        config, parent.learning_state, invited_counts, relaxation, supports_masked_exact, retry_norm
+        config, parent.learning_state, invited_counts, relaxation, *arithmetic.get_plan_inputs(plan)
     )
     _require(
         arithmetic.remove_tensor_rules(plan, config)

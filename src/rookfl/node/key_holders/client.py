@@ -13,7 +13,6 @@ from collections.abc import (
     Collection,
     Iterable,
     Mapping,
-    Sequence,
 )
 from typing import NamedTuple, TypeVar
 
@@ -38,7 +37,7 @@ from rookfl.core.masking.endorsements import (
     compute_endorsement_message,
     compute_header_digest,
 )
-from rookfl.core.masking.policy import OVERLAP_REASON, HolderPolicy, combine_policies
+from rookfl.core.masking.policy import HolderPolicy, combine_policies
 from rookfl.node.config import AggregatorConfig, NodeConfig
 from rookfl.node.key_holders import messages
 from rookfl.node.key_holders.certificates import create_holder_context
@@ -67,7 +66,7 @@ _KEEPALIVE_SECONDS = 60.0
 _FOURTH_KEY_SECONDS = 0.25
 # A report that only three holders can open leaves no spare endorser, so the fourth may refuse it.
 _FOURTH_REGISTRATION_SECONDS = 0.1
-# The fourth holder may be the only one that has every earlier list of the model.
+# A fourth endorser can release the sums if its partner fails, and stores the list's devices.
 _FOURTH_CHECK_SECONDS = 1.0
 _MIN_BYTES_PER_SECOND = 2**20
 _HEDGE_SECONDS = 0.25
@@ -83,8 +82,8 @@ class AttemptKeys(NamedTuple):
     keys: tuple[AttemptKey, ...]
     # A list that meets it meets the policy of each of these holders.
     policy: HolderPolicy
-    # `CreatedKey.compares_lists` holds for each of them.
-    compares_lists: bool
+    # By holder index: `CreatedKey.listed_device_count`.
+    listed_device_counts: dict[int, int]
 
 
 class AttemptLostError(UnavailableError):
@@ -108,11 +107,13 @@ class KeyHolderClient:
     def is_configured(self) -> bool:
         return bool(self._addresses)
 
-    async def create_attempt_keys(self, attempt: Attempt, quorum: int) -> AttemptKeys:
+    async def create_attempt_keys(
+        self, attempt: Attempt, quorum: int, tensor_digest: str = ""
+    ) -> AttemptKeys:
         """Earlier attempts continue until a report is registered with these keys."""
 
         async def create_key(index: int) -> messages.CreatedKey:
-            request = messages.CreateAttemptKey(attempt, quorum)
+            request = messages.CreateAttemptKey(attempt, quorum, tensor_digest)
             reply = await self.connections[index].send_request(request, _KEY_DECODER)
             self._check_identity(index, reply.key.holder_index, reply.key.signing_key)
             verify_attempt_key(attempt, reply.key)
@@ -127,7 +128,8 @@ class KeyHolderClient:
             connection.is_responsive = index in replies
         keys = tuple(reply.key for reply in replies.values())
         policy = combine_policies(reply.policy for reply in replies.values())
-        return AttemptKeys(keys, policy, all(reply.compares_lists for reply in replies.values()))
+        counts = {index: reply.listed_device_count for index, reply in replies.items()}
+        return AttemptKeys(keys, policy, counts)
 
     async def register_report(
         self,
@@ -189,7 +191,6 @@ class KeyHolderClient:
         self,
         descriptor: Descriptor,
         reports: Collection[tuple[ReportHeader, Mapping[int, bytes]]],
-        tensor_digest: str = "",
     ) -> dict[int, bytes]:
         """Return signatures by holder index. Each report is its header and its envelopes."""
         headers = [header for header, _ in reports]
@@ -202,15 +203,11 @@ class KeyHolderClient:
 
         async def send_list(index: int, is_dry_run: bool) -> bytes | list[int]:
             send_request = self.connections[index].send_request
-            request = messages.EndorseList(
-                descriptor, encoded_headers, {}, is_dry_run, tensor_digest
-            )
+            request = messages.EndorseList(descriptor, encoded_headers, {}, is_dry_run)
             reply = await send_request(request, _ENDORSEMENT_DECODER, seconds)
             if isinstance(reply, list) and (missing := set(reply)):
                 envelopes = {i: item[1][index] for i, item in enumerate(reports) if i in missing}
-                request = messages.EndorseList(
-                    descriptor, encoded_headers, envelopes, is_dry_run, tensor_digest
-                )
+                request = messages.EndorseList(descriptor, encoded_headers, envelopes, is_dry_run)
                 reply = await send_request(request, _ENDORSEMENT_DECODER, seconds)
             return reply
 
@@ -221,26 +218,16 @@ class KeyHolderClient:
             return signature
 
         async def call_holders(call: Callable[[int], Awaitable[T]]) -> dict[int, T]:
-            """Raise if even one holder refuses the list because of an earlier one."""
-            violations: list[str] = []
-
             async def call_holder(index: int) -> T:
                 try:
                     return await call(index)
-                except RefusalError as error:
-                    if OVERLAP_REASON in error.message:
-                        violations.append(error.message)
-                    raise
                 except asyncio.CancelledError:
                     # A holder that hangs delays the round only once.
                     extra_seconds[index] = 0.0
                     raise
 
             indices = descriptor.holder_indices
-            results = await _call_quorum(call_holder, indices, extra_seconds.__getitem__)
-            if violations:
-                raise AttemptLostError("; ".join(violations))
-            return results
+            return await _call_quorum(call_holder, indices, extra_seconds.__getitem__)
 
         # Even one endorsement keeps the list's devices out of every retry on the same base.
         await call_holders(functools.partial(send_list, is_dry_run=True))
@@ -309,14 +296,8 @@ class KeyHolderClient:
 
     async def erase_attempts(self, job_id: str, round_id: int) -> None:
         """A holder that misses the request erases them after its `attempt_timeout_seconds`."""
-        await self._notify_holders(messages.EraseAttempts(job_id, round_id))
+        request = messages.EraseAttempts(job_id, round_id)
 
-    async def store_norm_counts(self, descriptor: Descriptor, norm_counts: Sequence[int]) -> None:
-        """`norm_counts` is `TailTotals.norm_counts` of the attempt's sum."""
-        counts = {index: count for index, count in enumerate(norm_counts) if count}
-        await self._notify_holders(messages.StoreNormCounts(descriptor.digest, counts))
-
-    async def _notify_holders(self, request: messages.HolderRequest) -> None:
         async def notify_holder(connection: HolderConnection) -> None:
             with contextlib.suppress(ProtocolError):
                 await connection.send_request(request, _NIL_DECODER)

@@ -43,8 +43,8 @@ class MissingKeyCause(str):
     """The cause of a refusal with `lacks_enrollment_key`, which a quorum may overrule."""
 
 
-class _RemovedKeyCause(str):
-    """The cause of a refusal with `has_removed_key`, which is no failure of the holder."""
+class _PolicyCause(str):
+    """The cause of a refusal with `is_policy_refusal`, which is no failure of the holder."""
 
 
 class Registration(NamedTuple):
@@ -158,7 +158,7 @@ class HolderConnection:
         except ProtocolError as error:
             results = [error] * len(batch)
         for item, result in zip(batch, results, strict=True):
-            if isinstance(result, str) and not isinstance(result, _RemovedKeyCause):
+            if isinstance(result, str) and not isinstance(result, _PolicyCause):
                 self._refusal_count += 1
             elif isinstance(result, bytes):
                 self._refusal_count = 0
@@ -177,8 +177,8 @@ def get_registration_timeout(descriptor: Descriptor, report_count: int) -> float
 
 def _convert_result(result: RegistrationResult) -> bytes | str:
     cause = result.refusal[:_MAX_MESSAGE_LENGTH]
-    if result.has_removed_key:
-        return _RemovedKeyCause(cause)
+    if result.is_policy_refusal:
+        return _PolicyCause(cause)
     return result.residual or (MissingKeyCause(cause) if result.lacks_enrollment_key else cause)
 
 

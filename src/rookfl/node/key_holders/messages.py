@@ -28,13 +28,15 @@ class CreateAttemptKey(Struct, frozen=True, tag=True):
     attempt: Attempt
     # The shortest list that the leader may seal. It is checked before any device trains.
     quorum: int
+    # Of the base without controls and metadata. Bases that share it count as one model.
+    tensor_digest: Annotated[str, Meta(max_length=64)] = ""
 
 
 class CreatedKey(Struct, frozen=True):
     key: AttemptKey
     policy: HolderPolicy
-    # Unlike a holder of release 0.5.0, it compares a list with the earlier ones of the same model.
-    compares_lists: bool = False
+    # The devices in the model's earlier lists, whose reports the holder refuses.
+    listed_device_count: Annotated[int, Meta(ge=0, le=2**32)] = 0
 
 
 class RegisterReports(Struct, frozen=True, tag=True):
@@ -53,8 +55,8 @@ class RegistrationResult(Struct, frozen=True, array_like=True):
     # The token is valid under one of the caller's `enrollment_keys`, so the device is not at fault.
     # It is False for a key that the holder has removed.
     lacks_enrollment_key: bool = False
-    # The token is valid under a caller's key that the holder has removed.
-    has_removed_key: bool = False
+    # The holder works, but has removed the token's key or has the device in an earlier list.
+    is_policy_refusal: bool = False
 
 
 class EndorseList(Struct, frozen=True, tag=True):
@@ -66,8 +68,6 @@ class EndorseList(Struct, frozen=True, tag=True):
     envelopes: dict[int, bytes] = {}
     # The holder then only checks the list, and replies with no indices in place of a signature.
     is_dry_run: bool = False
-    # Of the base without controls and metadata. The holder also compares the lists that share it.
-    tensor_digest: Annotated[str, Meta(max_length=64)] = ""
 
 
 class ReleaseSums(Struct, frozen=True, tag=True):
@@ -83,17 +83,6 @@ class ReleasedSums(Struct, frozen=True):
 
     tail: memoryview
     words: memoryview
-
-
-class StoreNormCounts(Struct, frozen=True, tag=True):
-    """A released sum's histogram, without which no normalized round may repeat its list.
-
-    The reply is nil.
-    """
-
-    descriptor_digest: Annotated[bytes, Meta(max_length=32)]
-    # By index in `NORM_BINS`.
-    norm_counts: dict[Annotated[int, Meta(ge=0, lt=512)], Annotated[int, Meta(ge=1)]]
 
 
 class EraseAttempts(Struct, frozen=True, tag=True):
@@ -118,11 +107,5 @@ class HolderStatus(Struct, frozen=True):
 
 
 HolderRequest = (
-    CreateAttemptKey
-    | RegisterReports
-    | EndorseList
-    | ReleaseSums
-    | StoreNormCounts
-    | EraseAttempts
-    | GetStatus
+    CreateAttemptKey | RegisterReports | EndorseList | ReleaseSums | EraseAttempts | GetStatus
 )
