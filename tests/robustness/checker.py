@@ -41,7 +41,7 @@ _PLAIN_CHECKS = [update_checks.check_models, command_checks.check_evaluations]
 _SECURE_CHECKS = [
     secure_checks.check_sums,
     secure_checks.check_released_sums,
-    secure_checks.check_list_differences,
+    secure_checks.check_repeated_devices,
     secure_checks.check_declines,
     repeat_checks.check_lost_sums,
     repeat_checks.check_blocked_reasons,
@@ -104,6 +104,7 @@ def check_history(history: History) -> Report:
         if attempt.kind not in (RoundKind.SHORT, RoundKind.SHORT_SILENT)
         and attempt.replies
         and not index.is_ended_by_operator(attempt)
+        and not index.is_ended_by_excluded_phones(attempt)
     ]
     counts = {
         "violation_count": len(violations),
@@ -173,7 +174,7 @@ def _count_features(index: HistoryIndex) -> dict[str, int]:
         "secure_count": len(secure_records),
         "three_key_count": sum(len(r.descriptor.attempt_keys) == 3 for r in secure_records),
         "decline_count": len(index.history.select_events(Decline)),
-        "base_repeat_count": len(repeat_checks.find_base_repeats(index)),
+        "repeated_device_count": sum(u.is_refused_as_repeated for a in attempts for u in a.uploads),
         "published_after_decline_count": sum(
             m.version - 1 in declined for m in index.round_manifests
         ),

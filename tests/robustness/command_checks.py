@@ -12,7 +12,6 @@ from rookfl.protocol.operator import IDEMPOTENCY_KEY_HEADER
 from testkit.reference.metric_weights import compute_metric_factors
 from tests.robustness.history import AuditLog
 from tests.robustness.index import HistoryIndex
-from tests.robustness.repeat_checks import check_base_repeat, find_base_repeats
 from tests.robustness.update_checks import Violations
 
 # Each value is rounded to at least 20 bits of its range.
@@ -45,17 +44,9 @@ def check_configs(index: HistoryIndex) -> Violations:
 
 
 def check_rollbacks(index: HistoryIndex) -> Violations:
-    """C3: each acknowledged rollback publishes the requested model exactly once.
-
-    The only other version without a round is a repeat that a secure job could not avoid.
-    """
+    """C3: each acknowledged rollback publishes the requested model exactly once."""
     commands = [command for command in index.commands if command.name == "rollback"]
-    attempts = find_base_repeats(index) if index.run.config.secure_aggregation else {}
-    repeats = {
-        v for v, attempt in attempts.items() if not any(check_base_repeat(index, v, attempt))
-    }
     manifests = [item for item in index.manifests if item.rollback_version is not None]
-    manifests = [item for item in manifests if item.version not in repeats]
     expected, actual = [c.version for c in commands], [m.rollback_version for m in manifests]
     if actual != expected:
         yield "C3", f"the manifests restore the versions {actual}; expected {expected}"

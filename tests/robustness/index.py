@@ -22,6 +22,8 @@ from tests.robustness.deltas import (
 )
 from tests.robustness.history import (
     Command,
+    Decline,
+    Endorsement,
     Exchange,
     Fault,
     History,
@@ -35,6 +37,8 @@ from tests.robustness.history import (
 
 # `Fault.start` is when the fault was complete; its first effects come slightly earlier.
 FAULT_LEAD_SECONDS = 0.3
+
+REPEATED_DEVICE_MESSAGE = "is in an earlier sum of the same model"
 
 _MAX_SUBSET_COUNT = 10_000
 _UPDATE_URL_PATTERN = re.compile(r"/rounds/(\d+)/update(?:\?|$)")
@@ -68,6 +72,10 @@ class Upload:
     def is_refused(self) -> bool:
         return self.exchange.reply.get("retryable") is False
 
+    @property
+    def is_refused_as_repeated(self) -> bool:
+        return self.is_refused and REPEATED_DEVICE_MESSAGE in self.exchange.reply.get("message", "")
+
 
 @dataclass
 class Attempt:
@@ -81,6 +89,10 @@ class Attempt:
     uploads: list[Upload] = field(default_factory=list)
     # Replies to uploads, status requests and aborts.
     replies: list[Exchange] = field(default_factory=list)
+    # The clients that declined its base, or that a key holder found in an earlier list.
+    excluded_clients: set[str] = field(default_factory=set)
+    # The key holders that endorsed its list.
+    endorser_names: set[str] = field(default_factory=set)
     kind: RoundKind = RoundKind.NORMAL
     version: int | None = None
     is_reported_abandoned: bool = False
@@ -114,6 +126,10 @@ class Attempt:
                 start = upload.exchange.start
                 starts[upload.update_id] = min(start, starts.get(upload.update_id, start))
         return max(starts.values(), default=-math.inf)
+
+    @property
+    def model_digest(self) -> str | None:
+        return next((item[0].reply["model"]["digest"] for item in self.assignments.values()), None)
 
     @property
     def is_abandoned(self) -> bool:
@@ -171,6 +187,11 @@ class HistoryIndex:
                 attempt.is_reported_abandoned |= round_["phase"] == "abandoned"
         for intent in history.select_events(RoundIntent):
             self._get_attempt(intent.round_id).kind = intent.kind
+        for decline in history.select_events(Decline):
+            self._get_attempt(decline.round_id).excluded_clients.add(decline.client)
+        for item in history.select_events(Endorsement):
+            if item.job_id == self.run.job_id and item.round_id in self.attempts:
+                self.attempts[item.round_id].endorser_names.add(item.holder_name)
         for manifest in self.round_manifests:
             attempt = self._get_attempt(manifest.round_id)
             attempt.version = manifest.version
@@ -232,6 +253,30 @@ class HistoryIndex:
             reason.split(";")[0] in self.list_small_slices(update_ids)
             for update_ids in self.iterate_possible_lists(attempt)
         )
+
+    def is_ended_by_excluded_phones(self, attempt: Attempt) -> bool:
+        """Return whether phones of an earlier list of its model were missing from its quorum."""
+        update_count = attempt.report.update_count if attempt.report else math.inf
+        excluded_count = len(attempt.excluded_clients & self.find_listed_clients(attempt))
+        return update_count < self.run.config.quorum <= update_count + excluded_count
+
+    def find_earlier_lists(self, attempt: Attempt) -> list[Attempt]:
+        """Return the earlier attempts on the same model that any key holder endorsed."""
+        return [
+            item
+            for item in self.attempts.values()
+            if item.endorser_names
+            and item.round_id < attempt.round_id
+            and item.model_digest == attempt.model_digest
+        ]
+
+    def find_listed_clients(self, attempt: Attempt) -> set[str]:
+        """Return the clients that may be in one of `find_earlier_lists`."""
+        clients = set()
+        for item in self.find_earlier_lists(attempt):
+            listed_ids = set(itertools.chain.from_iterable(self.iterate_possible_lists(item)))
+            clients |= {u.exchange.client for u in item.uploads if u.update_id in listed_ids}
+        return clients
 
     def iterate_possible_lists(self, attempt: Attempt) -> Iterator[list[str]]:
         """Yield each list of update IDs that `attempt` may have counted."""
@@ -325,4 +370,6 @@ class HistoryIndex:
         update_id = headers[wire.UPDATE_ID_HEADER]
         upload = Upload(exchange, attempt.round_id, update_id, example_count, defect)
         attempt.uploads.append(upload)
+        if upload.is_refused_as_repeated:
+            attempt.excluded_clients.add(exchange.client)
         self.uploads_by_id[update_id].append(upload)

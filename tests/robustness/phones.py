@@ -33,6 +33,7 @@ from tests.robustness.deltas import (
     decode_delta,
 )
 from tests.robustness.history import Decline, Operation, RoundIntent, RoundKind, Run, get_time
+from tests.robustness.index import REPEATED_DEVICE_MESSAGE
 from tests.robustness.invited_phones import draw_report_style, wait_for_assignment
 from tests.robustness.recording import Recorder, RecordingTransport
 from tests.robustness.secure_reports import Reporter, replaces_declining_phones
@@ -184,6 +185,8 @@ class Phone:
         self._client.other_jobs.set_functions({i.run.job_id: decline_round for i in fleets[1:]})
         self._raw_client = FailoverClient(fleet.device_urls, token, raw_transport)
         self._previous_assignment: Assignment | None = None
+        # The last rounds in a row whose model the phone was not allowed to train.
+        self._excluded_round_ids: set[int] = set()
 
     async def run_rounds(self) -> None:
         style = draw_report_style(self._generator)
@@ -200,13 +203,18 @@ class Phone:
                     Decline(round_id=assignment.round_id, client=self._device_id)
                 )
                 await _ignore_errors(self._client.abort_update(assignment))
-                if replaces_declining_phones(self._fleet.run, assignment.model.version):
-                    phone = Phone([self._fleet], self._device_id + "+", self._device_key)
-                    self._fleet.group.create_task(phone.run_rounds())
-                    return
+                self._excluded_round_ids.add(assignment.round_id)
             else:
                 await self._complete_assignment(assignment)
                 self._previous_assignment = assignment
+            if assignment.round_id not in self._excluded_round_ids:
+                self._excluded_round_ids.clear()
+            elif len(self._excluded_round_ids) > 1 or replaces_declining_phones(
+                self._fleet.run, assignment.model.version
+            ):
+                phone = Phone([self._fleet], self._device_id + "+", self._device_key)
+                self._fleet.group.create_task(phone.run_rounds())
+                return
             self._client._record_completion(assignment)
 
     async def _complete_assignment(self, assignment: Assignment) -> None:
@@ -253,6 +261,7 @@ class Phone:
         upload = self._client.upload_update(
             assignment, body, example_count, update_id, metrics=create_metrics(update_id)
         )
+        upload = self._abort_if_repeated(assignment, upload)
         # An upload that the phone races against says nothing about the cost of a fault.
         if generator.random() < _MISUSE_PROBABILITY:
             uploads = [upload, self._send_update(assignment, update_id, example_count)]
@@ -274,6 +283,16 @@ class Phone:
                 await _ignore_errors(self._client.abort_update(assignment))
             case "status":
                 await _ignore_errors(self._client.get_update_status(assignment))
+
+    async def _abort_if_repeated(self, assignment: Assignment, upload: Coroutine) -> object:
+        """The SDK aborts after a refusal that leaves the ticket valid."""
+        try:
+            return await upload
+        except ProtocolError as error:
+            if REPEATED_DEVICE_MESSAGE in error.message:
+                self._excluded_round_ids.add(assignment.round_id)
+                await _ignore_errors(self._client.abort_update(assignment))
+            raise
 
     def _create_body(
         self, assignment: Assignment, update_id: str, example_count: int = 10, delta_id: str = ""

@@ -1,10 +1,10 @@
-"""S5: after a lost sum, a secure job repeats its base or asks for a rollback only if it must."""
+"""S5: a secure job blames a missing quorum on earlier sums or lost counts only if it must."""
 
 import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from itertools import takewhile
 
-from tests.robustness.history import Decline, Endorsement
+from tests.robustness.history import Endorsement
 from tests.robustness.index import FAULT_LEAD_SECONDS, Attempt, HistoryIndex
 from tests.robustness.secure_reports import replaces_declining_phones
 from tests.robustness.update_checks import Violations
@@ -20,52 +20,42 @@ def is_rollback_advised(reason: str | None) -> bool:
     return "`rookfl job rollback" in (reason or "")
 
 
-def find_base_repeats(index: HistoryIndex) -> dict[int, Attempt]:
-    """Return the attempts whose end published their base again, by the new version."""
-    return {
-        int(match[1]): attempt
-        for attempt in index.attempts.values()
-        if (match := re.search(r"version (\d+) repeats the model", _get_reason(attempt)))
-    }
-
-
-def check_base_repeat(index: HistoryIndex, version: int, attempt: Attempt) -> Violations:
-    subject = f"version {version}"
-    if not 0 < version < len(index.manifests) or attempt.report.base_version != version - 1:
-        yield "S5", f"{subject} does not follow the base of round {attempt.round_id}"
-        return
-    base, manifest = index.manifests[version - 1 : version + 1]
-    actual = manifest.rollback_version, manifest.model_digest, index.history.models[version]
-    expected = base.version, base.model_digest, index.history.models[base.version]
-    if actual != expected or manifest.updates:
-        yield "S5", f"{subject} is not just the model of its parent"
-    if index.get_publication_time(version) < attempt.start:
-        yield "S5", f"{subject} was published before round {attempt.round_id} had opened"
-    counts = _count_endorsements(index, base.version).values()
-    sum_count = sum(count >= _HOLDER_QUORUM for count in counts)
-    if base.rollback_version is not None or not counts or sum_count > 1:
-        yield "S5", f"{subject} repeats a model that has not had exactly one sum"
-    if problem := _find_missing_cause(index, attempt):
-        yield "S5", f"{subject} repeats its parent although {problem}"
+def _is_fleet_blamed(reason: str | None) -> bool:
+    return (reason or "").startswith("too few devices are left")
 
 
 def check_lost_sums(index: HistoryIndex) -> Violations:
-    """The leader repeats a base after one lost sum. Only other cases wait for an operator."""
-    for version, attempt in find_base_repeats(index).items():
-        yield from check_base_repeat(index, version, attempt)
+    """No cause is stated for a round that other phones could have saved, and none is omitted."""
     for attempt in index.attempts.values():
-        if is_rollback_advised(reason := _get_reason(attempt)):
-            subject = f"round {attempt.round_id} waits for an operator"
-            if f"rollback --to {attempt.report.base_version}`" not in reason:
-                yield "S5", f"{subject} to restore another version than its base"
-            if problem := _find_missing_cause(index, attempt):
-                yield "S5", f"{subject} although {problem}"
-            if _can_repeat_base(index, attempt):
-                yield "S5", f"{subject} after one lost sum"
+        reason, subject = _get_reason(attempt), f"round {attempt.round_id} blocks the job"
+        if not (is_rollback_advised(reason) or _is_fleet_blamed(reason)):
+            if attempt.is_abandoned and reason and _is_fleet_exhausted(index, attempt):
+                yield "S5", f"round {attempt.round_id} does not state why all phones aborted"
+            continue
+        if problem := _find_missing_shortage(index, attempt):
+            yield "S5", f"{subject} although {problem}"
+        if _is_fleet_blamed(reason):
+            if not index.find_earlier_lists(attempt):
+                yield "S5", f"{subject} although no list of its model was endorsed"
+            continue
+        if f"rollback --to {attempt.report.base_version}`" not in reason:
+            yield "S5", f"{subject} to restore another version than its base"
+        if problem := _find_usable_quorum(index, attempt):
+            yield "S5", f"{subject} although {problem}"
+        if index.find_earlier_lists(attempt) and not _find_wiped_holders(index, attempt):
+            yield "S5", f"{subject} for a rollback, after which the holders would refuse its phones"
+
+
+def _is_fleet_exhausted(index: HistoryIndex, attempt: Attempt) -> bool:
+    """Return whether every phone of a cohort of the maximum size declined or was refused."""
+    report, config = attempt.report, index.run.config
+    max_size = config.max_cohort_size or 2 * config.cohort_size
+    excluded_count = len(attempt.excluded_clients)
+    return bool(report.sealed_at) and excluded_count >= max_size and not report.update_count
 
 
 def check_blocked_reasons(index: HistoryIndex) -> Violations:
-    """A status advises a rollback only for a round that `check_lost_sums` has checked."""
+    """A status states either cause only for a round that `check_lost_sums` has checked."""
     reasons = {
         (_get_reason(attempt), attempt.report.base_version)
         for attempt in index.attempts.values()
@@ -75,20 +65,26 @@ def check_blocked_reasons(index: HistoryIndex) -> Violations:
         (reason, exchange.reply["latest"]["version"])
         for exchange in index.exchanges
         if is_rollback_advised(reason := exchange.reply.get("blocked_reason"))
+        or _is_fleet_blamed(reason)
     }
     for reason, version in sorted(advised - reasons):
         yield "S5", f"no round on version {version} ended with its blocked_reason {reason!r}"
 
 
-def _find_missing_cause(index: HistoryIndex, attempt: Attempt) -> str | None:
-    """Return None if `attempt` lacked its quorum for declines that the leader could not avoid."""
-    declines = index.history.select_events(Decline)
-    decline_count = len({item.client for item in declines if item.round_id == attempt.round_id})
+def _find_missing_shortage(index: HistoryIndex, attempt: Attempt) -> str | None:
+    """Return None if `attempt` lacked its quorum for phones that may not train its model."""
+    listed = index.find_listed_clients(attempt) & attempt.members.keys()
+    excluded_count = len(attempt.excluded_clients | listed)
     update_count = max(attempt.report.update_count, len(attempt.accepted_ids))
-    if not update_count < index.run.config.quorum <= update_count + decline_count:
-        return f"its round had {update_count} updates and {decline_count} declines"
+    if not update_count < index.run.config.quorum <= update_count + excluded_count:
+        return f"its round had {update_count} updates and {excluded_count} excluded phones"
     if _has_enough_other_devices(index, attempt):
         return f"a larger cohort was not tried after {update_count} updates"
+    return None
+
+
+def _find_usable_quorum(index: HistoryIndex, attempt: Attempt) -> str | None:
+    """Return None if the leader could not avoid the counts that made phones decline."""
     *earlier, counts = _list_stated_counts(index, attempt)
     stated = defaultdict(set)
     for item in earlier:
@@ -149,19 +145,6 @@ def _find_wiped_holders(index: HistoryIndex, attempt: Attempt) -> set[str]:
     }
 
 
-def _can_repeat_base(index: HistoryIndex, attempt: Attempt) -> bool:
-    version, wiped_names = attempt.report.base_version, _find_wiped_holders(index, attempt)
-    return not (
-        index.manifests[version].rollback_version is not None
-        or len(_count_endorsements(index, version)) > 1
-        or version + 1 == index.run.config.max_version
-        or any(
-            counts and len(counts.keys() - wiped_names) < _HOLDER_QUORUM
-            for counts in _list_stated_counts(index, attempt)
-        )
-    )
-
-
 def _list_stated_counts(index: HistoryIndex, last: Attempt) -> list[dict[str, int]]:
     """Return the endorsement counts that phones got in each attempt on a base, by holder name."""
     return [
@@ -174,16 +157,6 @@ def _list_stated_counts(index: HistoryIndex, last: Attempt) -> list[dict[str, in
         for attempt in index.attempts.values()
         if attempt.round_id <= last.round_id
     ]
-
-
-def _count_endorsements(index: HistoryIndex, base_version: int) -> Counter[int]:
-    """Return the number of endorsing key holders, by round ID."""
-    pairs = {
-        (item.round_id, item.holder_name)
-        for item in index.history.select_events(Endorsement)
-        if (item.job_id, item.base_version) == (index.run.job_id, base_version)
-    }
-    return Counter(round_id for round_id, _ in pairs)
 
 
 def _get_reason(attempt: Attempt) -> str:

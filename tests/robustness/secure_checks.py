@@ -4,11 +4,7 @@ These replace `check_models` and `check_evaluations`. The step from the unmasked
 checked by `rookfl verify`, which the load runs on every version.
 """
 
-import itertools
-import math
-import statistics
-from collections import Counter, defaultdict
-from fractions import Fraction
+from collections import Counter
 
 import msgspec
 import numpy as np
@@ -19,8 +15,8 @@ from rookfl.core.records.manifest import GroupStatistics, Manifest, RoundPlan
 from rookfl.protocol import device as wire
 from testkit.reference.metric_weights import MAX_SECURE_FACTOR, Cell, compute_secure_factors
 from tests.robustness.deltas import create_metrics
-from tests.robustness.history import Decline, Endorsement, HolderLimits, MaskedReport, UnmaskedSum
-from tests.robustness.index import Attempt, HistoryIndex
+from tests.robustness.history import Decline, Endorsement, MaskedReport, UnmaskedSum
+from tests.robustness.index import HistoryIndex
 from tests.robustness.secure_reports import compute_fingerprint
 from tests.robustness.update_checks import Violations
 
@@ -85,69 +81,28 @@ def _check_signatures(
 
 
 def check_released_sums(index: HistoryIndex) -> Violations:
-    """S2: no phone has a receipt in two attempts of one base that three key holders endorsed."""
-    holders = _group_endorsements(index)
+    """S2: no phone is in two lists of one model, in any versions, that three holders endorsed."""
     for manifest in index.round_manifests:
-        if len(holders.get((manifest.version - 1, manifest.round_id), ())) < 3:
+        if len(index.attempts[manifest.round_id].endorser_names) < 3:
             yield "S1", f"fewer than three key holders logged the list of {manifest.version}"
-    counts = Counter(
-        (base_version, client)
-        for (base_version, round_id), names in holders.items()
-        if len(names) >= 3 and round_id in index.attempts
-        for client in {
-            item.client
-            for item in index.attempts[round_id].replies
-            if item.reply.get("status") == "accepted"
-        }
-    )
-    for (base_version, client), count in counts.items():
+    counts: Counter[tuple[str, str]] = Counter()
+    for attempt in index.attempts.values():
+        if len(attempt.endorser_names) >= 3:
+            entries = index.manifests[attempt.version].updates if attempt.version else []
+            listed_ids = attempt.accepted_ids | {entry.update_id for entry in entries}
+            uploads = [u for u in attempt.uploads if u.update_id in listed_ids and not u.defect]
+            counts.update({(attempt.model_digest, u.exchange.client) for u in uploads})
+    for (digest, client), count in counts.items():
         if count > 1:
-            yield "S2", f"{client} is in {count} endorsed lists of base version {base_version}"
+            yield "S2", f"{client} is in {count} endorsed lists of model {digest}"
 
 
-def _group_endorsements(index: HistoryIndex) -> dict[tuple[int, int], set[str]]:
-    """Return the names of the endorsing key holders, by base version and round ID."""
-    holders: dict[tuple[int, int], set[str]] = {}
-    for item in index.history.select_events(Endorsement):
-        if item.job_id == index.run.job_id:
-            holders.setdefault((item.base_version, item.round_id), set()).add(item.holder_name)
-    return holders
-
-
-def check_list_differences(index: HistoryIndex) -> Violations:
-    """S2: released lists of one model, in any versions, are equal or differ in enough phones."""
-    limits = index.history.select_events(HolderLimits)
-    min_size = limits[0].min_effective_size if limits else 1
-    weights = {item.update_id: item.weight for item in index.history.select_events(MaskedReport)}
-
-    def list_weights(attempt: Attempt) -> list[Counter[str]]:
-        clients = {upload.update_id: upload.exchange.client for upload in attempt.uploads}
-        return [
-            +Counter({clients.get(key, key): weights.get(key, 0) for key in keys})
-            for keys in itertools.islice(index.iterate_possible_lists(attempt), _MAX_LIST_COUNT)
-        ]
-
-    attempts = defaultdict(list)
-    for (version, round_id), names in sorted(_group_endorsements(index).items()):
-        if len(names) >= 3 and round_id in index.attempts and version < len(index.manifests):
-            attempts[index.manifests[version].model_digest].append(index.attempts[round_id])
-    for items in attempts.values():
-        for first, second in itertools.combinations(items, 2):
-            pairs = itertools.product(list_weights(first), list_weights(second))
-            size = max(itertools.starmap(_compute_difference_size, pairs), default=math.inf)
-            if size < min_size:
-                subject = f"the lists of rounds {first.round_id} and {second.round_id}"
-                yield "S2", f"{subject} have one model, and a difference of size {size:.1f}"
-
-
-def _compute_difference_size(first: Counter[str], second: Counter[str]) -> float:
-    """Return the effective size of the difference that cancels the median shared phone."""
-    if not (shared := first.keys() & second.keys()):
-        return math.inf
-    scale = statistics.median_low(Fraction(second[key], first[key]) for key in shared)
-    differences = [abs(second[key] - scale * first[key]) for key in first | second]
-    square_sum = sum(item**2 for item in differences)
-    return float(sum(differences) ** 2 / square_sum) if square_sum else math.inf
+def check_repeated_devices(index: HistoryIndex) -> Violations:
+    """S4: the key holders refuse a phone only if it is in an endorsed list of the same model."""
+    for attempt in index.attempts.values():
+        if refused := {u.exchange.client for u in attempt.uploads if u.is_refused_as_repeated}:
+            for client in sorted(refused - index.find_listed_clients(attempt)):
+                yield "S4", f"{client} was refused in round {attempt.round_id} for no earlier list"
 
 
 def check_declines(index: HistoryIndex) -> Violations:

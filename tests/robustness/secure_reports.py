@@ -25,7 +25,10 @@ _CACHED_REPORT_COUNT = 4
 
 
 def replaces_declining_phones(run: Run, base_version: int) -> bool:
-    """For every other base the fleet is a large one, with a new phone for each that declines."""
+    """For every other base the fleet is a large one, with a new phone for each excluded one.
+
+    Otherwise a phone is replaced only after two such rounds, which may block the job.
+    """
     return (run.seed + base_version) % 2 == 0
 
 

@@ -48,7 +48,7 @@ from tests.robustness.history import (
     Run,
     read_history,
 )
-from tests.robustness.index import HistoryIndex
+from tests.robustness.index import REPEATED_DEVICE_MESSAGE, HistoryIndex
 from tests.robustness.update_checks import check_manifests, check_replies, find_lost_updates
 
 
@@ -830,14 +830,6 @@ def drop_signature(history):
     return change_manifest(history, 1, secure=replace(record, signatures=signatures))
 
 
-def endorse_every_round_for_one_base(history):
-    events = [
-        replace(event, base_version=0) if isinstance(event, Endorsement) else event
-        for event in history.events
-    ]
-    return dataclasses.replace(history, events=events)
-
-
 def reveal_norm(history):
     first, *others = get_entries(history)
     return replace_entries(history, [replace(first, norm=1.0), *others])
@@ -859,7 +851,6 @@ def decline_first_round(history):
     [
         (mask_other_values, "P1"),
         (drop_signature, "S1"),
-        (endorse_every_round_for_one_base, "S2"),
         (reveal_norm, "S3"),
         (decline_first_round, "S4"),
         (advise_rollback, "S5"),
@@ -968,26 +959,32 @@ def test_small_slice_does_not_excuse_a_round_without_a_quorum(secure_history):
     assert not index.is_ended_by_small_slice(attempt)
 
 
-@pytest.mark.parametrize(
-    ("omitted_count", "has_same_model", "is_valid"),
-    [(1, True, False), (0, True, True), (1, False, True)],
-)
-def test_lists_of_one_model_that_differ_by_one_phone_are_caught(
-    secure_history, omitted_count, has_same_model, is_valid
-):
+@pytest.mark.parametrize("has_same_model", [True, False])
+def test_one_phone_in_two_sums_of_a_model_is_caught(secure_history, has_same_model):
     index = HistoryIndex(secure_history)
-    base, first, second = index.manifests[:3]
-    index.attempts[second.round_id].uploads = index.attempts[first.round_id].uploads
-    index.manifests[2] = replace(second, updates=first.updates[omitted_count:])
+    first, second = (index.attempts[item.round_id] for item in index.manifests[1:3])
+    entry = index.manifests[1].updates[0]
+    second.uploads = [item for item in first.uploads if item.update_id == entry.update_id]
+    index.manifests[2] = replace(index.manifests[2], updates=[entry])
     if has_same_model:
-        index.manifests[1] = replace(first, model_digest=base.model_digest)
+        second.assignments = first.assignments
 
-    messages = str(list(secure_checks.check_list_differences(index)))
+    messages = str(list(secure_checks.check_released_sums(index)))
 
-    assert (f"rounds {first.round_id} and {second.round_id} have" not in messages) == is_valid
+    assert ("is in 2 endorsed lists" in messages) == has_same_model
 
 
-REPEAT_REASON = "too many devices decline; version 1 repeats the model for another attempt"
+def test_refusal_of_a_phone_that_is_in_no_earlier_list_is_caught(secure_history):
+    index = HistoryIndex(secure_history)
+    upload = index.attempts[index.manifests[1].round_id].uploads[0].exchange
+    reply = {"code": "malformed_update", "retryable": False, "message": REPEATED_DEVICE_MESSAGE}
+
+    history = add_event(secure_history, replace(upload, reply=reply))
+
+    assert "for no earlier list" in run_checks(history, secure_checks.check_repeated_devices)
+
+
+FLEET_REASON = "too few devices are left for version 0"
 ROLLBACK_ADVICE = "too many devices decline; `rookfl job rollback --to 0` lets them train it again"
 
 
@@ -997,14 +994,12 @@ def lose_first_sum(
     decline_count=20,
     endorsement_count=3,
     invited_count=80,
-    max_version=None,
     has_new_phones=False,
     update_count=0,
 ):
     """Return a history whose round 1 loses its sum, and whose round 2 lacks its quorum of 20."""
     index = HistoryIndex(history)
-    run = replace(index.run, config=replace(index.run.config, max_version=max_version))
-    run = replace(run, seed=0 if has_new_phones else 1)
+    run = replace(index.run, seed=0 if has_new_phones else 1)
     attempt = index.attempts[index.manifests[1].round_id]
     check_in, events = next(iter(attempt.assignments.values()))[0], [run]
     for round_id, count in [(1, 0), (2, endorsement_count)]:
@@ -1017,13 +1012,10 @@ def lose_first_sum(
         for i in range(endorsement_count)
     ]
     ended = {"round_id": 2, "phase": "abandoned", "phase_started_at": 0, "abandon_reason": reason}
-    ended |= {"update_count": update_count, "invited_count": invited_count}
+    ended |= {"update_count": update_count, "invited_count": invited_count, "sealed_at": 1}
     status = {"ended_rounds": [ended]}
     events.append(Exchange(client="operator", method="GET", url="", start=0, end=0, reply=status))
-    if reason != REPEAT_REASON:
-        return History(events, history.manifests[:1], history.models[:1])
-    repeated = History(events, history.manifests[:1] * 2, history.models[:1] * 2)
-    return change_manifest(repeated, 1, version=1, rollback_version=0)
+    return History(events, history.manifests[:1], history.models[:1])
 
 
 def check_repeats(history):
@@ -1037,8 +1029,8 @@ def add_blocked_status(history):
 
 
 @pytest.mark.parametrize("endorsement_count", [2, 3])
-def test_unavoidable_repeat_passes(secure_history, endorsement_count):
-    history = lose_first_sum(secure_history, REPEAT_REASON, endorsement_count=endorsement_count)
+def test_unavoidable_block_passes(secure_history, endorsement_count):
+    history = lose_first_sum(secure_history, FLEET_REASON, endorsement_count=endorsement_count)
 
     assert check_repeats(history) == ""
 
@@ -1046,30 +1038,34 @@ def test_unavoidable_repeat_passes(secure_history, endorsement_count):
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"decline_count": 0}, "and 0 declines"),
-        ({"decline_count": 4, "update_count": 15}, "and 4 declines"),
-        ({"endorsement_count": 1}, "a quorum was usable"),
+        ({"decline_count": 0}, "and 0 excluded phones"),
+        ({"decline_count": 4, "update_count": 15}, "and 4 excluded phones"),
+        ({"endorsement_count": 0}, "no list of its model was endorsed"),
         ({"invited_count": 40}, "a larger cohort was not tried"),
         ({"invited_count": 40, "update_count": 9}, "a larger cohort was not tried"),
         ({"update_count": 15}, "a larger cohort was not tried"),
         ({"has_new_phones": True}, "a larger cohort was not tried"),
     ],
 )
-def test_needless_repeat_or_block_is_caught(secure_history, changes, message):
-    messages = check_repeats(lose_first_sum(secure_history, REPEAT_REASON, **changes))
-    blocked = lose_first_sum(secure_history, ROLLBACK_ADVICE, max_version=1, **changes)
+def test_needless_block_is_caught(secure_history, changes, message):
+    assert message in check_repeats(lose_first_sum(secure_history, FLEET_REASON, **changes))
 
-    assert message in messages
-    assert "C3: the manifests restore the versions [0]" in messages
-    assert message in check_repeats(blocked)
+
+def test_missing_or_wrong_cause_is_caught(secure_history):
+    def check_block(reason, **changes):
+        return check_repeats(add_blocked_status(lose_first_sum(secure_history, reason, **changes)))
+
+    assert "the holders would refuse its phones" in check_block(ROLLBACK_ADVICE)
+    assert "S5: no round on version 0 ended" in check_block("15 updates arrived")
+    assert "does not state why" in check_block("0 updates arrived", decline_count=80)
 
 
 @pytest.mark.parametrize(
     ("changes", "is_valid"),
     [({}, True), ({"invited_count": 50}, False), ({"base_version": 7}, False)],
 )
-def test_repeat_needs_a_cohort_that_grew_after_a_shortage(secure_history, changes, is_valid):
-    history = lose_first_sum(secure_history, REPEAT_REASON, invited_count=50)
+def test_block_needs_a_cohort_that_grew_after_a_shortage(secure_history, changes, is_valid):
+    history = lose_first_sum(secure_history, FLEET_REASON, invited_count=50)
     status = history.select_events(Exchange)[-1]
     earlier = status.reply["ended_rounds"][0] | {"round_id": 1, "sealed_at": 1}
     earlier |= {"abandon_reason": "15 updates arrived", "invited_count": 40} | changes
@@ -1085,7 +1081,7 @@ def add_fault(history, description):
 
 
 def test_changed_count_needs_an_endorsement_or_a_disk_loss(secure_history):
-    history = lose_first_sum(secure_history, REPEAT_REASON)
+    history = lose_first_sum(secure_history, ROLLBACK_ADVICE)
     for endorsement in history.select_events(Endorsement)[1:]:
         history.events.remove(endorsement)
 
@@ -1104,29 +1100,9 @@ def test_changed_count_needs_an_endorsement_or_a_disk_loss(secure_history):
     ],
 )
 def test_omitted_holder_needs_a_related_fault(secure_history, description, is_valid):
-    history = lose_first_sum(secure_history, REPEAT_REASON, endorsement_count=1)
+    history = lose_first_sum(secure_history, ROLLBACK_ADVICE, endorsement_count=1)
     history.select_events(Exchange)[1].reply["secure"]["descriptor"]["attempt_keys"].pop()
 
     history = add_fault(history, description + " {'leader': 'coordinator-0'}")
 
     assert ("a quorum was usable" not in check_repeats(history)) == is_valid
-
-
-def test_repeat_with_updates_or_another_model_is_caught(secure_history):
-    history = lose_first_sum(secure_history, REPEAT_REASON)
-    trained = decode_tensors(secure_history.models[1])
-
-    for broken in (
-        replace_entries(history, get_entries(secure_history)),
-        change_model(history, 1, trained),
-    ):
-        assert "S5: version 1 is not just the model of its parent" in check_repeats(broken)
-
-
-def test_block_needs_a_round_whose_base_cannot_be_repeated(secure_history):
-    def check_block(reason, **changes):
-        return check_repeats(add_blocked_status(lose_first_sum(secure_history, reason, **changes)))
-
-    assert check_block(ROLLBACK_ADVICE, max_version=1) == ""
-    assert "S5: round 2 waits for an operator after one lost sum" in check_block(ROLLBACK_ADVICE)
-    assert "S5: no round on version 0 ended" in check_block("15 updates arrived", max_version=1)
