@@ -169,8 +169,8 @@ def test_updates_that_arrive_while_a_checkpoint_is_copied_are_only_in_the_next_o
     deltas = np.random.default_rng(0).random((3 * kernels.MAX_BATCH_SIZE, 5), np.float32)
     expected = accumulate_updates(enumerate(deltas), 5)
     accumulator = accumulate_updates(enumerate(deltas[:1]), 5)
-    content = accumulator.encode_checkpoint()
     with accumulator.freeze_checkpoint() as parts:
+        content = b"".join(parts)
         for index, entry in list(enumerate(expected.entries.values()))[1:]:
             accumulator.queue_update(
                 kernels.wrap_vector(deltas[index]),

@@ -39,8 +39,7 @@ def summarize_reports(reports, config=CONFIG, arrival_seconds=None, shard_count=
                 seconds = arrival_seconds[index] if arrival_seconds else 0.0
                 entry = UpdateEntry(index.to_bytes(16).hex(), "", "", 1, 1, 0.0, 0.0, 0, seconds)
                 shard.add_scores(config, entry, [dict.fromkeys(config.metrics, x) for x in values])
-        with shard.freeze_checkpoint() as parts:
-            total.add_checkpoint(b"".join(parts))
+        total.add_checkpoint(shard.encode_checkpoint())
     return summarize_round(config, create_cohort(config, members), [0] * len(members), total, 1.0)
 
 

@@ -33,12 +33,6 @@ def test_every_device_is_equally_likely_to_be_invited():
     assert sum((counts[index] - 500) ** 2 / 500 for index in range(20)) < 43.8
 
 
-def test_selected_devices_spread_evenly_over_shards():
-    members = selection.select_cohort(create_candidates(40_000), 4000).decode_members()
-    counts = Counter(selection.get_shard_index(pseudonym, 4) for pseudonym in members)
-    assert all(900 < counts[index] < 1100 for index in range(4))
-
-
 def test_rare_locales_share_one_stratum_per_link_class():
     candidates = {
         pseudonym: "en/0" if index % 2 else f"rare-{index}/2"

@@ -31,7 +31,7 @@ class ModelParts:
         """Return the aggregator of each part, or none if the model should be fetched whole."""
         snapshot, domain = self._view.snapshot, self._view.node.failure_domain
         job = snapshot.jobs.get(blob_id.job_id)
-        if not (job and job.config.rules.overlaps_publication):
+        if job is None:
             return []
         nodes = [
             n for n in snapshot.get_active_aggregators().values() if n.failure_domain == domain

@@ -15,7 +15,6 @@ from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
 from rookfl.core.aggregation.planning import compute_weight
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.selection import get_shard_index
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
@@ -45,9 +44,8 @@ class RoundContext:
     base: VersionRecord
     plan: RoundPlan
     members: Members
-    # By pseudonym. Empty if a leader of an earlier release opened the round.
+    # Both are by pseudonym.
     device_classes: dict[bytes, int]
-    # By pseudonym.
     shard_indices: dict[bytes, int]
     schema: tensors.Schema = field(default_factory=dict)
     max_update_size: int = _MAX_SCORES_SIZE
@@ -124,7 +122,7 @@ class RoundCache:
 
     async def _fetch_round(self, job_id: str, round_id: int) -> RoundContext:
         job = self._view.snapshot.get_job(job_id)
-        shard_count = self._get_live_round(job_id, round_id).shard_count
+        self._get_live_round(job_id, round_id)
         # The plan exists only while the round is active, so `job.latest` is its base.
         try:
             planned = await self.load_plan(job_id, round_id)
@@ -133,8 +131,7 @@ class RoundCache:
             planned = await self._fetch_plan(job_id, round_id)
         members = await self._load_cohort(job_id, round_id)
         classes = dict(zip(members, planned.device_classes, strict=False))
-        indices = planned.shard_indices or [get_shard_index(key, shard_count) for key in members]
-        shards = dict(zip(members, indices, strict=True))
+        shards = dict(zip(members, planned.shard_indices, strict=True))
         if evaluation := job.active_evaluation:
             return RoundContext(
                 job.config,

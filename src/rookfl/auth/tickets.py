@@ -1,7 +1,4 @@
-"""Tickets: signed permission for one device to report in one round. Opaque to devices.
-
-A ticket is a JWS because release 0.1.0 verifies it as one during a rolling upgrade.
-"""
+"""Tickets: signed permission for one device to report in one round. Opaque to devices."""
 
 from collections.abc import Sequence
 from functools import lru_cache
@@ -40,7 +37,6 @@ def sign_ticket(ticket_keys: Sequence[bytes], ticket: Ticket) -> str:
 def verify_ticket(ticket_keys: Sequence[bytes], text: str) -> Ticket:
     named_keys = _select_named_keys(ticket_keys, text)
     try:
-        # A ticket of release 0.1.0 has no key ID.
         return jws.verify_claims(named_keys or ticket_keys, text, _TICKET_DECODER)
     except jws.InvalidSignatureError as error:
         message = f"the ticket was not issued for this job: {error}"

@@ -11,7 +11,7 @@ from rookfl.cli.common.operator_session import NamedJobArgument, backup_command
 from rookfl.cli.common.options import CommandError
 from rookfl.cli.common.output import format_size
 from rookfl.cli.node import ConfigArgument
-from rookfl.protocol.errors import ErrorCode, ProtocolError
+from rookfl.protocol.errors import ProtocolError
 from rookfl.system.durable_files import write_output_file
 from rookfl.system.serialization.config_files import read_config
 
@@ -45,9 +45,7 @@ async def create_backup(client: "OperatorClient", directory: DirectoryArgument) 
     try:
         await save_audit_log(client.get_audit_page, directory)
     except (ClusterError, ProtocolError, OSError) as error:
-        # A coordinator of release 0.3.0 has no audit log.
-        if not (isinstance(error, ProtocolError) and error.code == ErrorCode.NOT_FOUND):
-            errors.append(f"the audit log is not saved: {error}")
+        errors.append(f"the audit log is not saved: {error}")
     _report_backups(backup_files, errors)
 
 

@@ -181,7 +181,7 @@ def _wait_for_nodes(
 
     async def fetch_credentials(client: "OperatorClient") -> dict[str, NodeCredentials | None]:
         nodes = await client.get_credentials(include_key_holders=bool(holder_names))
-        # A coordinator of release 0.5.0 reports no key holder.
+        # A key holder that does not answer is not listed.
         return nodes | {name: nodes.get(name) for name in holder_names}
 
     async def poll_nodes(client: "OperatorClient") -> None:

@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Struct
 
 from rookfl.auth.key_rings import KeyRing
-from rookfl.core.aggregation.accumulator import add_slice
+from rookfl.core.aggregation import packing
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import ShardHead
@@ -125,8 +125,8 @@ class SumSlices(Struct, frozen=True, tag=True):
     holders: dict[str, str]
     start: int
     stop: int
-    # Applies to the checkpoints and to the reply.
-    is_packed: bool = False
+    # An aggregator of format 5 needs it.
+    is_packed: bool = True
 
 
 class PutCheckpoint(Struct, frozen=True, tag=True):
@@ -151,10 +151,7 @@ class RelayCheckpoint(Struct, frozen=True, tag=True):
 
 
 class GetCandidates(Struct, frozen=True, tag=True):
-    """To an aggregator. The reply is a MessagePack map from pseudonym to `Candidate`.
-
-    For a job in format 2 or 3, the values are the strata.
-    """
+    """To an aggregator. The reply is a MessagePack map from pseudonym to `Candidate`."""
 
     job_id: str
     round_id: int
@@ -163,12 +160,11 @@ class GetCandidates(Struct, frozen=True, tag=True):
     # Leaves out the members of this round, and of later ones that have opened meanwhile.
     active_round_id: int = 0
     # An aggregator that has not yet read these values of the job has candidates for other ones.
-    # A leader of release 0.5.0 omits it.
     purpose: SelectionPurpose | None = None
 
 
 class GetAbsences(Struct, frozen=True, tag=True):
-    """To an aggregator of format 5. The reply is the job's `Absences`."""
+    """To an aggregator. The reply is the job's `Absences`."""
 
     job_id: str
 
@@ -376,9 +372,9 @@ def get_hedge_seconds(expected_size: int) -> float:
     return HEDGE_SECONDS + expected_size / _FETCH_BYTES_PER_SECOND
 
 
-def add_slice_reply(total: IntVector, content: Buffer, is_packed: bool, start: int = 0) -> None:
+def add_slice_reply(total: IntVector, content: Buffer, start: int = 0) -> None:
     """Add the reply to `GetSlice` from `start`, or to `SumSlices`."""
     try:
-        add_slice(total, content, is_packed, start)
+        packing.add_values(total, content, start)
     except ValueError as error:
         raise UnavailableError(str(error)) from error

@@ -85,7 +85,7 @@ class CheckInPacer:
 
     def get_assigned_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         """Return the delay of a member's first check-in after its round."""
-        if job.config.check_in_period_seconds == 0 and job.config.rules.invites_ahead:
+        if job.config.check_in_period_seconds == 0:
             # The next selection can end with the round, and a delay would exclude the last members.
             return RetryWindow(0.0, 0.0)
         return self.get_retry_window(job, slots)

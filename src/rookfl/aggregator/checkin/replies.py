@@ -160,10 +160,7 @@ class MemberReplies:
             exact_tensors=context.exact_tensors,
             frozen_tensors=context.plan.frozen_tensors or (),
             metrics=tuple(context.config.metrics),
-            # An aggregator of release 0.3.0 refuses a null value.
-            metric_ranges=context.config.metrics
-            if context.config.rules.rejects_invalid_metrics
-            else {},
+            metric_ranges=context.config.metrics,
             budget_seconds=budget.seconds and max(0.0, budget.seconds - age_seconds),
             upload_size=budget.upload_size if has_encoding else context.base.model_size,
             row_fractions=budget.row_fractions if has_encoding else ALL_ROWS,
@@ -192,7 +189,7 @@ class MemberReplies:
 
 
 def _get_ticket_app_version(config: JobConfig, request: CheckIn) -> str | UnsetType:
-    if not (config.secure_aggregation and config.rules.lists_secure_app_versions):
+    if not config.secure_aggregation:
         return UNSET
     text = request.app_version.strip()
     return text if re.fullmatch(APP_VERSION_PATTERN, text) else UNKNOWN_APP_VERSION

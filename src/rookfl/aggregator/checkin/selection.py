@@ -1,6 +1,5 @@
 """The candidate pool of each job's next selection, and which devices enter it."""
 
-from collections.abc import Mapping
 from typing import NamedTuple
 
 from rookfl.aggregator.checkin.candidates import CandidatePool
@@ -51,17 +50,14 @@ class CandidateService:
         view.events.job_listeners.append(self._update_pool)
         view.events.listeners.append(self._update_heartbeat)
 
-    def report_candidates(self, request: GetCandidates) -> Mapping[bytes, Candidate | str]:
+    def report_candidates(self, request: GetCandidates) -> dict[bytes, Candidate]:
         pool = self._pools.get(request.job_id)
         if pool is None or pool.round_id != request.round_id:
             return {}
         job = self._view.snapshot.get_job(request.job_id)
         if request.purpose and request.purpose != get_selection_purpose(job):
             return {}
-        candidates = pool.report_candidates(request.is_evaluation, request.active_round_id)
-        if job.config.rules.invites_ahead:
-            return candidates
-        return {pseudonym: candidate.stratum for pseudonym, candidate in candidates.items()}
+        return pool.report_candidates(request.is_evaluation, request.active_round_id)
 
     def take_slots(self) -> dict[str, set[int]]:
         slots, self._seen_slots = self._seen_slots, {}
@@ -146,8 +142,7 @@ class CandidateService:
             return False
         pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
         values = map((request.attributes or {}).get, job.config.stratum_attributes)
-        is_ascii = not job.config.rules.has_distinct_strata
-        stratum = format_stratum(request.locale, request.link_class, values, is_ascii)
+        stratum = format_stratum(request.locale, request.link_class, values)
         routed_job_id = route.job.job_id if route else ""
         tag = slots.tag if self.has_usable_slot(job, slots) else 0
         supports_exact = MASKED_EXACT_ENCODING in request.encodings
@@ -220,7 +215,7 @@ class CandidateService:
             )
         pool, active = self._pools[job_id], job.active_round
         pool.cohort_size, pool.has_evaluation = job.candidate_limit, bool(job.pending_evaluations)
-        pool.active_round_id = active.round_id if active and job.config.rules.invites_ahead else 0
+        pool.active_round_id = active.round_id if active else 0
 
     def _update_heartbeat(self, snapshot: Snapshot) -> None:
         self._waiting_job_ids = {

@@ -4,7 +4,6 @@ import asyncio
 from collections import Counter
 from functools import partial
 
-import numpy as np
 from msgspec import structs
 
 from rookfl.aggregator.array_pool import ArrayPool
@@ -44,14 +43,9 @@ class CheckpointStore:
         self._orphaned_keys: set[tuple[object, ...]] = set()
         view.events.listeners.append(self._drop_obsolete)
 
-    async def copy_checkpoint(self, parts: list[memoryview], is_packed: bool) -> memoryview:
-        """Join `parts` in a thread. Unlike `bytes.join`, NumPy releases the GIL."""
-        if is_packed:
-            output = self._arrays.lease_buffer(get_max_checkpoint_size(parts))
-            return await asyncio.to_thread(pack_checkpoint, parts, output)
-        content = self._arrays.lease_buffer(sum(map(len, parts)))
-        await asyncio.to_thread(np.concatenate, parts, out=np.asarray(content))
-        return content
+    async def copy_checkpoint(self, parts: list[memoryview]) -> memoryview:
+        output = self._arrays.lease_buffer(get_max_checkpoint_size(parts))
+        return await asyncio.to_thread(pack_checkpoint, parts, output)
 
     def put_checkpoint(self, checkpoint: PutCheckpoint) -> None:
         # Equal keys mean equal contents, and comparing those would take milliseconds.

@@ -47,20 +47,20 @@ class SliceReducer:
 
     async def sum_slices(self, request: SumSlices) -> Buffer:
         holders = tuple(request.holders.items())
-        return await self._load_sum(holders, request.start, request.stop, request.is_packed)
+        return await self._load_sum(holders, request.start, request.stop)
 
     async def _add_slices(
-        self, holders: tuple[tuple[str, str], ...], start: int, stop: int, is_packed: bool
+        self, holders: tuple[tuple[str, str], ...], start: int, stop: int
     ) -> Buffer:
         total = np.zeros(stop - start, np.int64)
 
         async def add_slice(holder: tuple[str, str]) -> None:
             digest, instance = holder
             content = await self._fetch_slice(instance, GetSlice(digest, start, stop))
-            add_slice_reply(total, content, is_packed, start)
+            add_slice_reply(total, content, start)
 
         await call_all(add_slice, holders)
-        return pack_values(total) if is_packed else total.view(np.uint8).data
+        return pack_values(total)
 
     async def _fetch_slice(self, instance: str, request: GetSlice) -> Buffer:
         if instance == self._view.node.instance:

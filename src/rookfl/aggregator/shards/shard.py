@@ -262,8 +262,7 @@ class Shard:
                 await wait_for_event(self._work_added, delay_seconds)
 
     def _has_uncommitted_refusal(self) -> bool:
-        is_committed = self.refusals.buckets == (self.head.refusal_buckets or b"")
-        return self.context.config.rules.commits_refusals and not is_committed
+        return self.refusals.buckets != (self.head.refusal_buckets or b"")
 
     def _get_round_age(self) -> float:
         round_ = self._view.snapshot.jobs[self.head.job_id].active_round
@@ -318,10 +317,6 @@ class Shard:
         is_degraded = replica_count < self.context.config.checkpoint_replica_count
         return is_degraded and replica_count < len(self._checkpoints.get_replica_targets(self.head))
 
-    def _has_outdated_holders(self) -> bool:
-        """A leader of format 4 abandons the round once an empty shard's holders have restarted."""
-        return self.head.digest is None and self._view.node.instance not in self.head.holders
-
     def _has_leaving_replica(self) -> bool:
         """Return whether a holder takes no more work, and a ready node could replace it."""
         ready_instances = self._view.snapshot.get_ready_nodes("aggregator").keys()
@@ -332,8 +327,6 @@ class Shard:
         return sum(node.instance in ready_instances for node in targets) >= len(replicas)
 
     def _get_commit_delay(self) -> float | None:
-        if self._has_outdated_holders():
-            return 0.0
         heads = self._view.snapshot.shard_heads.get(self.head.job_id, ())
         committed_count = sum(head.update_count for head in heads)
         state = CommitState(
@@ -365,9 +358,6 @@ class Shard:
         if batch or self._lacks_replica() or self._has_leaving_replica():
             head = await self._create_checkpoint(head, timer)
             timer.end_step("replicate")
-        elif self._has_outdated_holders():
-            targets = self._checkpoints.get_replica_targets(head)
-            head = structs.replace(head, holders=[n.instance for n in (self._view.node, *targets)])
 
         if not await self._commit_head(head):
             return
@@ -388,7 +378,7 @@ class Shard:
 
     async def _commit_head(self, head: ShardHead) -> bool:
         """Store `head` with the present refusals. Stop and return False if the epoch has ended."""
-        if self.refusals.buckets and self.context.config.rules.commits_refusals:
+        if self.refusals.buckets:
             head = structs.replace(head, refusal_buckets=self.refusals.buckets)
         # Another release may encode an equal head differently, so etcd compares the stored bytes.
         content = self._view.snapshot.values.get(format_head_key(head))
@@ -413,12 +403,12 @@ class Shard:
 
     async def _encode_checkpoint(self) -> tuple[ShardHead, memoryview]:
         """Return the present sum, and a head with its counts and digest. Reuses the last result."""
-        accumulator, is_packed = self._accumulator, self.context.config.rules.packs_sums
+        accumulator = self._accumulator
         async with self._encoding_lock:
             if self._encoded and self._encoded[0] == accumulator.report_count:
                 return self._encoded[1:]
             report_count = accumulator.report_count
-            with accumulator.freeze_checkpoint(is_packed) as parts:
+            with accumulator.freeze_checkpoint() as parts:
                 entries = accumulator.entries.values()
                 head = structs.replace(
                     self.head,
@@ -428,7 +418,7 @@ class Shard:
                     outlier_counts=count_outliers(accumulator.outliers.values()),
                     slice_totals=sum_slice_weights(self.context.plan, entries),
                 )
-                content = await self._checkpoints.copy_checkpoint(parts, is_packed)
+                content = await self._checkpoints.copy_checkpoint(parts)
             head = structs.replace(head, digest=await asyncio.to_thread(compute_digest, content))
             self._encoded = report_count, head, content
             return head, content

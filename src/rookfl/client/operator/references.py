@@ -31,9 +31,7 @@ async def resolve_reference(
     settings = {key: getattr(config, key) for key in _INHERITED_KEYS}
     file_job_id = format_file_job_id(model)
     try:
-        # A coordinator of release 0.4.0 creates it as a running job.
-        if not (await client.create_job(file_job_id, JobConfig(**settings), model)).is_finished:
-            await client.stop_job(file_job_id)
+        await client.create_job(file_job_id, JobConfig(**settings), model)
     except RefusalError as error:
         if error.code != ErrorCode.JOB_EXISTS:
             raise

@@ -92,7 +92,6 @@ class ShardReducer:
         ready_nodes = snapshot.get_active_aggregators()
         reducers = [ready_nodes[instance] for instance in interleave_domains(ready_nodes)]
         fetch_slots = _create_fetch_slots(8 * _SLICE_LENGTH)
-        is_packed = snapshot.get_job(heads[0].job_id).config.rules.packs_sums
 
         def choose_holder(nodes: Sequence[Node], reducer: Node) -> Node:
             return min(
@@ -111,10 +110,10 @@ class ShardReducer:
                 key: choose_holder(nodes, reducer).instance for key, nodes in holders.items()
             }
             target = accumulator.total[start : start + _SLICE_LENGTH]
-            request = peers.SumSlices(sources, start, start + target.size, is_packed)
+            request = peers.SumSlices(sources, start, start + target.size)
             async with fetch_slots:
                 content = await self._transport.call(reducer.peer_url, request)
-            peers.add_slice_reply(target, content, is_packed)
+            peers.add_slice_reply(target, content)
 
         async def fetch_reports(digest: str) -> None:
             holder = holders[digest][0]

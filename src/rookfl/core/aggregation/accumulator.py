@@ -54,7 +54,7 @@ class _Checkpoint(Struct, frozen=True, kw_only=True):
     # As int64 values.
     sketch_sums: bytes | UnsetType = UNSET
     sealed_seeds: dict[str, SealedSeeds] | UnsetType = UNSET
-    # The length of the sum if `total` is packed, and 0 if it has plain int64 values.
+    # The length of the sum that `total` packs.
     packed_count: int = 0
     total: memoryview
 
@@ -147,11 +147,9 @@ class Accumulator:
         self._check_size(delta.dense.size + limb_count)
         weight_inputs = config, plan, stratum, example_count, arrival_seconds, device_class
         capped_count = min(example_count, config.max_example_count)
-        metric_key, metric_weight = stratum, compute_weight(*weight_inputs)
-        if config.rules.corrects_metrics_at_close:
-            metric_key, metric_weight = format_cell(stratum, device_class), capped_count
-        metric_sums = create_metric_sums(config, metric_key, metric_weight, metrics or {})
-        histograms = create_histograms(config, stratum, metric_weight, metrics or {}, app_version)
+        metric_key = format_cell(stratum, device_class)
+        metric_sums = create_metric_sums(config, metric_key, capped_count, metrics or {})
+        histograms = create_histograms(config, stratum, capped_count, metrics or {}, app_version)
         amplification, control_norm, control_count = get_max_amplification(config), 0.0, 0
         if plan.control_span:
             delta, controls = delta_parts.split_delta(delta, plan.control_span)
@@ -198,7 +196,7 @@ class Accumulator:
         )
         if plan.outlier_rule:
             entry = structs.replace(entry, density=density, base_projection=base_projection)
-            if config.rules.isolates_changed_devices and not config.privacy:
+            if not config.privacy:
                 entry = structs.replace(entry, app_version=app_version)
         self._queued[pseudonym] = entry, delta
         if control_norm:
@@ -287,14 +285,12 @@ class Accumulator:
 
     def encode_checkpoint(self) -> bytes:
         with self.freeze_checkpoint() as parts:
-            return b"".join(parts)
+            output = memoryview(bytearray(get_max_checkpoint_size(parts)))
+            return bytes(pack_checkpoint(parts, output))
 
     @contextlib.contextmanager
-    def freeze_checkpoint(self, is_packed: bool = False) -> Iterator[list[memoryview]]:
-        """Yield a checkpoint in parts, which a thread can copy while `queue_update` only queues.
-
-        With `is_packed`, `pack_checkpoint` must make that copy.
-        """
+    def freeze_checkpoint(self) -> Iterator[list[memoryview]]:
+        """Yield the parts for `pack_checkpoint` in a thread. `queue_update` then only queues."""
         self.flush_updates()
         checkpoint = _Checkpoint(
             entries=list(self.entries.values()),
@@ -305,7 +301,7 @@ class Accumulator:
             scores=self.scores,
             sketch_sums=self._sketch_sums.tobytes() if self._sketch_sums.any() else UNSET,
             sealed_seeds=self.sealed_seeds or UNSET,
-            packed_count=self.total.size if is_packed else 0,
+            packed_count=self.total.size,
             total=self.total.data,
         )
         self._is_frozen = True
@@ -319,9 +315,9 @@ class Accumulator:
         total, packed_count = structs.astuple(
             msgspec.msgpack.decode(content, type=_CheckpointTotal)
         )
-        self._check_size(packed_count or len(total) // 8)
+        self._check_size(packed_count)
         self.add_reports(content)
-        add_slice(self.total, total, is_packed=packed_count > 0)
+        packing.add_values(self.total, total, 0)
 
     def add_reports(self, content: Buffer) -> None:
         """Add everything in a checkpoint except its sum, which the caller adds to `total`."""
@@ -363,21 +359,9 @@ def pack_checkpoint(parts: Sequence[memoryview], output: memoryview) -> memoryvi
 
 
 def slice_checkpoint(content: Buffer, start: int, stop: int) -> Buffer:
-    """Return the values `start:stop` of the checkpoint's sum, packed if the checkpoint is."""
+    """Return the values `start:stop` of the checkpoint's sum, packed."""
     checkpoint = msgspec.msgpack.decode(content, type=_CheckpointTotal)
-    if checkpoint.packed_count:
-        return packing.slice_values(checkpoint.total, checkpoint.packed_count, start, stop)
-    return checkpoint.total[8 * start : 8 * stop]
-
-
-def add_slice(total: IntVector, content: Buffer, is_packed: bool, start: int = 0) -> None:
-    """Raises `ValueError` unless `content` has the size of `total`."""
-    if is_packed:
-        packing.add_values(total, content, start)
-    elif len(content) == total.nbytes:
-        total += np.frombuffer(content, np.int64)
-    else:
-        raise ValueError(f"a slice has {len(content)} bytes; expected {total.nbytes}")
+    return packing.slice_values(checkpoint.total, checkpoint.packed_count, start, stop)
 
 
 def encode_checkpoint_reports(content: Buffer) -> bytes:

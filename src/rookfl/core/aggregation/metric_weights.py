@@ -62,7 +62,7 @@ def correct_metrics(
     histograms: MetricSums,
 ) -> tuple[Evaluation, MetricSums]:
     """Return the means and the guard's histograms, from those of the round's accumulator."""
-    if not (config.rules.corrects_metrics_at_close and (sums or histograms)):
+    if not (sums or histograms):
         return summarize_metrics(config, sums), histograms
     factors = compute_cell_factors(config, plan, entries)
     cells = {format_cell(*cell): cell for cell in factors}

@@ -83,11 +83,9 @@ def format_stratum(
     locale: str,
     link_class: int,
     attribute_values: Iterable[str | None] = (),
-    is_ascii: bool = False,
 ) -> str:
     """`attribute_values` follow the job's `stratum_attributes`, with None if undeclared."""
-    format_value = format_ascii_value if is_ascii else format_stratum_value
-    values = (format_value(value or "") for value in attribute_values)
+    values = (format_stratum_value(value or "") for value in attribute_values)
     return "/".join((normalize_locale(locale), str(link_class), *values))
 
 
@@ -136,11 +134,6 @@ def compute_pseudonym(
         return pseudonym
     tag = hash_device(job_key, b"tag", 0, device_id)[:DEVICE_TAG_SIZE]
     return pseudonym[:-DEVICE_TAG_SIZE] + tag
-
-
-def get_shard_index(pseudonym: bytes, shard_count: int) -> int:
-    # Selection favours low leading bytes, so the shard comes from the trailing ones.
-    return int.from_bytes(pseudonym[-8:]) % shard_count
 
 
 def get_adjacent_slots(

@@ -4,7 +4,6 @@ Only sums per stratum and device class are kept. They are integers, so they do n
 order of arrival.
 """
 
-import math
 from collections.abc import Iterable, Mapping
 from fractions import Fraction
 from typing import Any
@@ -64,7 +63,7 @@ def find_unresolved_range(config: JobConfig) -> str | None:
 
 def has_wide_sums(config: JobConfig) -> bool:
     """The devices of a secure job round their own values."""
-    return config.rules.has_wide_metric_sums and not config.secure_aggregation
+    return not config.secure_aggregation
 
 
 def get_fraction_bits(config: JobConfig) -> int:
@@ -91,12 +90,11 @@ def create_metric_sums(
     sums = {}
     for name in values.keys() & config.metrics.keys():
         value, (minimum, maximum) = values[name], config.metrics[name]
-        if config.rules.rejects_invalid_metrics and not minimum <= value <= maximum:
+        if not minimum <= value <= maximum:
             sums[name] = {INVALID_KEY: MetricSum(1, 0, 0)}
-        elif math.isfinite(value):
+        else:
             number: Any = Fraction if has_wide_sums(config) else float
-            clamped = number(min(max(value, minimum), maximum))
-            fraction = (clamped - number(minimum)) / (number(maximum) - number(minimum))
+            fraction = (number(value) - number(minimum)) / (number(maximum) - number(minimum))
             total = weight * round(fraction * 2 ** get_fraction_bits(config))
             sums[name] = {stratum: MetricSum(1, weight, total)}
     return sums
