@@ -13,7 +13,6 @@ from rookfl.core.config import JobConfig, WhitenedConfig
 from rookfl.core.records.budgets import Convergence
 from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import LearningState, decode_manifest, encode_manifest
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import create_initial_version, derive_version
 from rookfl.core.versions.verification import VerificationError, verify_version
@@ -217,7 +216,6 @@ def test_zero_deltas_leave_the_weights_equal(monkeypatch):
         (CONFIG, [2.0] * 4 + [1.0] * 5, False),
         (structs.replace(CONFIG, quorum=999), [1.0] * 9, False),
         (structs.replace(CONFIG, correct_dropout=False), [1.0] * 9, False),
-        (downgrade_config(JobConfig(), 3), [1.0] * 9, False),
         (
             JobConfig(privacy=PrivacyConfig(5, 1e-8), optimizer=WhitenedConfig(fine_tune=True)),
             [1.0] * 9,

@@ -21,9 +21,8 @@ from rookfl.core.aggregation.outliers import (
     measure_update,
 )
 from rookfl.core.aggregation.planning import create_plan
-from rookfl.core.config import FORMAT_VERSION, AdamConfig, AverageConfig, JobConfig, SourceConfig
+from rookfl.core.config import AdamConfig, AverageConfig, JobConfig, SourceConfig
 from rookfl.core.records.manifest import decode_manifest, encode_manifest
-from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.records.outliers import (
     MAX_APP_VERSION_COUNT,
     OutlierCount,
@@ -110,12 +109,11 @@ class Job:
         self.latest = derive_rollback(self.latest.record, self.manifest, *arguments, model_age=age)
 
 
-@pytest.mark.parametrize(("format_version", "has_outliers"), [(3, True), (4, False)])
-def test_norms_of_the_whole_fleet_grow_in_one_round(format_version, has_outliers):
-    """As when an LSTM leaves its initial plateau. Format 3 must keep its limit to verify."""
-    job = Job(quorum=10, format_version=format_version)
+def test_norms_of_the_whole_fleet_grow_in_one_round():
+    """As when an LSTM leaves its initial plateau."""
+    job = Job(quorum=10)
     job.run_attempt([0.01 * delta for delta in HONEST_DELTAS])
-    assert bool(job.run_attempt([0.25 * delta for delta in HONEST_DELTAS])) == has_outliers
+    assert not job.run_attempt([0.25 * delta for delta in HONEST_DELTAS])
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -180,9 +178,8 @@ def test_new_training_settings_cost_no_attempt():
     assert not job.run_attempt([100 * delta for delta in HONEST_DELTAS])
 
 
-@pytest.mark.parametrize(("format_version", "unchanged_count"), [(3, 8), (4, 3)])
-def test_few_devices_that_fill_the_quorum_do_not_exclude_the_rest(format_version, unchanged_count):
-    job = Job(quorum=3, format_version=format_version)
+def test_few_devices_that_fill_the_quorum_do_not_exclude_the_rest():
+    job, unchanged_count = Job(quorum=3), 3
     job.run_attempt(HONEST_DELTAS)
     deltas = HONEST_DELTAS[:unchanged_count] + [100 * d for d in HONEST_DELTAS[unchanged_count:]]
     assert [job.run_attempt(deltas) for _ in range(3)] == [{"norm": 38 - unchanged_count}, {}, {}]
@@ -234,15 +231,15 @@ def test_model_that_equals_an_honest_delta_keeps_training(device_count):
     assert job.values == pytest.approx(3 * NOISE, abs=1e-6)
 
 
-@pytest.mark.parametrize("restart", ["optimizer", "rollback", "upgrade"])
+@pytest.mark.parametrize("restart", ["optimizer", "rollback"])
 def test_trained_model_rejects_weights_after_a_restart(restart):
-    job = Job(format_version=3 if restart == "upgrade" else FORMAT_VERSION)
+    job = Job()
     for _ in range(20):
         job.run_attempt([0.1 * delta for delta in HONEST_DELTAS])
     if restart == "rollback":
         job.roll_back(job.latest)
     else:
-        job.config = structs.replace(upgrade_config(job.config), optimizer=AdamConfig())
+        job.config = structs.replace(job.config, optimizer=AdamConfig())
     job.run_attempt([0.1 * delta for delta in HONEST_DELTAS])
     deltas = [0.1 * delta for delta in HONEST_DELTAS[:26]] + 12 * [job.values]
     assert [job.run_attempt(deltas) for _ in range(3)] == 3 * [{"weights": 12}]
