@@ -115,3 +115,56 @@ One fault appeared: the current tutorial's job for four devices lacked `batch_si
 A restored job with secure aggregation verifies and continues, with or without a lost version (`test_secure_rounds.py`).
 That test first failed through its own fault: it sends the same deltas in each round, so after the lost version the devices
 refused them as the base model's weights.
+
+## One live format
+
+Format 5 had 160 format checks in 71 files, because a job ran the rules of its own format until the last node was upgraded.
+Every change had to work for five formats, in either role of a mixed cluster. The next changes, a leader per job and a split
+job record, cannot be made that way. So from format 6 on, a release opens rounds only in its own format.
+
+### The rolling upgrade
+
+| Option | Training stops | Cost |
+|---|---|---|
+| Run each job's own rules, as before | Never | All earlier rules stay in live code. |
+| Stop every node | For the whole upgrade | The documented rolling upgrade is gone, and so are open rounds. |
+| A new leader waits for every node | From the first election of an upgraded coordinator | One check. With many hosts the wait is the whole upgrade. |
+| Upgrade the jobs once the coordinators are upgraded, and give old aggregators no work | For one aggregator's restart | No return after the third host. Old aggregators answer devices for jobs that they cannot read, and one new aggregator takes the whole load. |
+| A new leader waits, and hands the leadership to an old coordinator while one runs | For the last coordinator's restart | Chosen. `coordinator/rolling_upgrade.py` has 60 lines, and the order of hosts changes. |
+
+Only the last was built. The old release's own process is then the live code of format 5. What a new node must still do:
+
+- An aggregator serves the rounds that an old leader opens. The stored plan decides how an update is weighted and summed, so this needs no flag.
+  If a later release changes the peer protocol, its aggregators can refuse a job through `job_failures`, and the upgrade falls back to the third option.
+- A new leader closes and publishes the open round, with the arithmetic that verification needs anyway. It cancels invitations, which hold no receipts.
+- Nothing is written that the old release cannot read. A new coordinator therefore answers a creation or a restore with 503, and the client tries the others.
+  This replaced the conversion of a new job to an earlier format, and the three checks for jobs that this conversion would have harmed.
+
+A dead node still counts. Counting only live ones would remove the last pause, but stopping the last old node would then make its
+upgrade irreversible before it had succeeded. The price is higher than before: a forgotten aggregator now blocks training,
+where it used to delay only the new rules. So the reason names the node and the command that removes it.
+
+`tests/integration/test_rolling_upgrade.py` upgrades three coordinators and three aggregators from d4def0b under load from that commit's SDK, in an order that
+is wrong on purpose. One job trains throughout, until the last coordinator is upgraded. Another keeps one round open, and
+gets an upload before each restart. All receipts are in their versions, and d4def0b verifies what the mixed cluster published.
+
+### Formats 1 to 4
+
+`decode_job` upgrades such a record, and abandons its open round. The function is pure, so no node has to write first, and live code never
+sees the old job. Leaving that to the leader, as for format 5, would let a new aggregator weigh an update of a format-3 round
+by the current rules, and the version would fail to verify.
+
+### What keeps old versions verifiable
+
+Tests used to run rounds of old formats through the live functions and their flags. Those compared the code with itself, and cannot run any more.
+Stored results replace them. d4def0b derived 1,464 versions of random jobs with upgrades, outliers, controls and statistics
+(`tests/fixtures/write_legacy_versions.py`), and 1,268 more were recorded from its unit tests, which have the secure rounds.
+A greedy cover of the executed (format, line) pairs kept 92 of the 2,163 small ones.
+
+The first guess was that the recorded tests would suffice. They had 12 versions of format 2 and 17 of format 3, none of them private.
+
+### What went with it
+
+`benchmarks.released_clients`, the `format-2` and `format-3` arms of `generality`, the `release` arm of `real_text`, and the
+experiments `warm_start`, `torch_models` and `resumed_transfers` needed rounds of old formats. They are in d4def0b. The FedAdam controls of
+`generality` and `real_text` keep their settings and full work, and now run in current rounds.
