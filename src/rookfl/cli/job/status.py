@@ -104,9 +104,9 @@ async def wait_for_version(
 
         try:
             await client.wait_for_version(job.job_id, version, timeout_seconds, show_status)
-        except TimeoutError:
+        except TimeoutError as error:
             message = f"version {version} was not published within {timeout_seconds} s"
-            raise CommandError(message) from None
+            raise CommandError(f"{message}; {error}" if str(error) else message) from None
     print_job(await client.get_job(job.job_id), as_json)
 
 

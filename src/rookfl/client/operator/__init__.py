@@ -1,7 +1,10 @@
 """The client of the coordinators' operator API (docs/protocol.md)."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+import contextlib
+import logging
+import re
+from collections.abc import AsyncIterator, Callable, Mapping
 from urllib.parse import urlencode
 
 import aiohttp
@@ -20,7 +23,7 @@ from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.releases import Gate, get_gate_baseline, list_served_releases
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import operator as wire
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
 from rookfl.protocol.evaluations import (
     CANCEL_EVALUATION_PATH,
     EVALUATION_PATH,
@@ -31,6 +34,9 @@ from rookfl.protocol.evaluations import (
 from rookfl.protocol.operator import JobStatus
 
 _POLL_INTERVAL_SECONDS = 0.1
+_OBSTACLE_INTERVAL_SECONDS = 2.0
+
+_logger = logging.getLogger(__name__)
 
 
 class OperatorClient(VersionMethods, AdministrationMethods):
@@ -159,12 +165,39 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         self, job_id: str, evaluation_id: int, timeout_seconds: float | None = None
     ) -> FleetEvaluation:
         """Return the evaluation once it is no longer pending, or raise `TimeoutError`."""
-        async with asyncio.timeout(timeout_seconds):
+        async with self._report_obstacles(job_id, timeout_seconds, is_training=False):
             while True:
                 evaluation = await self.get_evaluation(job_id, evaluation_id)
                 if evaluation.state != "pending":
                     return evaluation
                 await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    @contextlib.asynccontextmanager
+    async def _report_obstacles(
+        self, job_id: str, timeout_seconds: float | None, *, is_training: bool
+    ) -> AsyncIterator[None]:
+        """Log why the job opens no round, and name that in the `TimeoutError`."""
+        obstacle = ""
+
+        async def monitor_job() -> None:
+            nonlocal obstacle
+            while True:
+                await asyncio.sleep(_OBSTACLE_INTERVAL_SECONDS)
+                with contextlib.suppress(ProtocolError):
+                    job = await self.get_job(job_id)
+                    previous, obstacle = obstacle, _describe_obstacle(job, is_training)
+                    # A reason's counts change with every poll.
+                    if obstacle and re.sub(r"\d+", "", obstacle) != re.sub(r"\d+", "", previous):
+                        _logger.warning("%s", obstacle)
+
+        task = asyncio.create_task(monitor_job())
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                yield
+        except TimeoutError:
+            raise TimeoutError(obstacle) from None
+        finally:
+            task.cancel()
 
     async def list_rounds(
         self,
@@ -187,7 +220,7 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         report_status: Callable[[JobStatus], None] = lambda status: None,
     ) -> VersionRecord:
         """Return the record of `version` once it is published, or raise `TimeoutError`."""
-        async with asyncio.timeout(timeout_seconds):
+        async with self._report_obstacles(job_id, timeout_seconds, is_training=True):
             while (job := await self.get_job(job_id)).latest.version < version:
                 report_status(job)
                 # Pending settings may continue the job once its evaluation's round ends.
@@ -201,3 +234,15 @@ class OperatorClient(VersionMethods, AdministrationMethods):
         if job.latest.version == version:
             return job.latest
         return await self.get_version(job_id, version)
+
+
+def _describe_obstacle(job: JobStatus, is_training: bool) -> str:
+    """A paused job still evaluates. The quotes escape what could control a terminal."""
+    if job.blocked_reason:
+        return f"job {job.job_id!r} is blocked: {job.blocked_reason!r}"
+    if job.active_round or job.invited_rounds:
+        return ""
+    if is_training and job.state == "paused":
+        return f"job {job.job_id!r} is paused"
+    reason = job.selecting_round and job.selecting_round.wait_reason
+    return f"job {job.job_id!r} is waiting: {reason!r}" if reason else ""
