@@ -56,8 +56,10 @@ def create_control_config(settings, round_count):
 
 @cache_on_disk
 def run_control(case, settings, round_count, split):
-    config = create_control_config(settings, round_count)
-    return run_job(create_job(case, config, CaseTask(case, split)), round_count)
+    job = create_job(case, create_control_config(settings, round_count), CaseTask(case, split))
+    # The control waits for no prefetch.
+    job.timeline.invites_ahead = False
+    return run_job(job, round_count)
 
 
 def tune_control(case, round_count=ROUND_COUNT):

@@ -25,7 +25,6 @@ from rookfl.storage.state.records import JOB_PREFIX
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 
-# Release 0.4.0 uses this key for its reservations.
 _FENCE_KEY = "targeting/fence"
 # A record of up to 128 KiB is compared, written and logged, in a transaction of up to 1.5 MiB.
 _JOBS_PER_TRANSACTION = 3

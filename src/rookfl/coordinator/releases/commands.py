@@ -17,6 +17,7 @@ from rookfl.coordinator.releases.provenance import (
     read_provenance,
 )
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.coordinator.rolling_upgrade import find_upgrade_wait
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records import releases
 from rookfl.core.records.manifest import VersionRecord
@@ -172,10 +173,10 @@ class ReleaseCommands:
         conditions = get_conditions(source.targeting)
         if reason := find_targeting_conflict(job, source):
             raise RefusalError(ErrorCode.INVALID_MODEL, reason)
-        if conditions and self._view.snapshot.format_version < 6:
+        if conditions and (reason := find_upgrade_wait(self._view.snapshot)):
             # An earlier node would serve the release to every device, and drop its targeting.
             message = "the release of a targeted job's model needs every node to be upgraded"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, f"{message}; see `rookfl node list`")
+            raise RefusalError(ErrorCode.INVALID_REQUEST, f"{message}: {reason}")
         return conditions
 
     def _check_flag(self, release: Release, remedy: str) -> None:

@@ -52,7 +52,7 @@ class Heartbeat(Struct, frozen=True):
     cluster_time: float
     is_ready: bool
     jobs_with_candidates: list[str]
-    # Of an aggregator's `upload_listener`. It is not in `Node`, which older releases must read.
+    # Of an aggregator's `upload_listener`.
     upload_url: str | None = None
     # The highest format that the node reads and writes.
     format_version: int = MIN_NODE_FORMAT_VERSION
@@ -63,9 +63,9 @@ class Heartbeat(Struct, frozen=True):
     min_quorum: int = 1
     # Identifies an aggregator's `cluster.key`, on which a private job's device tags depend.
     cluster_key_id: str | None = None
-    # The `[coordinators]` table of a coordinator's node file, from format 4 on.
+    # The `[coordinators]` table of a coordinator's node file.
     coordinator_names: list[str] | None = None
-    # None in an earlier release, and in a cluster on one host.
+    # None in a cluster on one host.
     health: NodeHealth | None = None
     requires_secure_aggregation: bool = False
     # True for a coordinator whose node file lists them.

@@ -55,12 +55,6 @@ class Snapshot:
             any(heartbeat.requires_secure_aggregation for heartbeat in heartbeats),
         )
 
-    def check_format(self, action: str) -> None:
-        """Refuse `action` while a node of format 2 is registered."""
-        if self.format_version < 3:
-            message = f"{action} needs every node to be upgraded; see `rookfl node list`"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
-
     def check_readable_jobs(self, action: str) -> None:
         """Refuse `action`, which checks every job, because an unreadable one is not absent."""
         for job_id, reason in self.unreadable_jobs.items():
