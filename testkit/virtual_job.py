@@ -268,7 +268,7 @@ class VirtualJob:
             total=accumulator.total,
             entries=accumulator.entries.values(),
             outliers=accumulator.outliers.values(),
-            evaluation=accumulator.summarize_metrics(self.config, plan)[0],
+            evaluation=accumulator.summarize_metrics(self.config, plan),
             sketch_sums=accumulator.sketch_sums,
             noise_key=derive_noise_key(str(self.seed), round_id, []),
             unmasking=unmasking,

@@ -18,19 +18,19 @@ from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
 from testkit.jobs import Job, create_config, decode_values
 from testkit.known_bugs import expect_bug, mark_known_bug
+from testkit.regressions import assert_flagged, create_trained_job, report_regression
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration import test_privacy
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
 from tests.integration.test_job_deletion import delete_job
-from tests.integration.test_regression_guard import assert_flagged, create_flagged_job, run_rounds
 from tests.integration.test_retention import run_command
 from tests.unit.test_restore import create_history
 
 
 async def test_first_resume_after_a_restore_accepts_no_regression(create_job, tmp_path):
-    job = await create_flagged_job(create_job)
+    job = await create_trained_job(create_job)
     await job.operator.update_config(job.job_id, {"regression_guard": "alert"})
-    assert (await run_rounds(job, [9])).state == "running"
+    assert (await report_regression(job)).state == "running"
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
     await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
@@ -242,12 +242,12 @@ async def test_restore_keeps_the_candidate_of_a_recent_comparison(create_job, tm
 
 
 async def test_withdrawal_of_a_missing_release_serves_no_flagged_model(create_job, tmp_path):
-    job, source = await create_flagged_job(create_job), await create_job(1, 1, {"b": [-1]})
+    job, source = await create_trained_job(create_job), await create_job(1, 1, {"b": [-1]})
     operator, job_id = job.operator, job.job_id
     for version in (1, 2):
         await operator.release_version(job_id, version, skip_gate=True)
     await operator.release_version(job_id, 0, source_job_id=source.job_id, skip_gate=True)
-    await run_rounds(job, [9])
+    await report_regression(job)
     await back_up_job(operator, job_id, tmp_path)
     for number in (3, 4):
         await operator.withdraw_release(job_id, number)
@@ -258,10 +258,10 @@ async def test_withdrawal_of_a_missing_release_serves_no_flagged_model(create_jo
 
 
 async def test_release_that_a_withdrawal_has_skipped_prevents_no_deletion(create_job):
-    source, job = await create_flagged_job(create_job), await create_job(1, 1, {"b": [-1]})
+    source, job = await create_trained_job(create_job), await create_job(1, 1, {"b": [-1]})
     await job.operator.release_version(job.job_id, 2, source_job_id=source.job_id, skip_gate=True)
     await job.operator.release_version(job.job_id, 0, skip_gate=True)
-    await run_rounds(source, [9])
+    await report_regression(source)
     assert (await job.operator.withdraw_release(job.job_id, 2)).releases[-1].model is None
     await delete_job(source)
 

@@ -1,7 +1,6 @@
 """Secure rounds on a real cluster: results, refusals, selection and what operators see."""
 
 import asyncio
-import math
 from functools import partial
 
 import numpy as np
@@ -20,6 +19,7 @@ from rookfl.node.key_holders.client import open_key_holder_client
 from rookfl.protocol.device import MASKED_ENCODING, MASKED_ENCODINGS, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
+from testkit.regressions import get_text, train_until
 from testkit.secure_jobs import (
     MODEL,
     SIZE,
@@ -32,7 +32,6 @@ from testkit.waiting import WAIT_TIMEOUT_SECONDS
 from tests.integration.test_access import create_named_client
 from tests.integration.test_job_deletion import delete_job
 from tests.integration.test_monitoring import scrape_samples, sum_samples
-from tests.integration.test_regression_guard import get_text, run_rounds
 
 TWO_SLICES = SecureAggregationConfig(slice_count=2, bit_count=24)
 
@@ -267,10 +266,12 @@ async def test_non_finite_update_is_counted_once_per_ticket(create_job):
     assert await count_errors() == initial_count + 1
 
 
-async def test_regression_guard_acts_on_the_masked_metrics(create_job):
+async def test_regression_guard_alerts_on_the_masked_metrics(create_job):
     job = await create_job(2, 2, model={"b": [0] * SIZE}, min_metric_group_size=2)
-    status = await run_rounds(job, [1, 1, 6, 1000, math.nan])
-    assert (status.state, status.regression.last_good_version) == ("paused", 1)
+    status = await train_until(job, lambda s: s.unconfirmed_alert, lambda b: 1 if b < 1.5 else 6)
+    assert (status.state, status.regression) == ("running", None)
+    assert status.unconfirmed_alert.previous_version == 1
+    assert "[secure_aggregation]" in status.unconfirmed_alert.cause
     evaluation = (await job.operator.get_manifest(job.job_id, 3)).evaluation
     assert evaluation["loss"].mean == pytest.approx(6)
 

@@ -5,6 +5,7 @@ import base64
 import contextlib
 import hmac
 import json
+import re
 import signal
 import struct
 import sys
@@ -21,9 +22,9 @@ from rookfl.coordinator.releases.webhook import WebhookSender
 from rookfl.node.config import WebhookConfig
 from rookfl.system.serialization.config_files import ConfigError
 from testkit.jobs import Job, create_config
+from testkit.regressions import is_paused, run_rounds, train_until
 from testkit.releases import ROOT_DIRECTORY
 from testkit.waiting import wait_until
-from tests.integration.test_regression_guard import run_rounds
 from tests.integration.test_retention import list_etcd_keys
 
 KEY = bytes(range(32))
@@ -73,7 +74,7 @@ async def run_webhook_cluster(receiver, tmp_path, command_prefixes=()):
 async def job(receiver, transport, tmp_path):
     async with run_webhook_cluster(receiver, tmp_path) as cluster:
         job = Job(cluster, transport)
-        await job.create(create_config(1, 1, min_metric_group_size=1))
+        await job.create(create_config(2, 2, min_metric_group_size=2))
         yield job
 
 
@@ -81,11 +82,12 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
     operator, job_id = job.operator, job.job_id
     await operator.release_version(job_id, 0, skip_gate=True)
     await wait_until(lambda: receiver.attempt_count)
-    await run_rounds(job, [1, 5, 5])
+    await run_rounds(job, 3)
     await operator.release_version(job_id, 2, percentage=10, skip_gate=True)
     await operator.extend_rollout(job_id, 2, 50)
     await operator.withdraw_release(job_id, 2)
-    await run_rounds(job, [5])
+    # The tensor "b" of version 3 is 13.
+    await train_until(job, is_paused, lambda value: 1 if value < 13 else 5)
 
     job.cluster.stop_node((await operator.get_cluster()).leader, signal.SIGKILL)
     receiver.status, receiver.attempt_count = 500, 0
@@ -102,8 +104,8 @@ async def test_events_arrive_in_order_after_a_failover_and_stay_bounded(job, rec
         ("release.withdrawn", 3),
         ("job.paused", None),
     ]
-    assert events[-1]["text"].startswith(f"Job {job_id} is paused at version 4: loss went")
-    assert events[-1]["data"]["regression"]["last_good_version"] == 0
+    assert re.match(rf"Job {job_id} is paused at version \d+: loss went", events[-1]["text"])
+    assert events[-1]["data"]["regression"]["last_good_version"] == 2
 
     receiver.status = 500
     await operator.resume_job(job_id)

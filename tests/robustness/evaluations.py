@@ -111,7 +111,8 @@ class EvaluationLoad:
                 max_delay = _SLOW_ROUND_FACTOR * deadline_seconds if is_slow else 1
                 await asyncio.sleep(generator.uniform(0, max_delay))
                 is_late = get_time() > start + deadline_seconds
-                if not assignment.evaluated_models:
+                # The regression guard's assignment repeats the ID of the phone's last round.
+                if not assignment.evaluated_models or round_id == client.completed_round_id:
                     await client.complete_assignment(assignment, train)
                     continue
                 outcomes = self._outcomes[round_id]

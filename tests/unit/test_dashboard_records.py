@@ -20,7 +20,7 @@ from rookfl.core.rounds.nodes import Heartbeat, Node
 from rookfl.node.monitoring.activity import Activity, Attempt, Event, RequestCounts, StratumCounts
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.snapshot import Snapshot
-from tests.unit.test_last_good_version import create_record
+from testkit.guarded_job import create_record
 
 COUNTS = st.dictionaries(st.sampled_from("abc"), st.integers(1, 9))
 ATTEMPTS = st.builds(

@@ -78,7 +78,7 @@ class Fleet:
                 plan=self.plan,
                 total=accumulator.total,
                 entries=accumulator.entries.values(),
-                evaluation=accumulator.summarize_metrics(self.config, self.plan)[0],
+                evaluation=accumulator.summarize_metrics(self.config, self.plan),
                 sketch_sums=accumulator.sketch_sums,
             )
         self.manifest = decode_manifest(self.latest.blobs[self.latest.record.manifest_digest])

@@ -1,321 +1,383 @@
-"""The decisions of the regression guard."""
+"""The regression guard's verdicts on fleets whose devices change from round to round."""
 
+import functools
 import math
+from typing import NamedTuple
 
-import numpy as np
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from rookfl.core.config import JobConfig
-from rookfl.core.quality.guard import advance_trends
-from rookfl.core.quality.histograms import create_histograms
-from rookfl.core.records.evaluation import add_metric_sums
-from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.config import JobConfig, PrivacyConfig, RetentionConfig, SecureAggregationConfig
+from rookfl.core.quality import paired_scores
+from rookfl.core.quality.checks import list_needed_versions
+from rookfl.core.quality.paired_scores import DeviceReport, compare_scores
+from rookfl.core.records.quality import ALL_DEVICES
+from rookfl.core.rounds import guard, transitions
+from rookfl.core.rounds.dependencies import get_protected_versions
+from rookfl.storage.state.records import decode_job, encode_record
+from testkit.guarded_job import Device, GuardedJob
 
-CONFIG = JobConfig()
-
-
-def find_regression(rounds, config=CONFIG, metric="loss"):
-    """A round is a list of (locale or stratum, value), optionally with weight and app version."""
-    trends = {}
-    for version, reports in enumerate(rounds):
-        histograms = {}
-        for report in reports:
-            locale, value, weight, app_version = (*report, *(1, "unknown")[len(report) - 2 :])
-            stratum = locale if "/" in locale else f"{locale}/0"
-            arguments = stratum, weight, {metric: value}, app_version
-            add_metric_sums(histograms, create_histograms(config, *arguments))
-        trends, regression = advance_trends(config, trends, version, histograms)
-        if regression:
-            return regression
-    return None
+ONSET = 45
+# A rise takes 3 rounds and its two checks up to 4. A periodic check can follow 20 rounds later.
+RISE_DELAY, PERIODIC_DELAY = 7, 32
+SECURE = {"secure_aggregation": SecureAggregationConfig()}
+SEEDS = range(3)
 
 
-def create_rounds(values):
-    return [[("en", value)] * 100 for value in values]
+class Cell(NamedTuple):
+    """Devices whose value is `level`, times `harm` from version `ONSET` on."""
+
+    stratum: str
+    count: int
+    level: float = 2
+    harm: float = 1
+    app_version: str = "1"
+    can_evaluate: bool = True
 
 
-@pytest.mark.parametrize("bad_loss", [1.5, 1e6, math.nan, math.inf])
-def test_third_worse_round_names_the_last_good_version(bad_loss):
-    regression = find_regression(create_rounds([1, 1, bad_loss, bad_loss, 1, *[bad_loss] * 5]))
-    assert (regression.last_good_version, regression.version) == (4, 7)
+def create_devices(job, cells, sigma=0.3, metric="loss", get_factor=lambda version: 1):
+    """A device's level has the lognormal `sigma`, and each of its scores has one of 0.05."""
+    draw, maximum = job.generator.lognormvariate, job.job.config.metrics[metric][1]
+
+    def score(cell, level, version):
+        harm = cell.harm if version >= ONSET else 1
+        return {metric: min(level * harm * get_factor(version) * draw(0, 0.05), maximum)}
+
+    return [
+        Device(
+            cell.stratum if "/" in cell.stratum else f"{cell.stratum}/0",
+            functools.partial(score, cell, cell.level * draw(0, sigma)),
+            cell.app_version,
+            cell.can_evaluate,
+        )
+        for cell in cells
+        for _ in range(cell.count)
+    ]
 
 
-def test_first_worse_version_after_a_fast_improvement_is_not_good():
-    regression = find_regression(create_rounds([4, 2, 1, 0.46, 0.9, 1.8, 3.6, 7.2]))
-    assert regression.last_good_version == 3
+def run_fleet(cells, seed=0, last_version=ONSET + PERIODIC_DELAY, settings=None, **options):
+    """`cells` is a list, or a function from the version to one."""
+    get_cells = cells if callable(cells) else lambda version: cells
+    settings = {"retention": RetentionConfig(4, 0)} | (settings or {})
+    job = GuardedJob(sum(cell.count for cell in get_cells(0)), seed, **settings)
+    job.get_devices = lambda version: create_devices(job, get_cells(version), **options)
+    job.run_until(last_version, job.get_devices)
+    return job
 
 
-def test_slow_decline_is_measured_from_the_best_level():
-    regression = find_regression(create_rounds([1.01**index for index in range(100)]))
-    assert regression.last_good_value < 1.1
-    assert 2 < regression.value < 2.3
+def assert_healthy(job):
+    assert (job.job.state, job.job.regression, job.job.flagged_ranges) == ("running", None, ())
+
+
+def assert_paused(job, group, max_delay=PERIODIC_DELAY):
+    regression = job.job.regression
+    assert (job.job.state, regression.locale) == ("paused", group)
+    assert regression.last_good_version < ONSET <= regression.version
+    assert job.version <= ONSET + max_delay
+    assert job.job.retained.has_model(regression.last_good_version)
+    assert job.job.is_flagged(ONSET)
+
+
+def list_small_locales(first_count, second_count, levels=(0.1, 0.7), harm=1):
+    return [
+        Cell("en", 40, 0.4),
+        *(Cell(f"a{index}", first_count, levels[0], harm) for index in range(5)),
+        *(Cell(f"b{index}", second_count, levels[1], harm) for index in range(5)),
+    ]
+
+
+@pytest.mark.parametrize("harm", [2, 100, math.nan])
+def test_harm_to_all_devices_names_the_version_before_it(harm):
+    job = run_fleet([Cell("en", 100, harm=harm)])
+    assert_paused(job, None, RISE_DELAY)
+    assert job.job.regression.last_good_version == ONSET - 1
+    assert job.job.regression.last_good_value == pytest.approx(2, rel=0.15)
+
+
+@pytest.mark.parametrize("onset", range(16, 25))
+def test_harm_is_found_although_the_untrained_model_was_worse(onset):
+    def get_factor(version):
+        return (1 + 9 * 0.5**version) * (2 if version >= onset else 1)
+
+    job = run_fleet([Cell("en", 1000)], last_version=onset + RISE_DELAY, get_factor=get_factor)
+    assert job.job.regression.last_good_version == onset - 1
+
+
+@pytest.mark.parametrize(("metric", "level", "harm"), [("loss", 4, 3), ("accuracy", 0.2, 0.1)])
+def test_harm_to_a_tenth_of_the_devices_names_their_locale(metric, level, harm):
+    job = run_fleet([Cell("en", 270, level), Cell("hi", 30, level, harm)], metric=metric)
+    assert_paused(job, "hi", RISE_DELAY)
+
+
+@pytest.mark.parametrize(
+    ("harmed", "group"),
+    [
+        (Cell("en/3/high", 30, harm=3), "link_class=3"),
+        (Cell("en/0/low", 30, harm=3), "attributes.tier=low"),
+        (Cell("en/0/high", 30, harm=3, app_version="2"), "app_version=2"),
+    ],
+)
+def test_harm_that_no_mean_shows_is_found_by_the_periodic_check(harmed, group):
+    settings = {"stratum_attributes": ("tier",)}
+    assert_paused(run_fleet([Cell("en/0/high", 570), harmed], settings=settings), group)
+
+
+def test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group():
+    assert_paused(run_fleet([Cell("en", 480), Cell("en", 120, harm=10)]), None, RISE_DELAY)
+
+
+def test_harm_to_locales_that_are_too_small_alone_is_found_in_their_pool():
+    small = [Cell(f"l{index}", 4, harm=3) for index in range(10)]
+    assert_paused(run_fleet([Cell("en", 560), *small]), "other")
+
+
+@pytest.mark.parametrize("growth_factor", [1.01, 1.05])
+@pytest.mark.parametrize("stratum", ["en", "de"])
+def test_slow_decline_accumulates_against_the_reference(growth_factor, stratum):
+    job = GuardedJob(200, retention=RetentionConfig(4, 0))
+
+    def get_devices(version):
+        def get_factor(version):
+            return growth_factor ** max(0, version - ONSET)
+
+        declining = create_devices(job, [Cell(stratum, 60)], get_factor=get_factor)
+        return declining + create_devices(job, [Cell("en", 140)])
+
+    regression = job.run_until(ONSET + 100, get_devices)
+    assert regression.last_good_version <= ONSET + 2
+    assert job.job.retained.has_model(regression.last_good_version)
+
+
+@pytest.mark.parametrize(
+    ("metric", "levels"), [("loss", (0.1, 0.7)), ("loss", (0.1, 9)), ("accuracy", (0.9, 0.01))]
+)
+def test_shift_between_small_locales_is_no_regression(metric, levels):
+    day, night = list_small_locales(9, 1, levels), list_small_locales(1, 9, levels)
+    job = run_fleet(lambda version: day if version % 14 < 6 else night, metric=metric)
+    assert_healthy(job)
+    assert job.state.alert is None
+
+
+def test_replacement_of_small_locales_is_no_regression():
+    assert_healthy(run_fleet(lambda v: list_small_locales(*((9, 0) if v < ONSET else (0, 9)))))
+
+
+@pytest.mark.parametrize("shift_version", [ONSET - 20, ONSET - 4, ONSET])
+def test_harm_after_a_shift_is_found(shift_version):
+    def get_cells(version):
+        return list_small_locales(*((9, 2) if version < shift_version else (2, 9)), harm=10)
+
+    job = run_fleet(get_cells)
+    assert shift_version - 1 <= job.job.regression.last_good_version < ONSET
+    assert job.version <= ONSET + 2 * RISE_DELAY
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("sigma", [1, 2])
+def test_harm_to_a_small_noisy_app_version_is_found(sigma, seed):
+    cells = [Cell("en", 191), Cell("en", 9, harm=5, app_version="2")]
+    assert_paused(run_fleet(cells, seed, sigma=sigma), "app_version=2")
+
+
+def test_app_version_keeps_its_past_across_the_minimum_group_size():
+    def get_cells(version):
+        return [Cell("en", 76), Cell("en", 24 if version < ONSET else 8, harm=10, app_version="2")]
+
+    assert_paused(run_fleet(get_cells), "app_version=2")
+
+
+@pytest.mark.parametrize(("level", "harm"), [(2.4, 1), (20, 1), (2.4, 3)])
+def test_new_unit_of_one_group_is_no_regression_and_hides_none(level, harm):
+    def get_cells(version):
+        updated = Cell("de", 24, level, harm, app_version="2")
+        return [Cell("en", 240), Cell("de", 24, 0.8) if version < ONSET else updated]
+
+    job = run_fleet(get_cells)
+    if harm == 1:
+        assert_healthy(job)
+    else:
+        assert_paused(job, "app_version=2")
+
+
+@pytest.mark.parametrize("offline_count", [0, 2])
+def test_harm_that_starts_during_an_absence_is_not_in_the_last_good_version(offline_count):
+    def get_cells(version):
+        count = offline_count if 35 <= version < 100 else 60
+        return [Cell("en", 200 - count), Cell("de", count, harm=10)]
+
+    job = run_fleet(get_cells, last_version=100 + PERIODIC_DELAY)
+    assert_paused(job, "de", max_delay=100)
+    assert job.job.regression.last_good_version < 35
+    assert job.state.references[ALL_DEVICES].version > ONSET
+
+
+def test_only_the_recovery_of_the_harmed_locale_ends_its_regression():
+    job = run_fleet(
+        [Cell("en", 70), Cell("de", 30, harm=10)], settings={"regression_guard": "alert"}
+    )
+    job.run_until(150, lambda _: create_devices(job, [Cell("en", 100)]))
+    assert (job.job.state, job.job.regression.last_good_version) == ("running", ONSET - 1)
+
+    job.run_until(200, lambda _: create_devices(job, [Cell("en", 70), Cell("de", 30)]))
+    assert job.job.regression is None
+    assert [job.job.is_flagged(v) for v in (ONSET - 1, ONSET, 130, 199)] == [0, 1, 1, 0]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("device_count", [30, 300])
+def test_noise_is_no_regression(device_count, seed):
+    job = GuardedJob(device_count, seed)
+
+    def score(version):
+        # The two models' scores are independent, so a third of the devices are much worse.
+        return {"loss": job.generator.lognormvariate(0, 0.7)}
+
+    job.run_until(100, lambda _: [Device(f"l{i % 10}/0", score) for i in range(device_count)])
+    assert_healthy(job)
+    assert job.scorer_count > device_count
+
+
+@pytest.mark.parametrize("false_loss", [100, math.nan])
+def test_a_tenth_of_false_reports_is_no_regression(false_loss):
+    job = run_fleet([Cell("en", 540), Cell("en", 60, harm=false_loss)], last_version=150)
+    assert_healthy(job)
+
+
+def test_false_reports_of_a_rare_locale_are_no_regression():
+    assert_healthy(run_fleet([Cell("en", 990), Cell("xx", 10, harm=100)]))
 
 
 def test_goals_give_the_direction():
-    rounds = create_rounds([0.3, 0.1, 0.1, 0.1])
-    assert find_regression(rounds) is None
-    assert find_regression(rounds, metric="accuracy")
-    assert not find_regression(rounds, JobConfig(regression_guard="off"), "accuracy")
-    assert not find_regression(rounds, JobConfig(metric_goals={"accuracy": "none"}), "accuracy")
-    config = JobConfig(metrics={"recall": (0, 1)}, metric_goals={"recall": "max"})
-    assert find_regression(rounds, config, "recall").metric == "recall"
-    with pytest.raises(ValueError, match="metrics has no 'recall'"):
-        JobConfig(metric_goals={"recall": "max"})
+    settings = {"metrics": {"score": (0, 100)}, "metric_goals": {"score": "max"}}
+    options = {"settings": settings, "metric": "score"}
+    assert_healthy(run_fleet([Cell("en", 50, 10, 3)], **options))
+    assert_paused(run_fleet([Cell("en", 50, 30, 0.3)], **options), None, RISE_DELAY)
 
 
-def test_shift_between_locales_is_no_regression():
-    counts = [95] * 5 + [5] * 5 + [100] * 5 + [0] * 5
-    assert not find_regression([[("en", 1)] * n + [("hi", 9)] * (100 - n) for n in counts])
+@pytest.mark.parametrize("is_gradual", [False, True])
+def test_shift_between_locales_only_alerts_a_secure_job(is_gradual):
+    def get_cells(version):
+        count = min(30, 2 + 2 * max(0, version - ONSET)) if is_gradual or version < ONSET else 30
+        return [Cell("en", 60 - count, 1), Cell("hi", count, 10)]
+
+    job = run_fleet(get_cells, settings=SECURE)
+    assert_healthy(job)
+    assert "cannot confirm a regression: the devices of a job with [secure" in str(job.state.alert)
 
 
-def test_daily_cycle_within_a_locale_is_no_regression():
-    assert not find_regression(create_rounds(2 + 0.5 * np.sin(np.arange(150) * 2 * np.pi / 48)))
+def test_secure_job_alerts_on_a_slow_decline():
+    job = run_fleet([Cell("en", 60)], settings=SECURE, get_factor=lambda version: 1.02**version)
+    assert job.state.alert.version < 50
 
 
-@given(st.lists(st.floats(), max_size=10))
-def test_a_tenth_of_false_reports_is_no_regression(false_values):
-    [honest] = create_rounds([0.004])
-    mixed = honest + [("en", value) for value in false_values]
-    assert not find_regression([honest] * 2 + [mixed] * 4 + [honest] * 4)
+def test_alert_of_a_secure_job_outlasts_the_absence_of_the_harmed_locale():
+    def get_cells(version):
+        return [Cell("en", 47), Cell("hi", 13 * (version < ONSET + 3), harm=10)]
+
+    job = run_fleet(get_cells, settings=SECURE)
+    assert job.state.alert.previous_version == ONSET - 1
+    assert job.job.retained.has_model(ONSET - 1)
+    assert guard.dismiss_alert(job.job).guard.alert is None
 
 
-@pytest.mark.parametrize(("device_count", "locale_count"), [(24, 1), (60, 1), (120, 10)])
-def test_sampling_noise_is_no_regression(device_count, locale_count):
-    generator = np.random.default_rng(0)
-    locales = [f"l{index % locale_count}" for index in range(device_count)]
-
-    def draw_reports():
-        losses = generator.lognormal(2, 2, device_count)
-        weights = np.minimum(32, 1 + generator.lognormal(1.3, 1.3, device_count)).astype(int)
-        return zip(locales, losses.tolist(), weights.tolist(), strict=True)
-
-    for _ in range(20):
-        assert find_regression(draw_reports() for _ in range(100)) is None
-
-
-def test_private_job_is_not_paused_by_default():
-    assert (
-        JobConfig(privacy=PrivacyConfig(epsilon=8, delta=1e-8, round_count=10)).regression_guard
-        == "alert"
+def test_private_job_gets_checks_only_if_it_may_be_paused():
+    cells, privacy = [Cell("en", 100, harm=3)], PrivacyConfig(5, 1e-8, round_count=100)
+    job = run_fleet(cells, settings={"privacy": privacy})
+    assert (job.job.state, job.scorer_count) == ("running", 0)
+    assert "private job" in job.state.alert.cause
+    assert_paused(
+        run_fleet(cells, settings={"privacy": privacy, "regression_guard": "pause"}), None
     )
 
 
-def create_locale_rounds(values, device_count):
-    return [[("en", 0.2)] * (300 - device_count) + [("hi", x)] * device_count for x in values]
+@pytest.mark.parametrize("can_others_evaluate", [False, True])
+def test_rise_among_apps_that_cannot_evaluate_is_an_alert(can_others_evaluate):
+    others = Cell("en", 270, can_evaluate=can_others_evaluate)
+    job = run_fleet([others, Cell("hi", 30, harm=2, can_evaluate=False)])
+    assert_healthy(job)
+    assert (job.state.alert.group, job.state.alert.previous_version) == ("locale=hi", ONSET - 1)
+    assert "can_evaluate" in job.state.alert.cause
 
 
-@pytest.mark.parametrize(("metric", "bad_value"), [("accuracy", 0.02), ("loss", 0.6)])
-def test_regression_of_one_locale_is_named(metric, bad_value):
-    rounds = create_locale_rounds([0.2] * 5 + [bad_value] * 5, 15)
-    regression = find_regression(rounds, metric=metric)
-    assert (regression.locale, regression.last_good_version, regression.version) == ("hi", 4, 7)
-    assert (regression.last_good_value, regression.value) == pytest.approx((0.2, bad_value), 1e-3)
+def test_regression_that_is_found_during_a_pause_is_unseen():
+    job = run_fleet([Cell("en", 50, harm=10)], last_version=ONSET + 4)
+    assert job.job.regression is None
+    job.job = msgspec.structs.replace(job.job, requested_state="paused")
+    job.run_round(job.get_devices(job.version))
+    assert job.job.regression.is_unseen
 
 
-@pytest.mark.parametrize(("factor", "is_found"), [(1.24, False), (1.45, True)])
-def test_large_locale_has_the_limit_of_the_fleet(factor, is_found):
-    rounds = [[("en", 1)] * 800 + [("hi", loss)] * 200 for loss in [1] * 4 + [factor] * 3]
-    assert bool(find_regression(rounds)) == is_found
+def test_disabled_guard_samples_no_device():
+    job = run_fleet([Cell("en", 50, harm=10)], settings={"regression_guard": "off"})
+    assert_healthy(job)
+    assert (job.scorer_count, job.state.alert) == (0, None)
 
 
-def test_slow_decline_of_one_locale_names_a_version_that_was_good_for_it():
-    regression = find_regression(create_locale_rounds(0.2 * 1.02 ** np.arange(100), 30))
-    assert regression.locale == "hi"
-    assert 1.02**regression.last_good_version < 1.25
+def test_healthy_large_job_samples_under_a_hundredth_of_its_devices():
+    job = GuardedJob(6000)
+    devices = [Device("en/0", lambda version: {"loss": 2.0})]
+    for _ in range(20):
+        job.run_round(devices * 10)
+    job.run_until(24, lambda _: devices * 6000)
+    assert job.state.check is None
+    assert 0 < job.scorer_count < 0.01 * 20 * 6000
 
 
-def test_rare_locale_raises_no_alarm():
-    rounds = [[("en", 1)] * 990 + [("hi", loss)] * 10 for loss in [1, 1, 9, 9, 9, 9]]
-    assert find_regression(rounds) is None
+def test_reset_releases_the_models_that_the_guard_kept():
+    job = run_fleet([Cell("en", 50, harm=10)]).job
+    assert ONSET - 1 in job.kept_versions
+    assert transitions.apply_requests(guard.reset_guard(job), 0).kept_versions == (0,)
 
 
-@pytest.mark.parametrize(
-    ("first_accuracy", "loss_factor", "is_regression"),
-    [(0.04, 0.998, False), (0.04, 1.03, True), (0.3, 0.998, True)],
-)
-def test_low_accuracy_may_fall_while_the_loss_is_at_its_best(
-    first_accuracy, loss_factor, is_regression
-):
-    trends, regressions = {}, []
-    for version in range(6):
-        accuracy = 0.01 if version else first_accuracy
-        values = {"loss": 4.7 * loss_factor**version, "accuracy": accuracy}
-        histograms = {}
-        for _ in range(100):
-            add_metric_sums(histograms, create_histograms(CONFIG, "en/0", 1, values))
-        trends, regression = advance_trends(CONFIG, trends, version, histograms)
-        regressions.append(regression)
-    assert any(regressions) == is_regression
+def test_state_is_bounded_while_app_versions_retire():
+    def get_cells(version):
+        return [Cell("en", 50, app_version=f"{version // 20}.{index}") for index in range(2)]
+
+    job = run_fleet(get_cells, last_version=500)
+    assert len(list_needed_versions(job.state)) <= 16 + 2
+    assert len(msgspec.msgpack.encode(job.state)) < 2048
+    assert decode_job(encode_record(job.job)) == job.job
 
 
-def create_rollout(losses, unit, new_counts):
-    """`new_counts` has the devices, of 100, whose app version reports `unit` times the loss."""
-    return [
-        [("en", loss, 1, "1.0")] * (100 - count) + [("en", unit * loss, 1, "2.0/b")] * count
-        for loss, count in zip(losses, new_counts, strict=True)
-    ]
+def test_devices_that_are_still_scoring_count_as_unchanged():
+    config = JobConfig()
+    harmed = DeviceReport((ALL_DEVICES,), compare_scores(config, [{"loss": 9}, {"loss": 1}]))
+
+    def is_harmed(pending_count):
+        reports = [harmed] * 30 + [DeviceReport((ALL_DEVICES,))] * pending_count
+        measured = paired_scores.select_measured_groups(
+            config, paired_scores.sum_reports(config, reports)
+        )
+        return bool(paired_scores.find_harmed_groups(config, measured))
+
+    assert is_harmed(30)
+    assert not is_harmed(470)
 
 
-@pytest.mark.parametrize("unit", [0.01, 1.44, 40])
-@pytest.mark.parametrize("new_counts", [[0, 0, *range(0, 101, 5)], [0] * 3 + [100] * 5])
-def test_app_version_with_another_unit_is_no_regression(unit, new_counts):
-    new_counts = [*new_counts, 0, 0, 0, 0]
-    assert find_regression(create_rollout([2] * len(new_counts), unit, new_counts)) is None
+@pytest.mark.parametrize("has_regression", [False, True])
+def test_migration_keeps_the_last_good_version_of_format_5(has_regression):
+    job = run_fleet([Cell("en", 50, harm=10 if has_regression else 1)], last_version=60).job
+    fields = msgspec.msgpack.decode(encode_record(job))
+    del fields["guard"]
+    trend = {"definition": [-1, 0, 100], "references": {}, "last_best": [40, 2.0]}
+    fields["metric_trends"] = {"loss": trend | {"last_steady": [47, 2.0]}}
+    stored = decode_job(msgspec.msgpack.encode(fields))
+    expected_version = ONSET - 1 if has_regression else 47
+    assert expected_version in get_protected_versions(stored)
+
+    converted = guard.convert_metric_trends(stored)
+    assert "metric_trends" not in msgspec.msgpack.decode(encode_record(converted))
+    assert converted.guard.references[ALL_DEVICES].version == expected_version
+    assert converted.regression == job.regression
 
 
-@pytest.mark.parametrize("unit", [0.1, 1, 10])
-@pytest.mark.parametrize("new_count", [60, 100])
-def test_damage_by_a_new_app_version_is_found_in_any_unit(unit, new_count):
-    rounds = create_rollout([2, 2, 2, 3, 3, 3], unit, [0, 0] + [new_count] * 4)
-    regression = find_regression(rounds)
-    assert (regression.last_good_version, regression.version) == (2, 5)
-
-
-def test_slow_decline_is_found_across_app_versions():
-    rounds = [
-        [("en", 1.01**index, 1, str((index + device % 2) // 30)) for device in range(300)]
-        for index in range(100)
-    ]
-    assert find_regression(rounds).value < 2.6
-
-
-@pytest.mark.parametrize(("metric", "unit"), [("accuracy", 0.1), ("loss", math.nan), ("loss", 1e6)])
-def test_unusable_values_of_a_new_app_version_need_a_control_group(metric, unit):
-    assert not find_regression(create_rollout([0.5] * 4, unit, [0, 60, 60, 60]), metric=metric)
-    regression = find_regression(create_rollout([0.5] * 4, unit, [0, 100, 100, 100]), metric=metric)
-    assert regression.last_good_version == 0
-
-
-def draw_fleet_rounds(sizes, app_versions, get_loss, round_count=8, sigma=0.1):
-    """`sizes` has each stratum's reports per app version. `get_loss` takes both and the version."""
-    generator = np.random.default_rng(0)
-    for version in range(round_count):
-        yield [
-            (stratum, get_loss(stratum, app, version) * generator.lognormal(0, sigma), 1, app)
-            for app in app_versions
-            for stratum, size in sizes.items()
-            for _ in range(generator.poisson(size))
-        ]
-
-
-MANY_LOCALES = {f"l{index}/0": 14 for index in range(12)}
-
-
-@pytest.mark.parametrize(
-    ("sizes", "version_count", "damaged", "expected_group"),
-    [
-        ({"en/0": 72, "de/0": 6}, 5, "de/0", "de"),
-        (MANY_LOCALES | {"de/0": 11}, 4, "de/0", "de"),
-        (MANY_LOCALES | {"de/0": 11}, 12, "de/0", "de"),
-        ({"en/0/high": 160, "en/0/low": 20}, 1, "en/0/low", "attributes.tier=low"),
-        ({"en/0": 6, "en/3": 60, "hi/3": 20}, 5, "en/0", "link_class=0"),
-        ({"en/0": 30, "hi/0": 30}, 12, "7", "app_version=7"),
-    ],
-)
-def test_harm_to_a_large_group_is_found(sizes, version_count, damaged, expected_group):
-    def get_loss(stratum, app_version, version):
-        return 5 if damaged in (stratum, app_version) and version > 3 else 2
-
-    rounds = draw_fleet_rounds(sizes, list(map(str, range(version_count))), get_loss)
-    regression = find_regression(rounds, JobConfig(stratum_attributes=("tier",)))
-    assert (regression.locale, regression.version) == (expected_group, 6)
-    assert regression.last_good_version in (2, 3)
-
-
-@pytest.mark.parametrize("sigma", [0.3, 2])
-@pytest.mark.parametrize("size", [1, 4, 10])
-def test_noise_in_many_small_groups_is_no_regression(size, sigma):
-    sizes = {f"l{index}/{link}": size for index in range(6) for link in range(4)}
-    rounds = draw_fleet_rounds(sizes, "1234", lambda stratum, *_: 1 + int(stratum[1]), 100, sigma)
-    assert find_regression(rounds) is None
-
-
-def test_small_locale_is_not_pooled_over_app_versions_with_other_units():
-    def create_round(new_count):
-        counts = {("1.0", 1): 6 - new_count, ("1.1", 1): 6, ("2.0", 40): new_count, ("2.1", 40): 6}
-        return [
-            (locale, unit, 1, app_version)
-            for (app_version, unit), count in counts.items()
-            for locale in ["de"] * count + ["en"] * 50
-        ]
-
-    assert find_regression(map(create_round, [0, 0, 0, 6, 6, 6, 6])) is None
-
-
-def test_shift_between_the_locales_of_a_link_class_is_no_regression():
-    rounds = [
-        [("en/0", 1)] * n + [("hi/0", 9)] * (40 - n) + [("en/3", 1), ("hi/3", 9)] * 200
-        for n in [35] * 5 + [5] * 5
-    ]
-    assert find_regression(rounds) is None
-
-
-@pytest.mark.parametrize("growth_factor", [1.005, 1.01, 1.018])
-def test_jump_after_a_gradual_decline_names_a_version_before_the_decline(growth_factor):
-    regression = find_regression(create_rounds([*growth_factor ** np.arange(35), 9, 9, 9]))
-    assert growth_factor**regression.last_good_version < 1.2
-
-
-def test_wide_range_does_not_hide_a_regression():
-    config = JobConfig(metrics={"loss": (0, 1e9)})
-    assert find_regression(create_rounds([0.4, 0.4, 1, 1, 1]), config).last_good_version == 1
-
-
-@pytest.mark.parametrize(
-    ("metric", "bad_value"), [("loss", 8), ("loss", math.nan), ("accuracy", 0)]
-)
-def test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group(metric, bad_value):
-    rounds = [[("en", 0.8)] * 400 + [("en", x)] * 100 for x in [0.8] * 3 + [bad_value] * 8]
-    regression = find_regression(rounds, metric=metric)
-    assert (regression.last_good_version, regression.version) == (2, 5)
-    expected_values = 0.8, CONFIG.metrics[metric][1] if math.isnan(bad_value) else bad_value
-    assert (regression.last_good_value, regression.value) == pytest.approx(expected_values)
-
-
-def draw_minority_rounds(shares, get_factors, sigma, round_count, device_count=400):
-    """`shares` is by locale. `get_factors` maps a version to the majority's and the minority's."""
-    generator = np.random.default_rng(0)
-    for version in range(round_count):
-        factors = get_factors(version)
-        yield [
-            (f"l{index}", 0.01 * 3**index * factors[generator.random() < share] * noise)
-            for index, share in enumerate(shares)
-            for noise in generator.lognormal(0, sigma, device_count).tolist()
-        ]
-
-
-@pytest.mark.parametrize("shares", [[0.2] * 4, [0.16] * 4, [0.22, 0.22, 0.22, 0]])
-def test_harm_to_a_minority_is_found_in_locales_with_different_levels(shares):
-    rounds = draw_minority_rounds(shares, lambda version: (1, 10 if version > 3 else 1), 0.3, 8)
-    regression = find_regression(rounds)
-    assert (regression.locale, regression.last_good_version) == ("the worst devices", 3)
-
-
-@pytest.mark.parametrize("sigma", [0, 0.5])
-@pytest.mark.parametrize("factor", [5, 1e6])
-@pytest.mark.parametrize("shares", [[0.1, 0.1], [0.2, 0]])
-def test_false_reports_of_a_tenth_of_the_fleet_are_no_regression(shares, factor, sigma):
-    def get_factors(version):
-        return 1, factor if version % 12 > 7 else 1
-
-    assert find_regression(draw_minority_rounds(shares, get_factors, sigma, 36)) is None
-
-
-@pytest.mark.parametrize("ratio", [3, 5, 10, 40])
-def test_minority_that_hardly_changes_is_no_regression(ratio):
-    for get_factors in (
-        lambda version: (0.5**version, ratio),
-        lambda version: (1, ratio * (1.3 if version > 3 else 1)),
-    ):
-        assert find_regression(draw_minority_rounds([0.2], get_factors, 0, 8, 2000)) is None
-
-
-@pytest.mark.parametrize(("device_count", "weight"), [(200, 1), (20, 100)])
-def test_change_of_only_the_count_or_the_weight_of_a_minority_is_no_regression(
-    device_count, weight
-):
-    before = [("en", 1, 10)] * 800 + [("en", 20, 10)] * 20
-    after = before[:800] + [("en", 20, weight)] * device_count
-    assert find_regression([before] * 3 + [after] * 4) is None
+@given(st.permutations(range(0, 400, 4)), st.integers(0, 5))
+def test_no_version_loses_its_flag(first_versions, added_count):
+    job = GuardedJob(10).job
+    for version in first_versions:
+        job = guard.flag_versions(job, version, version + added_count)
+    assert all(job.is_flagged(version + added_count) for version in first_versions)
+    assert len(job.flagged_ranges) <= 64
+    assert job.is_flagged(395) == (added_count >= 3)

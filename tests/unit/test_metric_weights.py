@@ -10,7 +10,6 @@ from rookfl.core.aggregation import planning
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.metric_weights import compute_cell_factors
 from rookfl.core.config import JobConfig
-from rookfl.core.quality.guard import advance_trends
 from rookfl.core.records.manifest import LearningState
 from testkit.reference.metric_weights import compute_metric_factors
 
@@ -35,26 +34,23 @@ def run_rounds(config, rounds):
 
 def test_overall_mean_does_not_favor_a_small_locale():
     devices = [("en-us/0", 2.0)] * 80 + [("de-de/0", 4.0)] * 20
-    for evaluation, _ in run_rounds(JobConfig(100), [devices] * 3):
+    for evaluation in run_rounds(JobConfig(100), [devices] * 3):
         assert evaluation["loss"].mean == pytest.approx(0.8 * 2 + 0.2 * 4)
 
 
-def test_dropout_changes_neither_the_mean_nor_the_verdict_of_the_guard():
-    config, trends = JobConfig(400), {}
+def test_dropout_does_not_change_the_mean():
     rounds = [
         [("en/0", 6.0)] * count + [("en/0", None)] * (200 - count) + [("en/3", 2.0)] * 200
         for count in [50] * 4 + [190] * 4
     ]
-    for version, (evaluation, histograms) in enumerate(run_rounds(config, rounds)):
+    for evaluation in run_rounds(JobConfig(400), rounds):
         assert evaluation["loss"].mean == pytest.approx((6 + 2) / 2, rel=0.03)
-        trends, _ = advance_trends(config, trends, version, histograms)
-        assert trends["loss"].worse_round_count == 0
 
 
 @pytest.mark.parametrize("bounds", [(0, 1e9), (-1e12, 1e12)])
 def test_mean_does_not_depend_on_the_range(bounds):
     devices = [("en/0", 0.003), ("en/0", 0.005)] * 10
-    [(evaluation, _)] = run_rounds(JobConfig(20, metrics={"loss": bounds}), [devices])
+    [evaluation] = run_rounds(JobConfig(20, metrics={"loss": bounds}), [devices])
     assert evaluation["loss"].mean == pytest.approx(0.004, rel=1e-9)
 
 

@@ -11,13 +11,11 @@ from msgspec import structs
 from rookfl import tensors
 from rookfl.core.aggregation import planning
 from rookfl.core.aggregation.outliers import choose_relaxation
-from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.masking.descriptor import MaskingError
 from rookfl.core.masking.policy import HolderPolicy, sum_weights
 from rookfl.core.privacy.rules import find_forbidden_change
-from rookfl.core.quality.histograms import compute_trimmed_mean
 from rookfl.core.records.manifest import ExactValues, decode_manifest, encode_manifest
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.secure import encoding, rotation, slices, sums
@@ -260,8 +258,6 @@ def test_metrics_are_weighted_means_of_the_valid_values():
     assert (name, summary.device_count) == ("loss", len(losses))
     assert summary.mean == pytest.approx(np.average(losses, weights=1 + np.arange(58) % 4))
     assert job.manifest.invalid_metric_counts == {"loss": 1}
-    mean = compute_trimmed_mean(job.config, -1, get_guard_histograms(job.manifest)["loss"].values())
-    assert 100 * mean.fraction == pytest.approx(np.sort(losses)[:44].mean(), rel=0.05)
 
 
 def test_manifest_omits_a_metric_of_too_few_devices():

@@ -32,7 +32,7 @@ from rookfl.protocol.secure.reports import get_report_size
 from rookfl.storage.state.rounds import read_cohort, read_planned_round
 from rookfl.storage.state.view import ClusterView
 
-_MAX_SCORES_SIZE = 8192
+MAX_SCORES_SIZE = 8192
 
 # Each invited pseudonym's stratum, in the cohort's order.
 Members = dict[bytes, str]
@@ -48,7 +48,7 @@ class RoundContext:
     device_classes: dict[bytes, int]
     shard_indices: dict[bytes, int]
     schema: tensors.Schema = field(default_factory=dict)
-    max_update_size: int = _MAX_SCORES_SIZE
+    max_update_size: int = MAX_SCORES_SIZE
     exact_tensors: tuple[str, ...] = ()
     base_vector: BaseVector | None = None
     finite_frozen_tensors: tuple[str, ...] = ()

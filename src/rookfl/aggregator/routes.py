@@ -57,6 +57,7 @@ class DeviceRoutes:
         self._multi_job = aggregator.multi_job
         self._models = aggregator.models
         self._updates = aggregator.updates
+        self._scoring = aggregator.check_ins.scoring
         self._identify_device = identify_device
         self._node_routes = node_routes
         self._hold_limit = create_hold_limit()
@@ -218,6 +219,10 @@ class DeviceRoutes:
         if not _UPDATE_ID_PATTERN.fullmatch(update_id):
             message = f"{device.UPDATE_ID_HEADER} must be 32 lowercase hexadecimal digits"
             raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        if ticket.scoring:
+            check_round(ticket, url_round_id)
+            upload = _parse_upload(request, device_id, update_id)
+            return create_json_response(await self._scoring.upload_scores(ticket, upload))
         try:
             check_round(ticket, url_round_id)
             upload = _parse_upload(request, device_id, update_id)
@@ -233,10 +238,14 @@ class DeviceRoutes:
 
     async def _get_update(self, request: Request, job_id: str, round_id: str) -> Response:
         ticket = await self._check_ticket(request, job_id, round_id)
+        if ticket.scoring:
+            return create_json_response(await self._scoring.get_status(ticket))
         return create_json_response(await self._updates.get_status(ticket, _parse_nonce(request)))
 
     async def _delete_update(self, request: Request, job_id: str, round_id: str) -> Response:
         ticket = await self._check_ticket(request, job_id, round_id)
+        if ticket.scoring:
+            return create_json_response(await self._scoring.abort_scoring(ticket))
         # An abort must succeed, so a cause of a later release is ignored.
         text = _get_header(request, device.ABORT_CAUSE_HEADER, default="")
         cause = next((cause for cause in get_args(OutlierCause) if cause == text), None)

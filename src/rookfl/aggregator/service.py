@@ -108,6 +108,9 @@ class Aggregator:
             case peers.GetArrivals():
                 changes = self._arrivals.get_changes(request.job_id, request.sequence)
                 return msgspec.msgpack.encode(changes)
+            case peers.GetScores():
+                reports = self.check_ins.scoring.list_reports(request.job_id, request.check_id)
+                return msgspec.msgpack.encode(reports)
             case peers.GetActivity():
                 return msgspec.msgpack.encode(self.counters.get_activity(request.sequence))
             case peers.ReadState():

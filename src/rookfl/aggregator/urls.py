@@ -22,8 +22,12 @@ def get_outages(view: ClusterView) -> device.Outages:
 def format_update_url(snapshot: Snapshot, ticket: Ticket) -> str:
     """Return the URL at the owner of the ticket's shard. The ticket's round must be active."""
     owner = snapshot.shard_heads[ticket.job_id][ticket.shard_index].owner
+    return format_node_update_url(snapshot, get_node_name(owner), ticket)
+
+
+def format_node_update_url(snapshot: Snapshot, node_name: str, ticket: Ticket) -> str:
     path = device.UPDATE_PATH.format(job_id=ticket.job_id, round_id=ticket.round_id)
-    return _get_upload_url(snapshot, get_node_name(owner)) + path
+    return _get_upload_url(snapshot, node_name) + path
 
 
 def _get_upload_url(snapshot: Snapshot, node_name: str) -> str:

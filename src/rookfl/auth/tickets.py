@@ -11,6 +11,12 @@ from rookfl.auth.key_rings import compute_key_id
 from rookfl.protocol.errors import ErrorCode, RefusalError
 
 
+class ScoringClaims(Struct, frozen=True):
+    check_id: int
+    device_tag: str
+    groups: tuple[str, ...]
+
+
 class Ticket(Struct, frozen=True):
     job_id: str
     round_id: int
@@ -24,6 +30,8 @@ class Ticket(Struct, frozen=True):
     timing_class: int = 0
     # In a secure round: that of the check-in, because the abort of an outlier has no app version.
     app_version: str | UnsetType = UNSET
+    # Set if the device scores models for the regression guard. It then belongs to no round.
+    scoring: ScoringClaims | UnsetType = UNSET
 
 
 _TICKET_DECODER = msgspec.json.Decoder(Ticket)

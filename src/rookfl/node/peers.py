@@ -216,6 +216,13 @@ class GetArrivals(Struct, frozen=True, tag=True):
     sequence: int
 
 
+class GetScores(Struct, frozen=True, tag=True):
+    """To an aggregator. The reply has each `DeviceReport` of the guard's check, by device tag."""
+
+    job_id: str
+    check_id: int
+
+
 class GetAttempts(Struct, frozen=True, tag=True):
     """To a coordinator, for the archived attempts after `sequence`, or all if its ID differs."""
 
@@ -247,6 +254,7 @@ PeerRequest = (
     | ReadState
     | GetActivity
     | GetArrivals
+    | GetScores
     | GetAttempts
 )
 

@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from rookfl.core.config import JobConfig
+from rookfl.core.records.guard import UnconfirmedAlert
 from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
@@ -151,6 +152,8 @@ class JobStatus(Struct, frozen=True):
     pending_evaluations: tuple[FleetEvaluation, ...] = ()
     # What the regression guard has found. Resuming, rolling back or stopping the job clears it.
     regression: Regression | None = None
+    # A worse mean that the guard cannot test. Resuming a running job or rolling back clears it.
+    unconfirmed_alert: UnconfirmedAlert | None = None
     # The most recent ones, oldest first.
     releases: History = ()
     # In a restored job: versions that up to two devices knew although the job lacked them.

@@ -13,6 +13,7 @@ from rookfl.aggregator.checkin.replies import MemberReplies, Membership, has_pre
 from rookfl.aggregator.checkin.selection import CandidateService, Route
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.redirects import DeviceRedirector
+from rookfl.aggregator.scoring import ScoringService
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.core.devices.readiness import MemberStatus
@@ -57,6 +58,7 @@ class CheckInService:
         self._caches = caches
         self._models = models
         self._replies = MemberReplies(view, caches, models, arrivals)
+        self.scoring = ScoringService(view, caches, models)
         self.redirector = DeviceRedirector(view)
         self.hold_limit = create_hold_limit()
 
@@ -221,6 +223,10 @@ class CheckInService:
                 if has_new_slot and self._has_counted_slot(job, job_key, device_id, slots):
                     return Pending()
                 return Rejection(self.pacer.get_retry_window(paced_job, slots))
+            if self._is_scorer(job, job_key, device_id, request):
+                retry = self.pacer.get_assigned_retry_window(job, slots)
+                arguments = job, device_id, request, retry, transaction_count
+                return await self.scoring.create_assignment(*arguments) or Pending()
             if job.config.is_steered and not route:
                 self.candidates.record_slot(job, job_key, device_id, slots)
             round_id = membership.round.round_id if membership else 0
@@ -229,6 +235,14 @@ class CheckInService:
             ):
                 return Pending()
             has_waited = True
+
+    def _is_scorer(self, job: Job, job_key: bytes, device_id: str, request: CheckIn) -> bool:
+        """A new candidate has a slot, so eagerness gains nothing, and no round counts on it."""
+        return (
+            self.scoring.is_sampled(job, device_id, request)
+            and self.candidates.is_admitted(job, job_key, device_id, request, None)
+            and not self.candidates.is_waiting(job, job_key, device_id)
+        )
 
     def _is_rerouted(self, target: Target) -> bool:
         entry_id, job_id, device_id, request, _ = target

@@ -69,7 +69,7 @@ class CandidateService:
         if now - slots.last_time > steering.get_slot_lifetime(job, now):
             return
         pool = self._pools.get(job.job_id)
-        if pool and (slots.tag in pool.used_slots or self._is_waiting(job, job_key, device_id)):
+        if pool and (slots.tag in pool.used_slots or self.is_waiting(job, job_key, device_id)):
             return
         if len(tags) < _MAX_SEEN_SLOT_COUNT:
             tags.add(slots.tag)
@@ -85,7 +85,7 @@ class CandidateService:
         if route and not routed_ids:
             return None
         if self._uses_up_slots(job):
-            is_admitted = self._is_usable(job, slots) or self._is_waiting(job, job_key, device_id)
+            is_admitted = self._is_usable(job, slots) or self.is_waiting(job, job_key, device_id)
             return 0.0 if is_admitted else None
         if self._view.clock.get_time() < job.earliest_selection_time:
             return None
@@ -100,7 +100,7 @@ class CandidateService:
             max_seconds = get_max_period(jobs)
             first_slot_time += compute_slot_delay(pseudonym, slots.period_seconds, max_seconds)
         if slots.last_time <= first_slot_time:
-            return 0.0 if self._is_waiting(job, job_key, device_id) else None
+            return 0.0 if self.is_waiting(job, job_key, device_id) else None
         # A late device may have had a second slot, while an eager one counts from its first.
         first = self._pacer.get_slots(*(route or (job, job_key)), device_id, first_slot_time)
         counted_at = first.next_time + rounds.get_allowance_seconds(job.config)
@@ -184,7 +184,7 @@ class CandidateService:
                 return False
         return slots.tag not in pool.used_slots
 
-    def _is_waiting(self, job: Job, job_key: bytes, device_id: str) -> bool:
+    def is_waiting(self, job: Job, job_key: bytes, device_id: str) -> bool:
         """A longer period may cancel a candidate's slot. Rejected, it would still be invited."""
         pool = self._pools.get(job.job_id)
         return pool is not None and job.compute_pseudonym(job_key, pool.round_id, device_id) in pool

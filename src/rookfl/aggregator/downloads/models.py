@@ -2,8 +2,9 @@
 
 import asyncio
 
-from rookfl.aggregator.caches import JobCaches, StoredModel, list_evaluated_models
+from rookfl.aggregator.caches import DerivedFile, JobCaches, StoredModel, list_evaluated_models
 from rookfl.aggregator.downloads.differences import DifferenceService
+from rookfl.aggregator.downloads.scored_models import ScoredModelCache
 from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.releases import list_pinned_models, select_release
@@ -23,6 +24,7 @@ class ModelService:
         self._caches = caches
         self._download_url = download_url
         self._report_lock = asyncio.Lock()
+        self.scored_models = ScoredModelCache(view, caches)
         self.differences = DifferenceService(view, caches, download_url)
 
     async def read_latest_version(
@@ -102,10 +104,16 @@ class ModelService:
         self, job_id: str, record: StoredModel
     ) -> ModelVersion | None:
         quantized = await self._caches.load_quantized_model(job_id, record)
-        if quantized is None:
-            return None
-        url = self._format_model_url(job_id, quantized.digest)
-        return ModelVersion(record.version, quantized.digest, len(quantized.content), url)
+        return self.describe_copy(job_id, record, quantized) if quantized else None
+
+    def describe_copy(
+        self, job_id: str, record: StoredModel, copy: DerivedFile | None
+    ) -> ModelVersion:
+        """Without a `copy`, describe the model itself."""
+        if copy is None:
+            return self.describe_model(job_id, record)
+        url = self._format_model_url(job_id, copy.digest)
+        return ModelVersion(record.version, copy.digest, len(copy.content), url)
 
     async def describe_download(
         self, job_id: str, model: StoredModel, is_quantized: bool
@@ -124,6 +132,8 @@ class ModelService:
         for model in list_pinned_models(reversed(job.releases)):
             if model.served_file.digest == digest:
                 return await self._caches.load_released_model(model)
+        if content := await self.scored_models.find_file(job, digest):
+            return content
         for record in models:
             quantized = await self._caches.load_quantized_model(job.job_id, record)
             if quantized and quantized.digest == digest:

@@ -22,7 +22,6 @@ from rookfl.core.outlier_verdicts import format_outlier
 from rookfl.core.quality.scores import DeviceScores
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierCause
-from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import is_accepting_updates
 from rookfl.core.rounds.jobs import Job
 from rookfl.http_server.bodies import Body, discard_body
@@ -356,7 +355,7 @@ class UpdateService:
         """Return the function that adds `content`. A plain update is parsed only by that."""
         context, fields = shard.context, (upload.update_id, upload.example_count)
         if context.evaluation:
-            scores = _parse_scores(context.evaluation, upload.update_id, content)
+            scores = parse_scores(len(context.evaluation.models), upload.update_id, content)
             return partial(shard.add_scores, ticket, scores)
         if context.descriptor:
             with shard.observe_registration(), self._hold_limit:
@@ -413,16 +412,16 @@ def _check_base(ticket: Ticket, upload: Upload) -> None:
         raise RefusalError(ErrorCode.WRONG_BASE, message)
 
 
-def _parse_scores(evaluation: FleetEvaluation, update_id: str, body: memoryview) -> DeviceScores:
+def parse_scores(model_count: int, update_id: str, body: memoryview) -> DeviceScores:
     if update_id != SCORES_UPDATE_ID:
-        message = f"the update ID of an evaluation round must be {SCORES_UPDATE_ID}"
+        message = f"the update ID of scores must be {SCORES_UPDATE_ID}"
         raise RefusalError(ErrorCode.INVALID_REQUEST, message)
     try:
         metrics = decode_message(bytes(body), Scores, "the body").metrics
     except RefusalError as error:
         raise RefusalError(ErrorCode.MALFORMED_UPDATE, error.message) from error
-    if len(metrics) != len(evaluation.models):
-        message = f"metrics has {len(metrics)} items; expected {len(evaluation.models)}"
+    if len(metrics) != model_count:
+        message = f"metrics has {len(metrics)} items; expected {model_count}"
         raise RefusalError(ErrorCode.MALFORMED_UPDATE, message)
     return metrics
 

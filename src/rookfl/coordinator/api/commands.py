@@ -46,7 +46,7 @@ from rookfl.core.records.migrations import (
 )
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import skip_release_numbers
-from rookfl.core.rounds import transitions
+from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
@@ -142,7 +142,7 @@ class JobCommands:
                 job = transitions.skip_round_ids(job, tombstone.last_round_id, reason, now)
             origin = config.source and snapshot.jobs.get(config.source.job_id)
             if config.source and origin and origin.is_flagged(config.source.version):
-                job = transitions.flag_versions(job, 0, 0)
+                job = guard.flag_versions(job, 0, 0)
             if is_stopped:
                 job = transitions.apply_requests(
                     structs.replace(job, requested_state="stopped"), now
@@ -197,7 +197,9 @@ class JobCommands:
                 # This resumption only requests a retry, so it accepts no regression.
                 return job
             elif job.regression and state != "paused":
-                job = transitions.reset_guard(job, accepts_regression=state == "running")
+                job = guard.reset_guard(job, accepts_regression=state == "running")
+            elif state == job.requested_state == "running":
+                job = guard.dismiss_alert(job)
             return structs.replace(job, requested_state=state)
 
         command = identify_command(key, "set_state", state)
@@ -293,8 +295,8 @@ class JobCommands:
                 publication.record, self._view.get_unix_time()
             )
             if job.is_flagged(version):
-                job = transitions.flag_versions(job, record.version, record.version)
-            return transitions.add_version(transitions.reset_guard(job), record)
+                job = guard.flag_versions(job, record.version, record.version)
+            return transitions.add_version(guard.reset_guard(job), record)
 
         description = f"version {parent.version + 1} restores version {version}"
         await self.commit_change(job_id, command, description, change, publication)

@@ -17,6 +17,7 @@ from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_record
+from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.node.http import create_json_response
@@ -331,6 +332,7 @@ def _get_status(
         disk=disk,
         pending_evaluations=job.pending_evaluations,
         regression=job.regression if has_metric_values else None,
+        unconfirmed_alert=get_guard_state(job).alert if has_metric_values else None,
         releases=job.releases,
         reported_versions=tuple(report.version for report in job.version_reports or ()),
     )

@@ -21,12 +21,12 @@ from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.secure_rounds import Unmasking
-from rookfl.core.aggregation.secure_statistics import get_guard_histograms
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.privacy.mechanism import derive_noise_key
-from rookfl.core.records.evaluation import Evaluation, MetricSums, count_invalid_values
+from rookfl.core.quality.trends import RoundLevels, compute_levels
+from rookfl.core.records.evaluation import Evaluation, count_invalid_values
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.manifest import Manifest, RoundPlan, decode_manifest
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
@@ -54,7 +54,7 @@ Result = TypeVar("Result")
 
 class Derivation(NamedTuple):
     publication: Publication
-    histograms: MetricSums
+    levels: RoundLevels
 
 
 class _Inputs(NamedTuple):
@@ -202,10 +202,9 @@ class VersionDeriver:
         inputs_task = start_task(self._load_inputs(job, round_id))
 
         evaluation: Evaluation = {}
-        histograms: MetricSums = {}
 
         async def summarize_reports() -> RoundSummary | Unmasking:
-            nonlocal evaluation, histograms
+            nonlocal evaluation
             inputs = await inputs_task
             reports_timer.end_step("parent")
             accumulator = await reports
@@ -216,9 +215,7 @@ class VersionDeriver:
                     inputs.planned, inputs.descriptor, heads, seeds
                 )
             entries, outliers = accumulator.entries.values(), accumulator.outliers.values()
-            evaluation, histograms = await asyncio.to_thread(
-                accumulator.summarize_metrics, config, inputs.plan
-            )
+            evaluation = await asyncio.to_thread(accumulator.summarize_metrics, config, inputs.plan)
             arguments = config, inputs.manifest, inputs.plan, entries, outliers, evaluation
             return await asyncio.to_thread(
                 arithmetic.summarize_updates, *arguments, accumulator.sketch_sums
@@ -264,10 +261,11 @@ class VersionDeriver:
             timer,
             reports_timer,
         )
-        if not inputs.descriptor:
-            return Derivation(publication, histograms)
-        manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
-        return Derivation(publication, get_guard_histograms(manifest))
+        invalid_counts = count_invalid_values(accumulator.metric_sums)
+        if inputs.descriptor:
+            manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
+            evaluation, invalid_counts = manifest.evaluation, manifest.invalid_metric_counts
+        return Derivation(publication, compute_levels(config, evaluation, invalid_counts))
 
     async def _load_inputs(self, job: Job, round_id: int) -> _Inputs:
         parent = job.latest

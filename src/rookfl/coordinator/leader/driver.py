@@ -17,6 +17,7 @@ from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
 from rookfl.coordinator.leader.fleet_collector import FleetCollector
+from rookfl.coordinator.leader.guard import ScoreCollector
 from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.coordinator.leader.preparation import VersionPreparer
 from rookfl.coordinator.leader.publishing import RoundPublisher
@@ -87,6 +88,7 @@ class JobDriver:
         self._publisher = RoundPublisher(
             view, writer, self._closer, replicator, deriver, self._preparer, attempts
         )
+        self._scores = ScoreCollector(view, transport, writer, task_group)
         self._background_tasks: list[asyncio.Task[None]] = []
         self._blocked_since = math.inf
 
@@ -98,6 +100,7 @@ class JobDriver:
         """End the plugin's process and the background tasks. A later step starts others."""
         self._preparer.close()
         self._attempts.close()
+        self._scores.close()
         self._opener.discard_plan()
         self._opener.classifier.discard_result()
         self._stop_background_tasks()
@@ -108,7 +111,7 @@ class JobDriver:
 
     def is_idle(self, job: Job) -> bool:
         """Return whether only a candidate, a command or a node's change needs another step."""
-        if job.live_rounds or job.blocked_reason:
+        if job.live_rounds or job.blocked_reason or self._scores.expects_scores(job):
             return False
         idle_reason = rounds.format_candidate_shortage(job.config, 0)
         return job.selecting_round is None or job.selecting_round.wait_reason == idle_reason
@@ -132,6 +135,7 @@ class JobDriver:
         if snapshot.leader.instance != self._view.node.instance:
             return
         self._update_background_tasks(job)
+        self._scores.start_if_due(job)
         active = job.active_round
         if must_pause(job):
             await self.writer.pause_restored_job(snapshot, job)

@@ -18,7 +18,7 @@ from rookfl.coordinator.leader.derivation import VersionDeriver, allows_early_de
 from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator, Confirmations
-from rookfl.core.records.evaluation import MetricSums
+from rookfl.core.quality.trends import RoundLevels
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.rounds import Phase, Progress, Round
 from rookfl.core.rounds import transitions
@@ -43,7 +43,7 @@ _SEAL_DEFERRAL_FACTOR = 2
 
 class PreparedVersion(NamedTuple):
     record: VersionRecord
-    histograms: MetricSums
+    levels: RoundLevels
     progress: Progress
     # What the publishing transaction must expect.
     expected: dict[str, bytes]
@@ -170,7 +170,7 @@ class VersionPreparer:
             request = peers.StoreVersion(job.job_id, active.round_id, heads, value_count)
             confirmations = self._replicator.request_derivations(job, request)
         try:
-            publication, histograms = await self._deriver.derive_version(
+            publication, levels = await self._deriver.derive_version(
                 job, heads, value_count, self._plugin_process
             )
             timer.end_step("derive")
@@ -185,7 +185,7 @@ class VersionPreparer:
                 task.cancel()
         timer.end_step("store")
         logger.info("job %s: round %d preparation seconds: %s", job.job_id, active.round_id, timer)
-        return PreparedVersion(record, histograms, sum_progress(heads), expected)
+        return PreparedVersion(record, levels, sum_progress(heads), expected)
 
     def _prepare_next_round(
         self, job: Job, heads: list[ShardHead], record: VersionRecord, manifest: bytes

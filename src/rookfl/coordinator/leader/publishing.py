@@ -26,7 +26,7 @@ from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.quality.fleet_sample import decode_fleet_groups
 from rookfl.core.records import rounds
 from rookfl.core.records.rounds import Phase, Round
-from rookfl.core.rounds import transitions
+from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads
 from rookfl.core.rounds.secure_rounds import find_exhausted_base
@@ -117,14 +117,14 @@ class RoundPublisher:
         timer: StepTimer,
     ) -> None:
         timer.end_step("wait")
-        record, histograms, progress, expected = prepared
+        record, levels, progress, expected = prepared
         unix_time = record.published_unix_time or self._view.get_unix_time()
 
         def add_publication(current: Job) -> Job | None:
             # A closed round's base, settings and shards are fixed, so no other change affects it.
             if current.active_round != active:
                 return None
-            current, now = transitions.apply_guard(current, histograms), self._view.clock.get_time()
+            current, now = guard.observe_round(current, levels), self._view.clock.get_time()
             if active.phase is Phase.DRAINING:
                 current = transitions.advance_active_round(current, active, Phase.SEALED, now)
             sealed = current.active_round

@@ -19,6 +19,7 @@ from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.gate_candidates import add_candidate
+from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 from rookfl.node import peers
 from rookfl.storage.state import records
@@ -191,6 +192,8 @@ class JobWriter:
 def _log_transition(before: Job, after: Job) -> None:
     if after.regression and not before.regression:
         logger.warning("job %s: %s", after.job_id, after.regression.summary)
+    if (alert := get_guard_state(after).alert) and not get_guard_state(before).alert:
+        logger.warning("job %s: %s", after.job_id, alert.summary)
     for invited in after.invited_rounds:
         if invited.round_id > before.last_invited_round_id:
             logger.info("job %s: round %d is invited", after.job_id, invited.round_id)

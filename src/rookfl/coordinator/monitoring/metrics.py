@@ -127,6 +127,11 @@ class CoordinatorCollector(Collector):
                 {i: job.regression.last_good_version for i, job in jobs if job.regression},
             ),
             (
+                "job_unconfirmed_version",
+                "Present while a metric's mean is worse, and the guard cannot confirm it.",
+                {i: job.guard.alert.version for i, job in jobs if job.guard and job.guard.alert},
+            ),
+            (
                 "job_spent_epsilon",
                 "The privacy loss of a private job's versions.",
                 {i: job.latest.privacy.spent_epsilon for i, job in jobs if job.latest.privacy},

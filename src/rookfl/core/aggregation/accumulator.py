@@ -20,7 +20,6 @@ from rookfl.core.aggregation.sampled_rows import Delta, add_samples
 from rookfl.core.aggregation.tensor_scales import list_exact_indices
 from rookfl.core.config import JobConfig
 from rookfl.core.outlier_verdicts import find_outlier_cause
-from rookfl.core.quality.histograms import create_histograms
 from rookfl.core.quality.scores import DeviceScores, encode_scores
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import (
@@ -49,7 +48,6 @@ class _Checkpoint(Struct, frozen=True, kw_only=True):
     aborted: list[str]
     outliers: list[OutlierEntry] = msgspec.field(default_factory=list)
     metric_sums: MetricSums | bytes = msgspec.field(default_factory=dict)
-    histograms: MetricSums | bytes = msgspec.field(default_factory=dict)
     scores: dict[str, bytes] = msgspec.field(default_factory=dict)
     # As int64 values.
     sketch_sums: bytes | UnsetType = UNSET
@@ -78,7 +76,6 @@ class Accumulator:
         self.aborted: set[str] = set()
         self.outliers: dict[str, OutlierEntry] = {}
         self.metric_sums: MetricSums = {}
-        self.histograms: MetricSums = {}
         self.scores: dict[str, bytes] = {}
         self.sealed_seeds: dict[str, SealedSeeds] = {}
         self._base, self._classifier = base, classifier
@@ -149,7 +146,6 @@ class Accumulator:
         capped_count = min(example_count, config.max_example_count)
         metric_key = format_cell(stratum, device_class)
         metric_sums = create_metric_sums(config, metric_key, capped_count, metrics or {})
-        histograms = create_histograms(config, stratum, capped_count, metrics or {}, app_version)
         amplification, control_norm, control_count = get_max_amplification(config), 0.0, 0
         if plan.control_span:
             delta, controls = delta_parts.split_delta(delta, plan.control_span)
@@ -205,7 +201,6 @@ class Accumulator:
         if plan.exact:
             self._queued_exact[pseudonym] = plan.exact, config.fixed_point_bits
         add_metric_sums(self.metric_sums, metric_sums)
-        add_metric_sums(self.histograms, histograms)
         queued_size = sum(delta.dense.content.size for _, delta in self._queued.values())
         is_full = len(self._queued) >= kernels.MAX_BATCH_SIZE or queued_size >= self._queue_size
         if is_full and not self._is_frozen:
@@ -267,12 +262,9 @@ class Accumulator:
         self.scores[entry.pseudonym] = encode_scores(config, scores)
         self.entries[entry.pseudonym] = entry
 
-    def summarize_metrics(
-        self, config: JobConfig, plan: RoundPlan
-    ) -> tuple[Evaluation, MetricSums]:
-        """Return the means and the guard's histograms of a closed training round."""
-        entries = self.entries.values()
-        return correct_metrics(config, plan, entries, self.metric_sums, self.histograms)
+    def summarize_metrics(self, config: JobConfig, plan: RoundPlan) -> Evaluation:
+        """Return the means of a closed training round."""
+        return correct_metrics(config, plan, self.entries.values(), self.metric_sums)
 
     def add_abort(self, pseudonym: str) -> None:
         self._check_unreported([pseudonym])
@@ -297,7 +289,6 @@ class Accumulator:
             aborted=sorted(self.aborted),
             outliers=list(self.outliers.values()),
             metric_sums=export_metric_sums(self.metric_sums),
-            histograms=export_metric_sums(self.histograms),
             scores=self.scores,
             sketch_sums=self._sketch_sums.tobytes() if self._sketch_sums.any() else UNSET,
             sealed_seeds=self.sealed_seeds or UNSET,
@@ -329,7 +320,6 @@ class Accumulator:
         self.entries.update(entries)
         self.aborted.update(checkpoint.aborted)
         add_metric_sums(self.metric_sums, import_metric_sums(checkpoint.metric_sums))
-        add_metric_sums(self.histograms, import_metric_sums(checkpoint.histograms))
         self.scores.update(checkpoint.scores)
         self.sealed_seeds.update(checkpoint.sealed_seeds or {})
         if checkpoint.sketch_sums:

@@ -6,13 +6,12 @@ training, and in a job's first round they correct no dropout.
 
 import math
 from collections import Counter
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 
 import numpy as np
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.config import JobConfig
-from rookfl.core.quality.histograms import scale_histograms
 from rookfl.core.records.evaluation import (
     INVALID_KEY,
     Evaluation,
@@ -55,15 +54,11 @@ def compute_cell_factors(
 
 
 def correct_metrics(
-    config: JobConfig,
-    plan: RoundPlan,
-    entries: Collection[UpdateEntry],
-    sums: MetricSums,
-    histograms: MetricSums,
-) -> tuple[Evaluation, MetricSums]:
-    """Return the means and the guard's histograms, from those of the round's accumulator."""
-    if not (sums or histograms):
-        return summarize_metrics(config, sums), histograms
+    config: JobConfig, plan: RoundPlan, entries: Collection[UpdateEntry], sums: MetricSums
+) -> Evaluation:
+    """Return the means, from the sums of the round's accumulator."""
+    if not sums:
+        return summarize_metrics(config, sums)
     factors = compute_cell_factors(config, plan, entries)
     cells = {format_cell(*cell): cell for cell in factors}
     corrected: MetricSums = {}
@@ -72,8 +67,7 @@ def correct_metrics(
             item, factor = cell_sums[key], factors[cells[key]]
             scaled = MetricSum(item.device_count, factor * item.weight, factor * item.total)
             add_metric_sums(corrected, {name: {cells[key][0]: scaled}})
-    stratum_factors = _average_by_stratum(factors, entries)
-    return summarize_metrics(config, corrected), scale_histograms(histograms, stratum_factors)
+    return summarize_metrics(config, corrected)
 
 
 def plan_metric_factors(
@@ -104,12 +98,3 @@ def get_metric_factors(plan: RoundPlan) -> dict[Cell, int]:
     if not (plan.secure and plan.secure.metric_factors):
         return {}
     return dict(zip(sorted(plan.cell_counts), plan.secure.metric_factors, strict=True))
-
-
-def _average_by_stratum(
-    factors: Mapping[Cell, int], entries: Collection[UpdateEntry]
-) -> dict[str, int]:
-    totals, counts = Counter[str](), Counter(entry.stratum for entry in entries)
-    for entry in entries:
-        totals[entry.stratum] += factors[entry.stratum, entry.device_class]
-    return {stratum: total // counts[stratum] for stratum, total in totals.items()}

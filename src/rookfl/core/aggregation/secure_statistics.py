@@ -1,7 +1,6 @@
 """What the sum of a secure round's tails shows, in the forms that a plain round has."""
 
 import math
-from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from statistics import fmean
 
@@ -9,8 +8,6 @@ from msgspec import UnsetType
 
 from rookfl.core.aggregation.clipping import select_ordinary_updates
 from rookfl.core.config import JobConfig
-from rookfl.core.devices.selection import get_locale
-from rookfl.core.quality.locale_mix import LOCALE_COUNTS_KEY
 from rookfl.core.records.evaluation import (
     INVALID_KEY,
     POOLED_STRATUM,
@@ -18,11 +15,10 @@ from rookfl.core.records.evaluation import (
     MetricSums,
     add_metric_sums,
 )
-from rookfl.core.records.manifest import Manifest, RoundPlan, UpdateEntry
+from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.secure.tail import (
     DENSITY_BIN_COUNT,
-    METRIC_BINS,
     NORM_BINS,
     TAIL_UNIT,
     TailTotals,
@@ -113,29 +109,6 @@ def get_metric_sums(config: JobConfig, record: SecureRecord) -> MetricSums:
         if metric.invalid_count:
             add_metric_sums(sums, {name: {INVALID_KEY: MetricSum(metric.invalid_count, 0, 0)}})
     return sums
-
-
-def get_guard_histograms(manifest: Manifest) -> MetricSums:
-    """Return a secure round's histograms for the regression guard, with equal weights."""
-    assert manifest.secure
-    config, histograms = manifest.config, {}
-    metrics = split_tail(manifest.secure.tail, config.metrics).metrics
-    for name, sign in config.metric_signs.items():
-        counts = list(metrics[name].bin_counts)
-        # A model that has diverged gives NaN, which counts as the worst value.
-        counts[-1 if sign < 0 else 0] += metrics[name].invalid_count
-        histograms[name] = {
-            f"{POOLED_STRATUM}/{index}": MetricSum(
-                count,
-                count,
-                count * round(METRIC_BINS.get_lower_bound(index) * 2**config.fixed_point_bits),
-            )
-            for index, count in enumerate(counts)
-            if count
-        }
-    sizes = Counter(get_locale(entry.stratum) for entry in manifest.updates)
-    histograms[LOCALE_COUNTS_KEY] = {key: MetricSum(count, 0, 0) for key, count in sizes.items()}
-    return histograms
 
 
 def _expand_bins(counts: Sequence[int], get_lower_bound: Callable[[int], float]) -> list[float]:

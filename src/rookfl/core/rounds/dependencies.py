@@ -8,8 +8,9 @@ from typing import Literal, NamedTuple
 
 from msgspec import structs
 
-from rookfl.core.quality.guard import list_reference_versions
+from rookfl.core.quality.checks import list_needed_versions
 from rookfl.core.records.releases import Release, list_pinned_models, list_served_releases
+from rookfl.core.rounds.guard import get_guard_state
 from rookfl.core.rounds.jobs import Job
 
 DependencyKind = Literal[
@@ -59,7 +60,8 @@ def list_dependencies(job: Job) -> Iterator[Dependency]:
     # A finished job continues once `max_version` is raised.
     if job.targeting and job.targeting.entry_job and job.state != "stopped":
         yield Dependency("entry_job", job.targeting.entry_job)
-    for version in list_reference_versions(job.metric_trends, job.regression):
+    named_versions = {job.regression.last_good_version} if job.regression else set()
+    for version in named_versions | list_needed_versions(get_guard_state(job)):
         yield Dependency("last_good_version", job.job_id, version)
     for version in job.pinned_versions:
         yield Dependency("pin", job.job_id, version)

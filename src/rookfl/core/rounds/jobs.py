@@ -11,7 +11,7 @@ from rookfl.core.devices.selection import Cohort, compute_pseudonym
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Pacing
 from rookfl.core.masking.descriptor import Attempt, AttemptKey
 from rookfl.core.masking.policy import HolderPolicy, SliceTotals
-from rookfl.core.quality.guard import MetricTrend
+from rookfl.core.records.guard import GuardState
 from rookfl.core.records.identifiers import BlobId, JobState
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.outliers import OutlierCount, merge_outlier_counts
@@ -108,7 +108,7 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     version_reports: tuple[VersionReport, ...] | UnsetType = UNSET
     has_paused_for_reports: bool | UnsetType = UNSET
     # The state of the regression guard, and its finding.
-    metric_trends: dict[str, MetricTrend] = msgspec.field(default_factory=dict)
+    guard: GuardState | UnsetType = UNSET
     regression: Regression | None = None
     # The first and last version of each earlier regression that no operator accepted, oldest first.
     flagged_ranges: tuple[tuple[int, int], ...] = ()

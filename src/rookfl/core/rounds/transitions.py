@@ -7,18 +7,12 @@ from msgspec import UNSET, structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.slots import Pacing
-from rookfl.core.quality.flags import add_flagged_range
-from rookfl.core.quality.guard import (
-    advance_trends,
-    get_last_good_version,
-    has_suspended_regression,
-)
-from rookfl.core.records.evaluation import MetricSums
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.records.rounds import Phase, Progress, Round, advance_round, get_next_cohort_size
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.dependencies import get_protected_versions
+from rookfl.core.rounds.guard import convert_metric_trends
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.nodes import Node, get_domain_ranks
 from rookfl.core.settings.retention import SERVED_VERSION_COUNT, apply_policy
@@ -97,6 +91,7 @@ def upgrade_job(job: Job) -> Job:
     """
     if job.is_upgraded:
         return job
+    job = convert_metric_trends(job)
     rounds = filter(None, (*job.ended_rounds[-1:], *job.live_rounds, job.selecting_round))
     now = min((round_.phase_started_at for round_ in rounds), default=0.0)
     job = structs.replace(
@@ -211,41 +206,6 @@ def end_evaluation_round(
 ) -> Job:
     round_ = advance_round(active, Phase.EVALUATED, now, ended_unix_time=unix_time)
     return _end_round(job, active, round_, progress)
-
-
-def apply_guard(job: Job, histograms: MetricSums) -> Job:
-    """Pass the metrics that a round has measured on `job.latest` to the regression guard."""
-    trends, regression = advance_trends(
-        job.config, job.metric_trends, job.latest.version, histograms
-    )
-    earlier = job.regression
-    trend = trends.get(earlier.metric) if earlier else None
-    is_unresolved = (trend and trend.worse_round_count) or has_suspended_regression(trends)
-    if earlier and (regression or is_unresolved):
-        # Neither another metric's regression nor a round without the harmed devices ends this one.
-        regression = min(regression or earlier, earlier, key=get_last_good_version)
-        regression = structs.replace(regression, is_unseen=earlier.is_unseen)
-    elif earlier:
-        # Without a trend, nothing shows that the latest version has recovered.
-        last_version = job.latest.version - (trend is not None)
-        job = flag_versions(job, earlier.last_good_version + 1, last_version)
-    elif regression and job.requested_state == "paused":
-        regression = structs.replace(regression, is_unseen=True)
-    if regression and job.config.regression_guard == "pause":
-        job = structs.replace(job, requested_state="paused")
-    return structs.replace(job, metric_trends=trends, regression=regression)
-
-
-def flag_versions(job: Job, first_version: int, last_version: int) -> Job:
-    ranges = add_flagged_range(job.flagged_ranges, first_version, last_version)
-    return structs.replace(job, flagged_ranges=ranges)
-
-
-def reset_guard(job: Job, accepts_regression: bool = False) -> Job:
-    """The next round's metrics become the guard's reference."""
-    if job.regression and not accepts_regression:
-        job = flag_versions(job, job.regression.last_good_version + 1, job.latest.version)
-    return structs.replace(job, metric_trends={}, regression=None)
 
 
 def abandon_round(

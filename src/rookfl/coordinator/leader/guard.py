@@ -1,0 +1,86 @@
+"""The leader's task for the regression guard's check, which runs beside the rounds."""
+
+import asyncio
+import contextlib
+
+import msgspec
+
+from rookfl.coordinator.leader.candidates import call_aggregators
+from rookfl.coordinator.leader.writer import JobWriter
+from rookfl.core.quality.paired_scores import DeviceReport, sum_reports
+from rookfl.core.rounds import guard, transitions
+from rookfl.core.rounds.jobs import Job
+from rookfl.node import peers
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.events import isolate_errors
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.view import ClusterView
+
+_POLL_SECONDS = 0.5
+_REPORTS_DECODER = msgspec.msgpack.Decoder(dict[str, DeviceReport])
+
+
+class ScoreCollector:
+    """Nothing is stored until a check ends: a new leader reads the same reports."""
+
+    def __init__(
+        self,
+        view: ClusterView,
+        transport: peers.PeerTransport,
+        writer: JobWriter,
+        task_group: asyncio.TaskGroup,
+    ) -> None:
+        self._view = view
+        self._transport = transport
+        self._writer = writer
+        self._task_group = task_group
+        self._task: asyncio.Task[None] | None = None
+
+    def expects_scores(self, job: Job) -> bool:
+        """Scores arrive for up to `deadline_seconds` after the job's last round."""
+        check = guard.get_guard_state(job).check
+        if not (check and check.elapsed_round_count and job.ended_rounds):
+            return False
+        end_time = job.ended_rounds[-1].phase_started_at + job.config.deadline_seconds
+        return self._view.clock.get_time() < end_time + _POLL_SECONDS
+
+    def start_if_due(self, job: Job) -> None:
+        if self.expects_scores(job) and (self._task is None or self._task.done()):
+            self._task = self._task_group.create_task(self._poll_aggregators(job.job_id))
+
+    def close(self) -> None:
+        if self._task:
+            self._task.cancel()
+        self._task = None
+
+    async def _poll_aggregators(self, job_id: str) -> None:
+        view = self._view
+        while (job := view.snapshot.jobs.get(job_id)) and self.expects_scores(job):
+            if view.snapshot.leader.instance != view.node.instance:
+                return
+            with isolate_errors(f"checking job {job_id}"), contextlib.suppress(UnavailableError):
+                view.check_connection()
+                await self._collect_scores(view.snapshot, job)
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _collect_scores(self, snapshot: Snapshot, job: Job) -> None:
+        """End the job's check if its reports allow that."""
+        check = guard.get_guard_state(job).check
+        assert check is not None
+        request = peers.GetScores(job.job_id, check.check_id)
+        replies = await call_aggregators(self._view, self._transport, request)
+        reports: dict[str, DeviceReport] = {}
+        for reply in replies.values():
+            for tag, report in _REPORTS_DECODER.decode(reply).items():
+                # A device counts once, although several aggregators may know it.
+                if tag not in reports or reports[tag].counts is None or report.counts:
+                    reports[tag] = report
+        sums = await asyncio.to_thread(sum_reports, job.config, reports.values())
+
+        def apply_scores(current: Job) -> Job | None:
+            is_same_check = guard.get_guard_state(current).check == check
+            changed = guard.apply_scores(current, sums) if is_same_check else None
+            return changed and transitions.apply_requests(changed, self._view.clock.get_time())
+
+        if replies:
+            await self._writer.commit_change(snapshot, job.job_id, apply_scores)

@@ -1,0 +1,229 @@
+"""When the regression guard checks a version, and what a check's scores change.
+
+A check samples candidates beside the rounds, so no round waits for it (journal/paired-guard.md).
+"""
+
+import math
+from collections.abc import Iterable, Mapping
+
+from msgspec import structs
+
+from rookfl.core.config import JobConfig
+from rookfl.core.quality import paired_scores, trends
+from rookfl.core.quality.paired_scores import GroupCounts, ScoreCounts
+from rookfl.core.records.guard import Check, GuardState, Reference, Rise, UnconfirmedAlert
+from rookfl.core.records.quality import ALL_DEVICES, LOCALE_DIMENSION, Regression
+
+_CHECK_INTERVAL_ROUND_COUNT = 20
+# It bounds the cost of a mean that is noisy.
+_MIN_RISE_INTERVAL_ROUND_COUNT = 10
+# A check samples this many devices, or this many cohorts, in at most this many rounds.
+_SAMPLE_SIZE, _MAX_SAMPLED_COHORT_COUNT, _MAX_SAMPLING_ROUND_COUNT = 1000, 3, 10
+_MAX_ROUND_SAMPLE_SIZE = 500
+# Of the candidates, in a periodic check. Pace steering supplies this many spare ones.
+_PERIODIC_FRACTION = 0.2
+# Every transition of a round writes the references, and retention keeps their models.
+_MAX_REFERENCE_COUNT, _MAX_REFERENCE_VERSION_COUNT = 128, 16
+# A group that no check measures for this long is retired. It exceeds a day of 20-second rounds.
+_MAX_ABSENT_ROUND_COUNT = 5000
+
+_SCORE_SHORTAGE = "too few of its devices sent scores, for which an app needs can_evaluate"
+
+
+def find_check_obstacle(config: JobConfig) -> str | None:
+    """Return why the job's devices get no check."""
+    if config.secure_aggregation:
+        return "the devices of a job with [secure_aggregation] send no scores"
+    if config.privacy and config.regression_guard != "pause":
+        return (
+            "a check would show a private job's devices a decision without noise; "
+            'regression_guard = "pause" allows that'
+        )
+    return None
+
+
+def get_reference_version(state: GuardState, groups: Iterable[str]) -> int:
+    """Return the oldest reference of `groups`. A device compares the candidate with it."""
+    default = state.references[ALL_DEVICES]
+    return min(state.references.get(group, default).version for group in groups)
+
+
+def is_sampled(state: GuardState, position: float, groups: Iterable[str]) -> bool:
+    """`position` is uniform from 0 to 1 over the devices, and is fixed during a check."""
+    if not (state.check and state.check.is_sampling):
+        return False
+    check = state.check
+    # The interval moves in each round, so that a small fleet is sampled completely.
+    is_in_interval = (position - check.fraction * check.elapsed_round_count) % 1 < check.fraction
+    return is_in_interval and get_reference_version(state, groups) < check.candidate_version
+
+
+def list_scored_versions(state: GuardState) -> tuple[int, ...]:
+    """Return the versions that devices download for the running check."""
+    if state.check is None:
+        return ()
+    versions = {reference.version for reference in state.references.values()}
+    return tuple(sorted(versions | {state.check.candidate_version}))
+
+
+def list_needed_versions(state: GuardState) -> set[int]:
+    """Return the versions that a check may score, or that an alert or a regression may name."""
+    return {
+        *(reference.version for reference in state.references.values()),
+        *_list_steady_versions(state),
+        *(rise.previous_version for rise in (state.rise, state.alert) if rise),
+        *list_scored_versions(state),
+        *state.due_versions,
+    }
+
+
+def observe_round(
+    config: JobConfig, state: GuardState, version: int, levels: trends.RoundLevels
+) -> GuardState:
+    """Return the state after a round that measured `levels` on `version`, and published."""
+    if config.regression_guard == "off":
+        return GuardState()
+    if check := state.check:
+        check = structs.replace(check, elapsed_round_count=check.elapsed_round_count + 1)
+        state = structs.replace(state, check=check)
+    if not levels:
+        return state
+    state = structs.replace(
+        state,
+        round_count=state.round_count + 1,
+        trends=trends.advance_trends(state.trends, version, levels),
+    )
+    rise = trends.find_rise(state.trends, version)
+    if rise and not state.rise and state.round_count >= state.next_rise_round:
+        state = structs.replace(
+            state,
+            trends=trends.advance_trends({}, version, levels),
+            next_rise_round=state.round_count + _MIN_RISE_INTERVAL_ROUND_COUNT,
+            rise=rise,
+            # An older reference may be so little trained that it is worse than the harmed version.
+            due_versions=(rise.previous_version, version),
+        )
+    if obstacle := find_check_obstacle(config):
+        state = structs.replace(state, references={}, check=None, due_versions=())
+        return _raise_alert(state, obstacle)
+    if not state.references:
+        state = structs.replace(state, references={ALL_DEVICES: Reference(version, 0)})
+    # A round's version follows its base.
+    return state if state.check else _start_check(config, state, version + 1)
+
+
+def conclude_check(
+    config: JobConfig, state: GuardState, sums: GroupCounts, latest_version: int
+) -> tuple[GuardState, Regression | None] | None:
+    """Return None while the running check continues, or else the next state and what it found."""
+    check = state.check
+    # A shorter sample would favor the devices that check in first, which may be false ones.
+    if check is None or check.elapsed_round_count == 0:
+        return None
+    measured = paired_scores.select_measured_groups(config, sums)
+    harmed = paired_scores.find_harmed_groups(config, measured)
+    known_groups = {group for group, item in state.references.items() if item.is_harmed}
+    is_complete = _is_complete(state, check, sums.get(ALL_DEVICES, {}))
+    if not (is_complete or harmed.keys() - known_groups):
+        return None
+    references = {}
+    for group, metrics in measured.items():
+        version = get_reference_version(state, [group])
+        is_later = check.candidate_version > version and group not in harmed
+        if is_complete and is_later and paired_scores.is_confirmed(metrics):
+            references[group] = Reference(check.candidate_version, state.round_count)
+        else:
+            is_harmed = group in harmed or group in known_groups
+            references[group] = Reference(version, state.round_count, is_harmed)
+    regression = _describe_regression(state, check, measured, harmed) if harmed else None
+    state = structs.replace(state, check=None, references=_merge_references(state, references))
+
+    def is_tested(rise: Rise | None) -> bool:
+        is_measured = rise and rise.group in measured and check.candidate_version >= rise.version
+        return bool(regression or is_measured)
+
+    if is_tested(state.alert):
+        state = structs.replace(state, alert=None)
+    if is_tested(state.rise):
+        state = structs.replace(state, rise=None, due_versions=())
+    if not state.due_versions:
+        state = _raise_alert(state, _SCORE_SHORTAGE)
+    return _start_check(config, state, latest_version), regression
+
+
+def _raise_alert(state: GuardState, cause: str) -> GuardState:
+    """Turn `state.rise` into an alert. An earlier alert stays, since it names an older version."""
+    alert = UnconfirmedAlert(**structs.asdict(state.rise), cause=cause) if state.rise else None
+    return structs.replace(state, rise=None, alert=state.alert or alert)
+
+
+def _list_steady_versions(state: GuardState) -> list[int]:
+    return [trend.steady_version for groups in state.trends.values() for trend in groups.values()]
+
+
+def _is_period_over(state: GuardState) -> bool:
+    return state.round_count >= state.last_check_round + _CHECK_INTERVAL_ROUND_COUNT
+
+
+def _start_check(config: JobConfig, state: GuardState, latest_version: int) -> GuardState:
+    """Start the check that is due, if any."""
+    oldest_version = get_reference_version(state, state.references)
+    # The last one stays in any case, since only its check ends the rise.
+    due = [*(v for v in state.due_versions[:-1] if v > oldest_version), *state.due_versions[-1:]]
+    if not (due or _is_period_over(state)):
+        return state
+    cohort_size = config.cohort_size
+    fraction = min(1.0 if due else _PERIODIC_FRACTION, _MAX_ROUND_SAMPLE_SIZE / cohort_size)
+    cohort_count = min(_SAMPLE_SIZE / cohort_size, _MAX_SAMPLED_COHORT_COUNT)
+    round_count = min(math.ceil(round(cohort_count / fraction, 6)), _MAX_SAMPLING_ROUND_COUNT)
+    # A version in a series of worse rounds must wait for the check of the version before them.
+    steady_version = min(_list_steady_versions(state), default=latest_version)
+    check = Check(latest_version, due[0] if due else steady_version, fraction, round_count)
+    return structs.replace(
+        state, check=check, due_versions=tuple(due[1:]), last_check_round=state.round_count
+    )
+
+
+def _is_complete(state: GuardState, check: Check, overall: Mapping[str, ScoreCounts]) -> bool:
+    """Devices that vanish stay pending until their deadline, for which no later check waits."""
+    scored_count = max((counts.scored_count for counts in overall.values()), default=0)
+    pending_count = max((counts.pending_count for counts in overall.values()), default=0)
+    if (state.due_versions or _is_period_over(state)) and scored_count > pending_count:
+        return True
+    return not (check.is_sampling or pending_count)
+
+
+def _describe_regression(
+    state: GuardState, check: Check, measured: GroupCounts, harmed: Mapping[str, str]
+) -> Regression:
+    """Name the largest group that is mostly harmed, or else the most harmed one."""
+
+    def rank_group(group: str) -> tuple[float, int, bool]:
+        counts = measured[group][harmed[group]]
+        return min(counts.net_share, 0.5), counts.scored_count, group == ALL_DEVICES
+
+    group = max(harmed, key=rank_group)
+    counts = measured[group][harmed[group]]
+    return Regression(
+        metric=harmed[group],
+        last_good_version=get_reference_version(state, harmed),
+        last_good_value=counts.reference_total / counts.scored_count,
+        version=check.candidate_version,
+        value=counts.candidate_total / counts.scored_count,
+        locale=None if group == ALL_DEVICES else group.removeprefix(f"{LOCALE_DIMENSION}="),
+    )
+
+
+def _merge_references(state: GuardState, measured: dict[str, Reference]) -> dict[str, Reference]:
+    """Beyond the limits, the groups that have been absent longest lose their references."""
+    merged = {ALL_DEVICES: state.references[ALL_DEVICES]} | measured
+    merged |= {group: item for group, item in state.references.items() if group not in merged}
+    references: dict[str, Reference] = {}
+    versions: set[int] = set()
+    for group, reference in list(merged.items())[:_MAX_REFERENCE_COUNT]:
+        is_retired = state.round_count > reference.measured_round + _MAX_ABSENT_ROUND_COUNT
+        has_room = len(versions | {reference.version}) <= _MAX_REFERENCE_VERSION_COUNT
+        if group == ALL_DEVICES or (has_room and not is_retired):
+            references[group] = reference
+            versions.add(reference.version)
+    return references
