@@ -1,6 +1,7 @@
 """Every outlet of a job's data against `DISCLOSURES`, by searching it for marker values."""
 
 import asyncio
+import itertools
 import json
 from typing import get_args
 
@@ -12,6 +13,7 @@ from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.access import OperatorRole
 from rookfl.protocol.disclosure import DISCLOSURES, Audience, can_disclose
 from testkit.jobs import Device, Job, create_config, send_request
+from testkit.regressions import is_paused, wait_for_status
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.test_access import create_named_client
 from tests.integration.test_openapi import OPERATIONS
@@ -20,29 +22,27 @@ from tests.integration.test_webhook import Receiver, run_webhook_cluster
 
 DEVICE_COUNT = 4
 LOCALE, APP_VERSION = "kl-GL", "marker-build"
-LOSSES = [2.125] * 2 + [93.75] * 3
+GOOD_LOSS, BAD_LOSS = 2.125, 93.75
 # The text of a regression, its JSON form, a Prometheus sample, and any mean in JSON.
 METRIC_MARKERS = ["loss went", "last_good_value", "rookfl_job_evaluation{", '"mean":']
 OTHER_PATHS = ["/metrics", "/dashboard/content?job={job_id}", "/dashboard/series?job={job_id}"]
 
 
-async def run_round(job, loss):
-    """The first device uploads its weights, and is rejected."""
-
-    async def run_device(index):
-        arguments = job.cluster.device_urls, job.job_id, Device(job, f"{version}-{index}").token
+async def run_devices(job, index):
+    """Run a new device after each assignment. Those of index 0 upload their weights as a delta."""
+    for number in itertools.count():
+        arguments = job.cluster.device_urls, job.job_id, Device(job, f"{number}-{index}").token
         client = AsyncDeviceClient(
             *arguments, job.transport, locale=LOCALE, app_version=APP_VERSION
         )
-        await client.run_round(
-            lambda model, _: TrainingResult(
-                {"w": DELTA if index else model["w"]}, 1, True, {"loss": loss}
-            )
-        )
+        assignment = await client.wait_for_assignment(can_evaluate=True)
+        files = iter(assignment.evaluated_models or [assignment.model])
 
-    version = (await job.operator.get_job(job.job_id)).latest.version + 1
-    await asyncio.gather(*map(run_device, range(DEVICE_COUNT)))
-    await job.operator.wait_for_version(job.job_id, version)
+        def train(model, _, files=files):
+            loss = GOOD_LOSS if next(files).version < 2 else BAD_LOSS
+            return TrainingResult({"w": DELTA if index else model["w"]}, 1, True, {"loss": loss})
+
+        await client.complete_assignment(assignment, train)
 
 
 async def read_replies(job, token):
@@ -95,13 +95,15 @@ async def test_each_audience_gets_only_the_data_that_the_table_allows(
     receiver.status = 204
     async with run_webhook_cluster(receiver, tmp_path) as cluster:
         job = Job(cluster, transport)
-        settings = {"min_metric_group_size": 1, "regression_guard": "alert"}
+        settings = {"min_metric_group_size": 1, "regression_guard": "pause"}
         if is_private:
             settings |= {"privacy": PrivacyConfig(1000, 1e-3), "clip_norm": 1e-3}
         await job.create(create_config(DEVICE_COUNT, DEVICE_COUNT - 1, **settings), MODEL)
-        for loss in LOSSES:
-            await run_round(job, loss)
-        status = await job.operator.pause_job(job.job_id)
+        async with asyncio.TaskGroup() as group:
+            tasks = [group.create_task(run_devices(job, index)) for index in range(DEVICE_COUNT)]
+            status = await wait_for_status(job, is_paused)
+            for task in tasks:
+                task.cancel()
         assert status.regression and status.ended_rounds[-1].outlier_counts
         await wait_until(lambda: receiver.events)
 
