@@ -50,6 +50,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [evaluation-rounds](evaluation-rounds.md): Evaluation as a round of the training job
 - [evaluation-weights](evaluation-weights.md): Whom an evaluation represents
 - [releases](releases.md): Releases, gates and the webhook
+- [release-provenance](release-provenance.md): Releases: a gate or an audited skip, recorded provenance, and recorded targeting
 - [gate-groups](gate-groups.md): A gate for every large group
 - [fleet-sample](fleet-sample.md): The fleet sample: one stored summary instead of replicated memory
 - [regression-guard](regression-guard.md): The regression guard
@@ -158,7 +159,6 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
-- [absent-model-hides-flagged-copy](bugs/absent-model-hides-flagged-copy.md): A copy of a flagged model is not recognized if a file for the comparison is gone
 - [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
 - [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
@@ -198,6 +198,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [abandoned-round-omits-receipts](bugs/abandoned-round-omits-receipts.md): An abandoned round showed fewer updates than devices had receipts for
 - [aborts-count-as-declines](bugs/aborts-count-as-declines.md): Ordinary aborts made a secure job repeat its base
+- [absent-model-hides-flagged-copy](bugs/absent-model-hides-flagged-copy.md): A copy of a flagged model is not recognized if a file for the comparison is gone
 - [accumulation-multiplies-proximal-term](bugs/accumulation-multiplies-proximal-term.md): Gradient accumulation multiplied the proximal term
 - [adapter-initialization-changes-base](bugs/adapter-initialization-changes-base.md): A LoRA-GA adapter loaded onto another base model
 - [adapter-loads-as-another-model](bugs/adapter-loads-as-another-model.md): `load_adapter` returned another model than was saved

@@ -46,6 +46,9 @@ A job may serve a model whose last unprotected ancestor is its own, and whose su
 override was not built: the job would then state a guarantee that its release lacks. An uploaded file has no provenance, so an
 export and upload still launders a model. Successive releases from several jobs compose, which nothing sums yet.
 
+The cost is in the job record. In MessagePack, 16 releases took 3,683 bytes. They now take 9,235 in a plain job with gates, and 4,851 in
+a private secure job. Every round transition writes them, until releases get a record of their own.
+
 ## Targeting
 
 | Option | Verdict |
@@ -67,6 +70,12 @@ under the current one if it has seen a higher number. Only in the second case ca
 that the device has seen.
 
 The SDK sends a dry run before it starts a gate's comparison, so that a refusal costs no evaluation round.
+
+## Withdrawals
+
+A withdrawal reads no model. Version records only show that a restore lacks a model, or check a release from before format 6, and
+those reads share a timeout. A test found one more way to fail: a fallback in a job with an unreadable record counted as a new
+dependency, and was refused. It is pinned already, so it no longer does.
 
 ## Tests that changed
 

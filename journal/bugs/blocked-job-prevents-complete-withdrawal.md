@@ -13,3 +13,5 @@ every withdrawal that fell back to an initial model was refused, so all devices 
 It also refuses an initial model that the blocked job shares, because only the unreadable record shows whether that version is flagged.
 
 **Test.** `tests/integration/test_unreadable_flags.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

@@ -12,3 +12,5 @@ It fails while one of them is unavailable. A [withdrawal](withdrawal-misses-flag
 A flagged model with controls that has been pruned cannot be compared.
 
 `tests/integration/test_flagged_copies.py` shows each combination.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

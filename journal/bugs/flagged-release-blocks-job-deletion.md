@@ -11,3 +11,5 @@ A developer (a model) reproduced a reported lead. `job delete` replied that a wi
 **Cost.** One search for each ungated release of the job's models.
 
 **Tests.** The first two of `tests/integration/test_flagged_fallbacks.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

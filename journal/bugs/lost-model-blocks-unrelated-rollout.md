@@ -11,3 +11,5 @@ An independent tester (a model) deleted a flagged model with control variates on
 **Limits.** If the lost version has no `tensor_digest`, a younger initial model with its schema still needs a gate.
 
 **Test.** `test_lost_flagged_model_prevents_no_unrelated_rollout` in `tests/integration/test_unreachable_flags.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

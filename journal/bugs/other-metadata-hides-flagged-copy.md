@@ -19,3 +19,5 @@ Such a deletion or prune reads one or two models of each trained job.
 **Limits.** [Rarer cases remain](absent-model-hides-flagged-copy.md).
 
 **Tests.** The last three of `tests/integration/test_flagged_copies.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

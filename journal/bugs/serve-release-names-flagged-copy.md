@@ -11,3 +11,5 @@ A developer (a model) reproduced a tester's lead. The restore served an earlier 
 **Limits.** A job that is not restored yet cannot be compared.
 
 **Test.** `test_restore_refuses_to_return_to_a_flagged_copy` in `tests/integration/test_flagged_fallbacks.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

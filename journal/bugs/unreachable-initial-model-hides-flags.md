@@ -9,3 +9,5 @@ An independent tester (a model) made version 0 of a flagged job with a `[source]
 **Fix.** The search keeps those jobs, and only starts from none of them again.
 
 **Test.** `test_unreachable_initial_model_hides_no_flag_of_its_job` in `tests/integration/test_unreachable_flags.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

@@ -11,3 +11,5 @@ An independent tester (a model) found this regression of [an earlier fix](withdr
 **Limits.** The age depends on the coordinators' clocks. A younger fallback with the same schema may be a copy, so that withdrawal still fails.
 
 **Test.** `tests/integration/test_unreachable_flags.py`, for the age.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

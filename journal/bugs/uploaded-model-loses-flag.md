@@ -26,3 +26,5 @@ Limits: no backup has the list, so another cluster does not recognize the file. 
 A job that has lost a page of version records on every coordinator leaves no list.
 
 `tests/integration/test_flagged_copies.py` shows uploads before and after the deletion, and both orders of backup and alarm.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

@@ -16,3 +16,5 @@ Only a fallback that is a job's version 0 needs the blobs of other jobs.
 **Limits.** The comparison of the fallback with the withdrawn tensors under other metadata still ends after 5 s.
 
 **Tests.** The last three of `tests/integration/test_flagged_fallbacks.py`.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

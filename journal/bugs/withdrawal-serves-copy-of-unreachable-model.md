@@ -11,3 +11,5 @@ An independent tester (a model) left flagged models only on a stopped coordinato
 **Cost.** That failure, and two more version records per flagged job.
 
 **Test.** `tests/integration/test_unreachable_flags.py`. It does not cover that failure.
+
+The search for flagged copies and its tests have since been [replaced](../release-provenance.md).

@@ -300,7 +300,8 @@ async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job
     assert (release["number"], content) == (1, await job.operator.get_model(job.job_id, 1))
     assert (latest["version"], len(proxy.list_exchanges("download"))) == (2, 2)
     queries = {exchange.request.query_string for exchange in proxy.list_exchanges(None)}
-    assert {"highest_release=1&locale=und&app_version=", "highest_version=2"} <= queries
+    profile = "locale=iw_IL&app_version=1.0&attribute.tier=low"
+    assert {f"highest_release=1&{profile}", "highest_version=2"} <= queries
 
 
 async def test_withdrawal_arrives_during_a_round_and_at_the_byte_limit(
