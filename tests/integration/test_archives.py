@@ -6,7 +6,10 @@ import json
 import pytest
 from msgspec import structs
 
-from rookfl.cluster.backup import back_up_job, expire_blobs, read_backup, restore_job
+from rookfl.cluster.backup.expiry import expire_blobs
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.errors import RefusalError
@@ -91,7 +94,7 @@ async def test_sums_of_a_deleted_private_job_expire(create_cluster, transport, t
         expire_blobs(tmp_path, job.job_id, keep_models=True)
         blob_id = BlobId(job.job_id, 1, records[seconds].sum_digest)
         assert (BlobStore(tmp_path / "blobs").read_blob(blob_id) is None) == (seconds == 1)
-        assert (await restore_job(job.operator, job.job_id, tmp_path, 1, 99)).state == "paused"
+        assert (await restore_job(job.operator, job.job_id, tmp_path)).state == "paused"
 
 
 async def test_sums_of_an_interrupted_backup_expire(create_job, tmp_path):
@@ -122,7 +125,7 @@ async def test_restore_refuses_the_evaluations_of_a_concurrent_one(create_job, t
 
     job.operator.restore_job = restore_after_other_upload
     with pytest.raises(RefusalError, match="another restore"):
-        await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+        await restore_job(job.operator, job.job_id, tmp_path)
     job.operator.restore_job = send_restore
-    await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+    await restore_job(job.operator, job.job_id, tmp_path)
     assert (await job.operator.get_evaluation(job.job_id, 1)).state == "cancelled"

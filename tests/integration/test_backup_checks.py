@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from rookfl.cluster.backup import back_up_job
+from rookfl.cluster.backup.saving import back_up_job
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_job_deletion import delete_job
 from tests.robustness.backups import Backup, list_violations

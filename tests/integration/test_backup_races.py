@@ -9,8 +9,10 @@ from typer.testing import CliRunner
 
 from rookfl.cli.backup import app
 from rookfl.client import OperatorClient
-from rookfl.cluster.backup import back_up_job, read_backup, restore_job
-from rookfl.cluster.backup_set import back_up_jobs
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.job_set import back_up_jobs
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.releases import list_pinned_models
 from rookfl.protocol.errors import RefusalError
 from testkit.jobs import Job, create_config
@@ -68,9 +70,9 @@ async def test_restore_whose_uploads_are_lost_is_refused(
 
     monkeypatch.setattr(operator, "restore_job", commit_after_loss)
     with pytest.raises(RefusalError, match="lost an uploaded blob of version 1"):
-        await restore_job(operator, job.job_id, tmp_path, 2, 99)
+        await restore_job(operator, job.job_id, tmp_path)
     monkeypatch.undo()
-    await restore_job(operator, job.job_id, tmp_path, 2, 99)
+    await restore_job(operator, job.job_id, tmp_path)
     assert (await operator.verify_version(job.job_id, 1)).is_rederived
 
 

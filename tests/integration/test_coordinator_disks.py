@@ -6,7 +6,7 @@ import signal
 
 import pytest
 
-from rookfl.cluster.backup import read_backup
+from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.salvage import salvage_jobs
 from rookfl.storage.etcd.transactions import Transaction

@@ -13,17 +13,14 @@ from rookfl.client import HttpTransport
 from rookfl.client.http.transport import DEFAULT_READ_TIMEOUT_SECONDS
 from rookfl.client.operator import OperatorClient
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.cluster.backup import (
-    back_up_job,
-    delete_backup,
-    expire_blobs,
-    read_backup,
-    restore_job,
-    write_backup,
-)
+from rookfl.cluster.backup.expiry import delete_backup, expire_blobs
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job, write_backup
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.local import LocalCluster
 from rookfl.node.sessions import create_session
+from rookfl.protocol.administration import Restore
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
@@ -54,7 +51,7 @@ async def test_source_without_sums_and_states_keeps_every_model(create_job, tmp_
     saved = await write_backup(await job.operator.get_backup(job.job_id), fetch_blob, tmp_path)
     assert saved.backup.versions == records
     await delete_job(job)
-    restored = (await restore_job(job.operator, job.job_id, tmp_path, 2, 99)).latest
+    restored = (await restore_job(job.operator, job.job_id, tmp_path)).latest
     assert restored.model_digest == records[2].model_digest
     await job.operator.verify_version(job.job_id, restored.version)
 
@@ -67,7 +64,7 @@ async def test_damaged_sum_is_named_and_the_job_is_restored(create_job, tmp_path
     (tmp_path / "blobs" / job.job_id / "1" / records[1].sum_digest).write_bytes(b"damaged")
 
     with pytest.raises(ClusterError, match="without the sum of version 1"):
-        await restore_job(job.operator, job.job_id, tmp_path, 2, 99)
+        await restore_job(job.operator, job.job_id, tmp_path)
     assert (await job.operator.verify_version(job.job_id, 2)).is_rederived
 
 
@@ -111,20 +108,19 @@ async def test_restore_refuses_to_drop_an_earlier_release(create_job, tmp_path):
     await delete_job(source)
 
     with pytest.raises(RefusalError, match="after a withdrawal serve release 1"):
-        await restore_job(job.operator, job.job_id, tmp_path, 1, 99, (), 4, served_release=2)
+        await restore_job(job.operator, job.job_id, tmp_path, served_release=2)
 
 
-async def test_second_restore_of_a_plain_job_reuses_no_version(create_job, tmp_path):
+async def test_refused_restore_discards_its_uploads(create_job, tmp_path):
     job = await create_job(1, 1)
-    await back_up_job(job.operator, job.job_id, tmp_path)
+    backup = await job.operator.get_backup(job.job_id)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 3, 99)
-    await delete_job(job)
-    generation = await job.operator.restore_blob(job.job_id, 0, sha256(b"a").hexdigest(), b"a")
+    reply = await job.operator.restore_blob(job.job_id, 0, sha256(b"a").hexdigest(), b"a")
+    generation = reply.generation
+    request = Restore(backup, "1" * 32, ["0" * 64], generation=generation)
 
-    with pytest.raises(RefusalError, match="deleted at version 4"):
-        await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
-    # The refusal discards the uploads.
+    with pytest.raises(RefusalError, match="the backup is invalid"):
+        await job.operator.restore_job(job.job_id, request)
     directory = get_job_directory(job, job.cluster.coordinator_names[0])
     await wait_until(lambda: not directory.with_name(f"{job.job_id}.{generation}").exists())
 
@@ -184,7 +180,7 @@ async def test_manifests_that_are_archived_during_a_backup_are_not_missed(create
 
     assert (await back_up_job(operator, job.job_id, directory)).missing_blobs == []
     await delete_job(job)
-    assert (await restore_job(operator, job.job_id, directory, 5, 99)).first_manifest_version == 2
+    assert (await restore_job(operator, job.job_id, directory)).first_manifest_version == 2
 
 
 async def test_backup_that_waits_for_the_lock_saves_the_current_job(create_job, tmp_path):
@@ -217,7 +213,7 @@ async def test_restore_keeps_releases_at_a_coordinator_that_missed_the_uploads(
             await job.operator.release_version(job.job_id, version, skip_gate=True)
         ).releases
     await back_up_job(job.operator, job.job_id, tmp_path)
-    last_release = (await job.operator.withdraw_release(job.job_id, 3)).releases[-1].number + 2
+    await job.operator.withdraw_release(job.job_id, 3)
     await delete_job(job)
     await asyncio.to_thread(cluster.stop_node, cluster.coordinator_names[-1], signal.SIGKILL)
 
@@ -227,9 +223,7 @@ async def test_restore_keeps_releases_at_a_coordinator_that_missed_the_uploads(
         return await operator.restore_job(job_id, request)
 
     job.operator.restore_job = restore_at_last_coordinator
-    status = await restore_job(
-        job.operator, job.job_id, tmp_path, 2, 99, (), last_release, served_release=3
-    )
+    status = await restore_job(job.operator, job.job_id, tmp_path, served_release=3)
     assert status.releases[:3] == releases
 
 
@@ -248,7 +242,8 @@ async def test_restore_omits_a_coordinator_with_a_full_disk(create_job, transpor
         await wait_for_metric(Job(cluster, transport), name, "etcd_connected", 1)
         while not all(node.is_alive for node in (await operator.get_cluster()).nodes):  # noqa: ASYNC110
             await asyncio.sleep(0.05)
-        assert (await restore_job(operator, job.job_id, directory, 1, 99)).latest == records[1]
+        await restore_job(operator, job.job_id, directory)
+        assert await operator.get_version(job.job_id, 1) == records[1]
         assert (await operator.verify_version(job.job_id, 1)).is_rederived
 
 
@@ -274,7 +269,7 @@ async def test_lost_page_of_records_is_rebuilt_from_the_manifests(
         return blobs[blob_id.version][blob_id.digest]
 
     await write_backup(backup, fetch_blob, tmp_path / "earlier")
-    await restore_job(job.operator, "job", tmp_path / "earlier", 319, 9)
+    await restore_job(job.operator, "job", tmp_path / "earlier")
     [name] = job.cluster.coordinator_names
     shutil.rmtree(get_job_directory(job, name) / "pages")
 
@@ -288,7 +283,7 @@ async def test_lost_page_of_records_is_rebuilt_from_the_manifests(
     outputs["salvaged"] = await run_rookfl("backup", "salvage", *arguments, expected_code=1)
     for directory_name, output in outputs.items():
         assert "lacks publication times of versions 0 to 299" in output
-        assert read_backup(tmp_path / directory_name, "job").backup.versions == backup.versions
+        assert read_backup(tmp_path / directory_name, "job").backup.versions[:-1] == backup.versions
 
 
 async def test_backup_outlasts_the_read_timeout_of_other_commands(
@@ -340,7 +335,7 @@ async def test_restore_names_what_it_omits_because_of_a_damaged_blob(create_job,
     (tmp_path / "blobs" / job.job_id / "2" / records[2].model_digest).write_bytes(b"damaged")
 
     with pytest.raises(ClusterError, match=r"model of version 2.* intact sums and states up to"):
-        await restore_job(job.operator, job.job_id, tmp_path, 3, 99)
+        await restore_job(job.operator, job.job_id, tmp_path)
     assert (await job.operator.get_job(job.job_id)).pinned_versions == ()
     result = await job.operator.verify_version(job.job_id, 1, archive=DirectoryArchive(tmp_path))
     assert result.is_rederived

@@ -11,7 +11,8 @@ import pytest
 from msgspec import structs
 
 from rookfl.client.training import TrainingResult
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.coordinator.leader.maintenance import erase_private_sums
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.locales import normalize_locale
@@ -133,15 +134,15 @@ async def test_backup_has_the_evaluations(create_job, tmp_path):
     await job.operator.start_evaluation(job.job_id, 0)
     await back_up_job(job.operator, job.job_id, tmp_path)
     with pytest.raises(RefusalError, match="job_exists"):
-        await job.operator.restore_evaluation(job.job_id, completed)
+        await job.operator.restore_evaluation(job.job_id, completed, "")
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+    await restore_job(job.operator, job.job_id, tmp_path)
     second, first = await job.operator.list_evaluations(job.job_id)
     assert (first, second.state) == (completed, "cancelled")
 
     # An interrupted restore leaves nothing that a new job with this ID would show.
     await delete_job(job)
-    await job.operator.restore_evaluation(job.job_id, completed)
+    await job.operator.restore_evaluation(job.job_id, completed, "")
     await job.create(create_config(1, 1))
     with pytest.raises(RefusalError, match="has no evaluation 1"):
         await job.operator.get_evaluation(job.job_id, 1)

@@ -9,7 +9,8 @@ import pytest
 
 from rookfl.client import RetryableError
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
 from rookfl.node.sessions import create_session
 from rookfl.storage.etcd.gateway import EtcdStore
@@ -94,7 +95,7 @@ async def test_restore_does_not_deny_the_scores_of_an_earlier_ticket(create_job,
     assignment = await complete_evaluation(job)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 0, 99)
+    await restore_job(job.operator, job.job_id, tmp_path)
 
     # Status 403 rules out no earlier request, unlike the 409 of `round_abandoned`.
     for method in ("GET", "PUT"):
@@ -111,10 +112,10 @@ async def test_receipt_is_repeated_after_restores(create_job, tmp_path):
     await device.upload_values(DELTA)
     await job.wait_for_values(2)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path / "first", 2, 99)
+    await restore_job(job.operator, job.job_id, tmp_path / "first")
     await back_up_job(job.operator, job.job_id, tmp_path / "second")
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path / "second", 3, 199)
+    await restore_job(job.operator, job.job_id, tmp_path / "second")
 
     # The backup lacks version 2, which has counted this update.
     assert set(await list_outcomes(job, device.assignment)) == {"invalid_ticket"}

@@ -8,7 +8,8 @@ import aiohttp
 import msgspec
 import pytest
 
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.coordinator.dashboard.routes import CONTENT_PATH
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.settings.privacy import PrivacyConfig
@@ -154,7 +155,7 @@ async def test_undecodable_job_is_not_taken_for_absent(create_job, cluster, tmp_
             await assert_refused(
                 create_job(1, 1, privacy=privacy, max_example_count=1, clip_norm=1.0)
             )
-            await assert_refused(restore_job(operator, saved.job_id, tmp_path, 0, 99))
+            await assert_refused(restore_job(operator, saved.job_id, tmp_path))
             await operator.extend_rollout(staged.job_id, 1, 100)
             await operator.withdraw_release(staged.job_id, 1)
             await operator.release_version(trial_id, 1, percentage=1, skip_gate=True)
@@ -168,7 +169,7 @@ async def test_undecodable_job_is_not_taken_for_absent(create_job, cluster, tmp_
             await store.transact(Transaction(key, puts={key: content}))
     await operator.resume_job(job.job_id)
     await operator.delete_job(staged.job_id)
-    assert (await restore_job(operator, saved.job_id, tmp_path, 0, 99)).state == "paused"
+    assert (await restore_job(operator, saved.job_id, tmp_path)).state == "paused"
 
 
 async def test_two_failure_domains_survive_the_loss_of_either(create_cluster, transport):

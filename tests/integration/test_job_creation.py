@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 
 from rookfl.client import OperatorClient, RefusalError, RetryableError
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state.records import LEADER_KEY
 from rookfl.tensors import decode_tensors, encode_tensors
@@ -109,6 +110,6 @@ async def test_no_job_is_added_until_every_node_is_upgraded(create_cluster, tran
     with pytest.raises(RetryableError, match="waiting for the upgrade of node;"):
         await operator.create_job("other", config, encode_values(INITIAL_MODEL))
     with pytest.raises(RetryableError, match="waiting for the upgrade of node;"):
-        await restore_job(operator, job.job_id, tmp_path, 0, last_round_id=10)
+        await restore_job(operator, job.job_id, tmp_path)
     await operator.remove_node("node")
     await operator.create_job("other", config, encode_values(INITIAL_MODEL))

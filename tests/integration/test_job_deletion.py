@@ -7,7 +7,8 @@ import signal
 import msgspec
 import pytest
 
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job
 from testkit.deployment import run_rookfl
@@ -82,7 +83,7 @@ async def test_backup_undoes_a_prune_until_it_is_expired(create_job, tmp_path):
     await back_up_job(job.operator, job.job_id, directory)
 
     await delete_job(job)
-    assert (await restore_job(job.operator, job.job_id, directory, 6, 6)).first_model_version == 0
+    assert (await restore_job(job.operator, job.job_id, directory)).first_model_version == 0
     assert (await job.wait_for_values(1))["b"] == [11]
 
     model_file = tmp_path / "model.safetensors"
@@ -93,7 +94,7 @@ async def test_backup_undoes_a_prune_until_it_is_expired(create_job, tmp_path):
     await run_rookfl("backup", "expire", directory, job.job_id, "--before=2")
     assert "no intact model" in await run_rookfl(*fetch, expected_code=1)
     await delete_job(job)
-    assert (await restore_job(job.operator, job.job_id, directory, 6, 6)).first_model_version == 2
+    assert (await restore_job(job.operator, job.job_id, directory)).first_model_version == 2
     results = [await job.operator.verify_version(job.job_id, version) for version in (2, 4)]
     assert [result.is_rederived for result in results] == [False, True]
     await run_rookfl("backup", "expire", directory, job.job_id, "--all")
@@ -109,17 +110,15 @@ async def test_restored_private_job_continues_only_if_no_version_was_lost(
     await back_up_job(job.operator, job.job_id, tmp_path)
 
     await delete_job(job)
-    assert (await restore_job(job.operator, job.job_id, tmp_path, 1, 1)).state == "paused"
-    await job.operator.resume_job(job.job_id)
-    assert await test_privacy.publish_round(job, "abcdef", 2) == set("def")
-    assert await test_privacy.publish_round(job, "abcghi", 3) == set("ghi")
+    assert (await restore_job(job.operator, job.job_id, tmp_path)).state == "paused"
+    version = (await job.operator.resume_job(job.job_id)).latest.version
+    assert await test_privacy.publish_round(job, "abcdef", version + 1) == set("def")
+    assert await test_privacy.publish_round(job, "abcghi", version + 2) == set("ghi")
 
     await back_up_job(job.operator, job.job_id, tmp_path)
-    await test_privacy.publish_round(job, "abc", 4)
+    await test_privacy.publish_round(job, "abc", version + 3)
     await delete_job(job)
-    with pytest.raises(RefusalError, match="deleted at version 4"):
-        await restore_job(job.operator, job.job_id, tmp_path, 3, 99)
-    assert (await restore_job(job.operator, job.job_id, tmp_path, 4, 99)).state == "stopped"
+    assert (await restore_job(job.operator, job.job_id, tmp_path)).state == "stopped"
 
 
 async def test_finished_private_job_erases_its_sums_and_noise(cluster, transport, tmp_path):
@@ -146,12 +145,12 @@ async def test_finished_private_job_erases_its_sums_and_noise(cluster, transport
     await job.operator.roll_back_job(job.job_id, 1)
     assert len((await back_up_job(job.operator, job.job_id, tmp_path)).backup.versions) == 4
     await job.operator.delete_job(job.job_id)
-    await restore_job(job.operator, job.job_id, tmp_path, 3, 9)
+    await restore_job(job.operator, job.job_id, tmp_path)
     results = [await job.operator.verify_version(job.job_id, version) for version in (1, 2, 3)]
     assert [result.is_rederived for result in results] == [False, False, True]
 
 
-async def test_backup_of_format_1_is_restored_with_a_long_history(cluster, transport, tmp_path):
+async def test_backup_of_format_1_is_restored(cluster, transport, tmp_path):
     job = Job(cluster, transport)
     job.job_id, versions = "job", decode_job(JOB_RECORD).recent_versions
     shutil.copytree(FIXTURE_DIRECTORY / "blobs", tmp_path / "blobs")
@@ -159,9 +158,8 @@ async def test_backup_of_format_1_is_restored_with_a_long_history(cluster, trans
     backup_file = {"format_version": 1, "backup": backup, "missing_blobs": []}
     (tmp_path / "job.json").write_bytes(msgspec.json.encode(backup_file))
 
-    status = await restore_job(job.operator, "job", tmp_path, 301, 2000)
+    status = await restore_job(job.operator, "job", tmp_path)
     assert (await job.operator.verify_version("job", 2)).is_rederived
     stored_versions = (await job.operator.get_backup("job")).versions
-    assert [record.version for record in stored_versions] == list(range(303))
-    assert (stored_versions[:3], stored_versions[-1]) == (versions, status.latest)
+    assert stored_versions == [*versions, status.latest]
     await delete_job(job)

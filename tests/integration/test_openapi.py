@@ -149,10 +149,10 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
     with pytest.raises(RefusalError):
         await client.restore_page(job_id, b"[]")
     with pytest.raises(RefusalError):
-        await client.restore_evaluation(job_id, await client.get_evaluation(job_id, 1))
+        await client.restore_evaluation(job_id, await client.get_evaluation(job_id, 1), "")
     backup = await client.get_backup(job_id)
     with pytest.raises(RefusalError):
-        await client.restore_job(job_id, administration.Restore(backup, 9, "0" * 32))
+        await client.restore_job(job_id, administration.Restore(backup, "0" * 32))
     await client.remove_node("absent")
     await client.list_metrics(job_id)
     await client.create_operator(job_id, "viewer")

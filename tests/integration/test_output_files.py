@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from rookfl.cluster.backup import back_up_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.system.durable_files import write_output_file
 from testkit.jobs import decode_values
 

@@ -5,7 +5,8 @@ import asyncio
 import pytest
 
 from rookfl.client import RefusalError
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from testkit.regressions import assert_flagged, create_trained_job, report_regression, run_rounds
 from tests.integration.test_isolation import list_version_directories, wait_for_state
 from tests.integration.test_job_deletion import delete_job
@@ -91,8 +92,8 @@ async def test_restore_falls_back_to_no_flagged_release(create_job, tmp_path, is
         await back_up_job(operator, saved_id, tmp_path)
     await delete_job(job)
 
-    arguments = operator, job_id, tmp_path, 7, 99
+    arguments = operator, job_id, tmp_path
     with pytest.raises(RefusalError, match=r"version 2 .* has flagged"):
-        await restore_job(*arguments, last_release=9, served_release=2)
-    status = await restore_job(*arguments, last_release=9, served_release=1)
+        await restore_job(*arguments, served_release=2)
+    status = await restore_job(*arguments, served_release=1)
     assert status.releases[-1].model.version == 1

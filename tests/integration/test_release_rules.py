@@ -9,7 +9,8 @@ import pytest
 from msgspec import UNSET, structs
 
 from rookfl.client import AsyncDeviceClient, Gate, RefusalError
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import SourceConfig, TargetingConfig
 from rookfl.core.records.provenance import TrainedModel
 from rookfl.core.records.releases import Release, ReleasedModel
@@ -178,7 +179,7 @@ async def test_private_job_serves_no_model_with_weaker_privacy(create_job, tmp_p
     await back_up_job(indirect.operator, indirect.job_id, tmp_path)
     for item in (plain, indirect):
         await delete_job(item)
-    await restore_job(indirect.operator, indirect.job_id, tmp_path, 0, 99)
+    await restore_job(indirect.operator, indirect.job_id, tmp_path)
     for source in (declared, indirect):
         with pytest.raises(RefusalError, match=cause):
             await release_model(private, source, 0)

@@ -9,7 +9,9 @@ import pytest
 from playwright.async_api import expect
 
 from rookfl.client import DeviceClient, RefusalError, RetryableError
-from rookfl.cluster.backup import back_up_job, expire_blobs, restore_job
+from rookfl.cluster.backup.expiry import expire_blobs
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from testkit.jobs import Device, decode_values, send_request
 from tests.integration.browser import assert_no_horizontal_overflow, open_job, sign_in
 from tests.integration.test_access import create_named_client
@@ -160,25 +162,22 @@ async def test_restore_serves_the_release_above_every_lost_number(create_job, tm
     await operator.release_version(job.job_id, 2, source_job_id=source.job_id, skip_gate=True)
 
     async def run_restore(restored, *options, expected_code=0):
-        limits = f"--last-version={7 if restored is source else 0}", "--last-round=999"
-        arguments = "backup", "restore", tmp_path, restored.job_id, *limits, *options
+        arguments = "backup", "restore", tmp_path, restored.job_id, *options
         return await run_command(job, *arguments, expected_code=expected_code)
 
-    assert "--last-release" in await run_restore(job, expected_code=1)
     await delete_job(job)
     await delete_job(source)
     for restored in (job, source):
         expire_blobs(tmp_path, restored.job_id)
-    assert "--serve-release 1" in await run_restore(job, "--last-release=10", expected_code=1)
-    # The cluster knows that later releases existed.
-    assert "--serve-release 1" in await run_restore(job, "--last-release=1", expected_code=1)
-    options = "--last-release=10", "--serve-release=1"
+    assert "--serve-release 1" in await run_restore(job, expected_code=1)
+    options = ["--serve-release=1"]
     output = await run_restore(job, *options, expected_code=1)
     assert f"version 1 of job {source.job_id}), whose model the cluster lacks" in output
     await run_restore(source)
     await run_restore(job, *options)
     assert (await operator.update_config(source.job_id, RETENTION)).kept_versions == (0, 1)
-    assert await fetch_release(job) == (11, 1)
+    number, version = await fetch_release(job)
+    assert number > 2 and version == 1
 
     # Another job with the source's ID has other models under the same version numbers.
     await delete_job(job)
@@ -186,11 +185,10 @@ async def test_restore_serves_the_release_above_every_lost_number(create_job, tm
     await delete_job(source)
     await source.create(config, {"a": [7, 7], "b": [7]})
     await publish_versions(source, 1)
-    options = "--last-release=20", "--serve-release=1"
     assert "the cluster lacks" in await run_restore(job, *options, expected_code=1)
     await run_restore(job, *options, "--withdraw-missing-releases")
     release = await job.devices[0].client.get_release()
-    assert (release.release, release.model) == (22, None)
+    assert release.release > number and release.model is None
 
 
 async def test_restore_withdraws_the_releases_after_the_named_one(create_job, tmp_path):
@@ -200,9 +198,10 @@ async def test_restore_withdraws_the_releases_after_the_named_one(create_job, tm
         await job.operator.release_version(job.job_id, version, skip_gate=True)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 2, 99, last_release=10, served_release=1)
-    assert await fetch_release(job) == (12, 1)
-    assert (await job.operator.withdraw_release(job.job_id, 12)).releases[-1].model is None
+    await restore_job(job.operator, job.job_id, tmp_path, served_release=1)
+    number, version = await fetch_release(job)
+    assert number > 2 and version == 1
+    assert (await job.operator.withdraw_release(job.job_id, number)).releases[-1].model is None
 
 
 async def test_release_has_no_control_variates(create_job):

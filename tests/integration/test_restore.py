@@ -10,7 +10,10 @@ import pytest
 from msgspec import structs
 
 from rookfl.cluster.archive import DirectoryArchive
-from rookfl.cluster.backup import back_up_job, expire_blobs, read_backup, restore_job, write_backup
+from rookfl.cluster.backup.expiry import expire_blobs
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job, write_backup
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.core.config import RetentionConfig
 from rookfl.protocol.administration import Restore
@@ -40,16 +43,16 @@ async def test_long_history_is_restored_without_entering_etcd(create_cluster, tr
         return blobs[blob_id.version][blob_id.digest]
 
     await write_backup(backup, fetch_blob, tmp_path)
-    for page in ([], {}, backup.versions[:99], backup.versions[1:101]):
+    for page in ([], {}, backup.versions[:99]):
         with pytest.raises(RefusalError, match="the page is invalid"):
             await job.operator.restore_page("job", msgspec.json.encode(page))
     last_page = structs.replace(backup, versions=backup.versions[-1:])
     with pytest.raises(RefusalError, match="is not stored"):
-        await job.operator.restore_job("job", Restore(last_page, 9, "1" * 32, ["0" * 64] * 120))
+        await job.operator.restore_job("job", Restore(last_page, "1" * 32, ["0" * 64] * 120))
 
-    await restore_job(job.operator, "job", tmp_path, 12_000, 9)
-    assert len(await list_etcd_keys(job.cluster, "versions/")) == 120 + 1
-    assert (await job.operator.get_backup("job")).versions == backup.versions
+    await restore_job(job.operator, "job", tmp_path)
+    assert len(await list_etcd_keys(job.cluster, "versions/")) == 120 + 2
+    assert (await job.operator.get_backup("job")).versions[:-1] == backup.versions
     assert (await job.operator.verify_version("job", 12_000)).is_rederived
 
 
@@ -62,7 +65,7 @@ async def test_restore_uploads_only_retained_and_pinned_models(create_job, tmp_p
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
 
-    restore = "backup", "restore", tmp_path, job.job_id, "--last-version=7", "--last-round=99"
+    restore = "backup", "restore", tmp_path, job.job_id
     assert "no model of version 8" in await run_command(job, *restore, "--pin=8", expected_code=1)
     await run_command(job, *restore, "--pin=2")
     assert (await job.operator.resume_job(job.job_id)).kept_versions == (0, 2)
@@ -73,10 +76,10 @@ async def test_restore_uploads_only_retained_and_pinned_models(create_job, tmp_p
 
     async def record_upload(job_id, version, digest, content):
         digests.add(digest)
-        await restore_blob(job_id, version, digest, content)
+        return await restore_blob(job_id, version, digest, content)
 
     monkeypatch.setattr(job.operator, "restore_blob", record_upload)
-    await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
+    await restore_job(job.operator, job.job_id, tmp_path)
     uploaded_versions = [record.version for record in records if record.model_digest in digests]
     assert uploaded_versions == [0, 4, 5, 6, 7]
 
@@ -100,13 +103,14 @@ async def test_second_restore_of_a_backup_cannot_spend_a_budget_again(cluster, t
     await test_privacy.publish_round(job, "abc", 1)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 1, 1)
-    await job.operator.resume_job(job.job_id)
-    await test_privacy.publish_round(job, "def", 2)
+    await restore_job(job.operator, job.job_id, tmp_path)
+    version = (await job.operator.resume_job(job.job_id)).latest.version
+    await test_privacy.publish_round(job, "def", version + 1)
     await delete_job(job)
 
-    with pytest.raises(RefusalError, match="deleted at version 2"):
-        await restore_job(job.operator, job.job_id, tmp_path, 1, 1)
+    status = await restore_job(job.operator, job.job_id, tmp_path)
+    assert (status.state, status.latest.privacy.spent_round_count) == ("stopped", 4)
+    await job.operator.verify_version(job.job_id, status.latest.version)
 
 
 async def test_backup_fails_if_it_omits_an_undecodable_job(create_cluster, transport, tmp_path):
@@ -148,7 +152,7 @@ async def test_restore_needs_only_a_majority_of_the_coordinators(
     await write_backup(backup, fetch_blob, tmp_path)
     first_name, second_name, absent_name = cluster.coordinator_names
     await asyncio.to_thread(cluster.stop_node, absent_name, signal.SIGKILL)
-    await restore_job(job.operator, "job", tmp_path, 119, 9)
+    await restore_job(job.operator, "job", tmp_path)
 
     def list_blobs(name):
         store = BlobStore(cluster.read_node_config(name).data_directory / "blobs")

@@ -8,16 +8,15 @@ import pytest
 from msgspec import structs
 
 from rookfl.client import TrainingResult
-from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job, write_backup
 from rookfl.core.rounds.transitions import flag_versions
-from rookfl.core.settings.retention import RetentionConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.records import decode_job, encode_record
-from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
 from testkit.jobs import Job, create_config, decode_values
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.regressions import assert_flagged, create_trained_job, report_regression
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration import test_privacy
@@ -33,11 +32,11 @@ async def test_first_resume_after_a_restore_accepts_no_regression(create_job, tm
     assert (await report_regression(job)).state == "running"
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
-    await restore_job(job.operator, job.job_id, tmp_path, 7, 99)
+    await restore_job(job.operator, job.job_id, tmp_path)
 
     status = await job.operator.resume_job(job.job_id)
     assert status.state == "running" and status.regression
-    await assert_flagged(job, 2, 5, 8)
+    await assert_flagged(job, 2, 5, status.latest.version)
 
 
 async def back_up_private_job(cluster, transport, directory):
@@ -63,13 +62,10 @@ async def test_private_job_is_not_restored_before_the_cluster_key_is_known(
     job = await back_up_private_job(cluster, transport, tmp_path / "backup")
     # A backup that is made while the key is unknown keeps the saved key ID.
     await copy_backup(job, tmp_path / "backup", tmp_path / "backup", None)
-    [name] = cluster.coordinator_names
-    for node_name in (*cluster.aggregator_names, name):
+    for node_name in cluster.aggregator_names:
         await asyncio.to_thread(cluster.stop_node, node_name)
-    get_job_directory(job, name).parents[1].rename(tmp_path / "lost")
-    cluster.command_prefixes[name] = ["sh", "-c", 'exec "$@" --bootstrap', "sh"]
-    await asyncio.to_thread(cluster.start_node, name)
-    arguments = job.operator, job.job_id, tmp_path / "backup", 0, 9
+        await job.operator.remove_node(node_name)
+    arguments = job.operator, job.job_id, tmp_path / "backup"
     with pytest.raises(RefusalError, match="start the aggregators"):
         await restore_job(*arguments)
 
@@ -79,18 +75,6 @@ async def test_private_job_is_not_restored_before_the_cluster_key_is_known(
     assert (await restore_job(*arguments)).state == "paused"
 
 
-async def test_job_that_another_cluster_key_has_stopped_does_not_replace_its_backup(
-    cluster, transport, tmp_path
-):
-    job = await back_up_private_job(cluster, transport, tmp_path / "source")
-    directory = tmp_path / "backup"
-    await copy_backup(job, tmp_path / "source", directory, "another key")
-    assert (await restore_job(job.operator, job.job_id, directory, 0, 9)).state == "stopped"
-    with pytest.raises(ClusterError, match=r"can continue with its cluster\.key"):
-        await back_up_job(job.operator, job.job_id, directory)
-    assert read_backup(directory, job.job_id).job.state == "running"
-
-
 async def test_restore_undoes_no_prune_without_disk_space(create_job, tmp_path, monkeypatch):
     job = await create_job(1, 1)
     await publish_versions(job, 6)
@@ -98,15 +82,15 @@ async def test_restore_undoes_no_prune_without_disk_space(create_job, tmp_path, 
     await job.operator.prune_job(job.job_id, 3)
     await back_up_job(job.operator, job.job_id, tmp_path)
     await delete_job(job)
-    upload_blob = job.operator.upload_restored_blob
+    upload_blob = job.operator.restore_blob
 
     async def report_small_disk(*arguments):
         reply = await upload_blob(*arguments)
         assert reply.available_disk_bytes > 2**20
         return structs.replace(reply, available_disk_bytes=1000)
 
-    monkeypatch.setattr(job.operator, "upload_restored_blob", report_small_disk)
-    status = await restore_job(job.operator, job.job_id, tmp_path, 6, 99, [1])
+    monkeypatch.setattr(job.operator, "restore_blob", report_small_disk)
+    status = await restore_job(job.operator, job.job_id, tmp_path, added_pins=[1])
     assert (status.first_model_version, status.kept_versions) == (3, (1,))
     assert decode_values(await job.operator.get_model(job.job_id, 1))["b"] == [11]
 
@@ -136,8 +120,9 @@ async def test_jobs_that_release_each_other_are_restored(create_job, tmp_path, j
         await delete_job(job)
 
     for index, job in enumerate(jobs):
-        bounds = "--last-version=0", "--last-round=99", "--last-release=9", "--serve-release=1"
-        output = await run_command(job, "backup", "restore", tmp_path, job.job_id, *bounds)
+        output = await run_command(
+            job, "backup", "restore", tmp_path, job.job_id, "--serve-release=1"
+        )
         assert (f"Restore job {jobs[-1].job_id} next" in output) == (index == 0)
         await run_command(job, "job", "status", job.job_id)
     for index, job in enumerate(jobs):
@@ -161,7 +146,7 @@ async def test_cyclic_release_of_a_version_without_its_manifest_is_refused(creat
     path.write_bytes(b"damaged")
 
     with pytest.raises(RefusalError, match="whose model the cluster lacks"):
-        await restore_job(job.operator, job.job_id, tmp_path, 0, 99, (), 9, served_release=1)
+        await restore_job(job.operator, job.job_id, tmp_path, served_release=1)
 
 
 async def restore_first_of_cyclic_jobs(create_job, directory):
@@ -184,11 +169,12 @@ async def restore_first_of_cyclic_jobs(create_job, directory):
         await job.operator.withdraw_release(item.job_id, number)
     for item in (job, source):
         await delete_job(item)
-    await restore_job(job.operator, job.job_id, directory, 0, 99, (), 9, served_release=3)
+    await restore_job(job.operator, job.job_id, directory, served_release=3)
     return job, source
 
 
-async def assert_withdrawal_serves_own_model(job, number=10):
+async def assert_withdrawal_serves_own_model(job):
+    number = (await job.operator.get_job(job.job_id)).releases[-1].number
     await job.operator.withdraw_release(job.job_id, number)
     client = job.devices[0].client
     content = await client.download_model((await client.get_release()).model)
@@ -198,7 +184,7 @@ async def assert_withdrawal_serves_own_model(job, number=10):
 async def test_withdrawal_between_cyclic_restores_skips_the_absent_job(create_job, tmp_path):
     job, source = await restore_first_of_cyclic_jobs(create_job, tmp_path)
     await assert_withdrawal_serves_own_model(job)
-    await restore_job(job.operator, source.job_id, tmp_path, 2, 99, (), 9, served_release=1)
+    await restore_job(job.operator, source.job_id, tmp_path, served_release=1)
 
 
 async def test_new_job_cannot_take_the_id_of_an_absent_source(create_job, tmp_path):
@@ -209,14 +195,14 @@ async def test_new_job_cannot_take_the_id_of_an_absent_source(create_job, tmp_pa
 
 async def test_source_is_not_restored_without_a_served_model(create_job, tmp_path):
     job, source = await restore_first_of_cyclic_jobs(create_job, tmp_path)
-    arguments = job.operator, source.job_id, tmp_path / "old", 2, 99
+    arguments = job.operator, source.job_id, tmp_path / "old"
     with pytest.raises(RefusalError, match="whose model this restore lacks"):
         await restore_job(*arguments)
 
     other = await create_job(1, 1, {"a": [0, 0], "b": [0]})
     await job.operator.release_version(job.job_id, 0, source_job_id=other.job_id, skip_gate=True)
     await restore_job(*arguments)
-    await assert_withdrawal_serves_own_model(job, 11)
+    await assert_withdrawal_serves_own_model(job)
 
 
 async def test_restore_keeps_the_candidate_of_a_recent_comparison(create_job, tmp_path):
@@ -235,7 +221,7 @@ async def test_restore_keeps_the_candidate_of_a_recent_comparison(create_job, tm
     await operator.wait_for_evaluation(job_id, 1)
     await back_up_job(operator, job_id, tmp_path)
     await delete_job(job)
-    await restore_job(operator, job_id, tmp_path, 5, 99)
+    await restore_job(operator, job_id, tmp_path)
     await operator.resume_job(job_id)
     status = await operator.release_version(job_id, 1, evaluation_id=1)
     assert status.releases[-1].model.version == 1
@@ -253,7 +239,9 @@ async def test_withdrawal_of_a_missing_release_serves_no_flagged_model(create_jo
         await operator.withdraw_release(job_id, number)
     for item in (job, source):
         await delete_job(item)
-    status = await restore_job(operator, job_id, tmp_path, 9, 99, (), 9, True, served_release=3)
+    status = await restore_job(
+        operator, job_id, tmp_path, withdraw_missing_releases=True, served_release=3
+    )
     assert status.releases[-1].model.version == 1
 
 
@@ -277,7 +265,7 @@ async def test_lost_page_of_another_job_prevents_no_restore(create_cluster, tran
 
     operator = job.operator
     await write_backup(structs.replace(backup, job_record=record), fetch_blob, tmp_path)
-    await restore_job(operator, "job", tmp_path, 119, 9)
+    await restore_job(operator, "job", tmp_path)
     await job.create(create_config(1, 1), {"a": [2, 2]})
     await missing.create(create_config(1, 1), {"a": [3, 3]})
     for source_id in ("job", "saved", "missing"):
@@ -292,7 +280,9 @@ async def test_lost_page_of_another_job_prevents_no_restore(create_cluster, tran
 
     async def restore_releases():
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            status = await restore_job(operator, "saved", tmp_path, 0, 99, (), 99, True, 3)
+            status = await restore_job(
+                operator, "saved", tmp_path, withdraw_missing_releases=True, served_release=3
+            )
         return [r.model and r.model.job_id for r in status.releases if not r.is_withdrawn]
 
     await delete_saved_job()
@@ -307,18 +297,3 @@ async def test_lost_page_of_another_job_prevents_no_restore(create_cluster, tran
     [manifest_path] = directory.glob(f"*/{backup.versions[50].manifest_digest}*")
     manifest_path.unlink()
     assert await restore_releases() == ["job", "saved", "saved"]
-
-
-@pytest.mark.parametrize(
-    "margin", [0, pytest.param(20, marks=mark_known_bug("restore-margin-prunes-saved-models"))]
-)
-async def test_lost_versions_do_not_displace_recent_models(create_job, tmp_path, margin):
-    retention = RetentionConfig(recent_version_count=4, versions_per_doubling=0)
-    job = await create_job(1, 1, retention=retention)
-    await publish_versions(job, 3)
-    await back_up_job(job.operator, job.job_id, tmp_path)
-    await delete_job(job)
-
-    status = await restore_job(job.operator, job.job_id, tmp_path, 3 + margin, 99)
-    with expect_bug():
-        assert status.first_model_version <= 2 or 2 in status.kept_versions

@@ -211,53 +211,43 @@ async def test_backups_restore_without_reusing_a_number(tmp_path):
     for name in ("c1", "c2"):
         shutil.rmtree(old.root / "data" / name)
     output = await run_rookfl("backup", "salvage", node_file, salvage)
-    assert (
-        f"up to version {last.version}; last version {last.version}, last round {last_round_id}"
-        in output
-    )
+    assert f"up to version {last.version}" in output
 
-    limits = ("--last-version", last.version, "--last-round", last_round_id)
     async with Deployment(tmp_path / "new", 1, 2) as new:
-        too_low = ("--last-version", saved.version - 1, "--last-round", last_round_id)
-        output = await new.run_command(
-            "backup", "restore", backup, job.job_id, *too_low, expected_code=1
-        )
-        assert f"already knows of version {saved.version}" in output
-        await new.run_command("backup", "restore", backup, job.job_id, *limits)
-        output = await new.run_command(
-            "backup", "restore", salvage, job.job_id, *limits, expected_code=1
-        )
+        await new.run_command("backup", "restore", backup, job.job_id)
+        output = await new.run_command("backup", "restore", salvage, job.job_id, expected_code=1)
         assert "exists" in output
 
         job = await new.connect_job(job.job_id)
         status = await job.operator.get_job(job.job_id)
-        assert (status.state, status.latest.version) == ("paused", last.version + 1)
-        assert await job.operator.get_model(job.job_id, last.version + 1) == saved_model
+        assert status.state == "paused" and (first_version := status.latest.version) > last.version
+        assert await job.operator.get_model(job.job_id, first_version) == saved_model
         assert await job.operator.get_version(job.job_id, saved.version) == saved
         for version in range(saved.version + 1, last.version + 1):
-            with pytest.raises(RefusalError, match="lost in a restore"):
+            with pytest.raises(RefusalError, match="a restore has skipped it"):
                 await job.operator.get_model(job.job_id, version)
-        with pytest.raises(RefusalError, match="lost in a restore"):
+        with pytest.raises(RefusalError, match="a restore has skipped it"):
             await job.operator.roll_back_job(job.job_id, last.version)
         await new.run_command("job", "resume")
         status = await train_rounds(job, 1)
         assert (
-            await job.operator.get_version(job.job_id, last.version + 2)
+            await job.operator.get_version(job.job_id, first_version + 1)
         ).round_id > last_round_id
         model = decode_values(await job.operator.get_model(job.job_id, status.latest.version))
-        assert model["b"] == [10 + saved.version + status.latest.version - (last.version + 1)]
+        assert model["b"] == [10 + saved.version + status.latest.version - first_version]
         await new.run_command("verify")
         await new.run_command("backup", "create", backup)
         output = await new.run_command("backup", "create", salvage, expected_code=1)
         assert "holds versions that job" in output
 
     async with Deployment(tmp_path / "salvaged", 1, 2) as new:
-        await new.run_command("backup", "restore", salvage, job.job_id, *limits)
+        await new.run_command("backup", "restore", salvage, job.job_id)
         job = await new.connect_job(job.job_id)
-        assert (await job.operator.resume_job(job.job_id)).latest == last
+        restored = (await job.operator.resume_job(job.job_id)).latest
+        assert await job.operator.get_version(job.job_id, last.version) == last
         status = await train_rounds(job, 1)
         assert (await job.wait_for_values(status.latest.version))["b"] == [
-            10 + status.latest.version
+            10 + last.version + status.latest.version - restored.version
         ]
 
 

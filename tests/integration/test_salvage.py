@@ -9,7 +9,9 @@ import aiohttp
 import pytest
 from msgspec import structs
 
-from rookfl.cluster.backup import back_up_job, read_backup, restore_job, write_backup
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job, write_backup
 from rookfl.cluster.directory import NODE_FILE
 from rookfl.cluster.salvage import salvage_jobs
 from rookfl.etcd_supervisor.member_state import MemberDirectory
@@ -85,10 +87,10 @@ async def test_version_with_a_damaged_key_is_restored_and_periodic_backups_conti
 
     assert "lacks publication times" in await run_incomplete_salvage(job, tmp_path / "salvaged")
     operator = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport).operator
-    await restore_job(operator, job.job_id, tmp_path / "salvaged", 5, 99)
+    await restore_job(operator, job.job_id, tmp_path / "salvaged")
     assert (await operator.verify_version(job.job_id, 1)).is_rederived
     saved = await back_up_job(operator, job.job_id, tmp_path / "periodic")
-    assert (saved.backup.versions, saved.backup.rebuilt_versions) == (records, [])
+    assert (saved.backup.versions[:-1], saved.backup.rebuilt_versions) == (records, [])
 
 
 async def test_backup_with_a_gap_in_its_versions_is_not_written(tmp_path):

@@ -9,7 +9,8 @@ from msgspec import json
 
 from rookfl.cli.job.status import print_job
 from rookfl.client import AsyncDeviceClient, Outcome, RefusalError, TrainingResult
-from rookfl.cluster.backup import back_up_job, restore_job
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import SecureAggregationConfig
 from rookfl.core.records.outliers import OutlierCount
 from rookfl.core.records.rounds import Phase
@@ -371,7 +372,7 @@ async def test_restored_job_verifies_and_continues(create_job, tmp_path, lost_co
         await publish_round(job, 2)
     await delete_job(job)
 
-    status = await restore_job(job.operator, job.job_id, tmp_path, 1 + lost_count, 99)
+    status = await restore_job(job.operator, job.job_id, tmp_path)
     assert (await job.operator.verify_version(job.job_id, 1)).is_rederived
     await job.operator.resume_job(job.job_id)
     if lost_count:

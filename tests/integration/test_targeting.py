@@ -9,7 +9,7 @@ import pytest
 from playwright.async_api import expect
 
 from rookfl.client import AsyncDeviceClient, RefusalError, TrainingResult
-from rookfl.cluster.backup import back_up_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import JobConfig, SourceConfig, TargetingConfig
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.settings.targeting import compute_percentile
@@ -247,7 +247,7 @@ async def test_restored_arm_is_routed_unless_it_overlaps(create_job, tmp_path):
     await back_up_job(arm.operator, arm.job_id, tmp_path)
     await delete_job(arm)
     other = await create_job(1, 1, targeting=create_arm(entry, 0, 10))
-    arguments = "backup", "restore", tmp_path, arm.job_id, "--last-version=0", "--last-round=9"
+    arguments = "backup", "restore", tmp_path, arm.job_id
     assert "targeting overlaps" in await run_command(arm, *arguments, expected_code=1)
     await other.operator.stop_job(other.job_id)
     await run_command(arm, *arguments)

@@ -15,7 +15,7 @@ from pathlib import Path
 
 from rookfl.client.http.transport import HttpTransport
 from rookfl.client.operator import OperatorClient
-from rookfl.cluster.backup import read_backup
+from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.releases import get_last_release, list_served_releases
@@ -38,8 +38,6 @@ from tests.robustness.index import extract_version
 from tests.robustness.release_checks import list_served_versions
 
 _INTERVAL_SECONDS = 1.0
-# Above every round ID and release number of a run.
-_UPPER_BOUND = 10**6
 
 
 @dataclass(frozen=True)
@@ -129,8 +127,6 @@ async def _restore_backup(backup: Backup, history: History, cluster: LocalCluste
     if error := _run_rookfl(
         cluster.directory,
         *("backup", "restore", backup.directory, job_id, f"--serve-release={release}"),
-        f"--last-version={len(history.manifests) - 1}",
-        *(f"--last-round={_UPPER_BOUND}", f"--last-release={_UPPER_BOUND}"),
     ):
         return [error]
     async with HttpTransport(cluster.ca_file) as transport:
@@ -158,12 +154,12 @@ async def _compare_job(
         ):
             yield f"version {version} has another model"
     blob_cache: dict[str, bytes] = {}
-    for version in range(job.latest.version + 1):
+    for version in job.numbering.list_versions(0, job.latest.version + 1):
         await operator.verify_version(job_id, version, blob_cache)
     if await operator.get_model(job_id, job.latest.version) != history.models[saved_version]:
         yield f"the latest version lacks the model of version {saved_version}"
-    if job.latest.version < len(history.manifests) - 1:
-        yield f"version {job.latest.version + 1} would be published again"
+    if job.latest.version < len(history.manifests):
+        yield f"version {job.latest.version} is published again"
 
     models = [release.model for release in list_served_releases(job.releases)]
     versions = [model.version if model else None for model in models]

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 from msgspec import UNSET
 
-from rookfl.coordinator.api.administration import AdministrationRoutes
+from rookfl.coordinator.api.restore import RestoreRoutes
 from rookfl.core.config import SecureAggregationConfig, TargetingConfig
 from rookfl.core.records.releases import get_gate_baseline, get_last_release
 from rookfl.protocol.administration import JobBackup, Restore
@@ -135,13 +135,11 @@ class GateOperator:
         await self.run_command("commands", "set_state", ENTRY_ID, "stopped")
         await self.run_command("retention", "delete_job", ENTRY_ID)
         runtime = SimpleNamespace(view=self.service.view, check_readiness=lambda: None)
-        routes = AdministrationRoutes(runtime, replicator)
+        routes = RestoreRoutes(runtime, replicator)
         for (version, digest), content in blobs.items():
             await routes._store_restored_blob(ENTRY_ID, version, digest, content)
         backup, served = JobBackup(encode_record(job), versions), get_last_release(job.releases)
-        restore = Restore(
-            backup, job.last_used_round_id, secrets.token_hex(16), served_release=served.number
-        )
+        restore = Restore(backup, secrets.token_hex(16), served_release=served.number)
         await routes._restore_job(ENTRY_ID, restore)
         assert get_last_release((await self.read_job()).releases).model == served.model
 

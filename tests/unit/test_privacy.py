@@ -29,7 +29,6 @@ from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import (
     InvalidRoundError,
     create_initial_version,
-    derive_rollback,
     derive_version,
 )
 from rookfl.core.versions.verification import VerificationError, verify_version
@@ -308,16 +307,6 @@ def test_publication_refuses_an_early_return_and_a_round_beyond_the_budget():
     last = publish_zeros(publish_zeros(first, "cd"), "ab")
     with pytest.raises(InvalidRoundError, match="all 3 private rounds are spent"):
         publish_zeros(last, "ef")
-
-
-def test_version_lost_in_a_restore_charges_the_whole_budget():
-    config = create_config()
-    first = publish_zeros(create_initial_version("job", config, MODEL), "ab")
-    model = first.blobs[first.record.model_digest]
-    lost = derive_rollback(first.record, get_manifest(first), config, 1, model, is_lost=True)
-    assert lost.record.privacy.spent_round_count == config.privacy.round_count
-    assert lost.record.privacy.spent_epsilon == pytest.approx(5, abs=1e-3)
-    verify_version(lost.record, first.record, first.blobs | lost.blobs, first.record)
 
 
 @pytest.mark.parametrize(

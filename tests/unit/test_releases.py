@@ -101,7 +101,6 @@ def test_restore_needs_the_number_of_the_release_to_serve(served_number, expecte
     for version, percentage in [(1, 100), (2, 100), (3, 50)]:
         model = releases.ReleasedModel("job", version, str(version), 1)
         history = add_release(history, model, 0.0, percentage)
-    assert releases.restore_releases(history, 3, None, 0.0)[-1].model.version == 3
     for number in (None, 4):
         with pytest.raises(releases.ReleaseError, match="serve"):
             releases.restore_releases(history, 9, number, 0.0)

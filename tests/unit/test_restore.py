@@ -3,18 +3,21 @@
 import numpy as np
 import pytest
 
-from rookfl.cluster.backup import write_backup
-from rookfl.coordinator.api.administration import _create_restored_job
+from rookfl.cluster.backup.saving import write_backup
+from rookfl.coordinator.api.restored_job import add_first_version, plan_restore
 from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
+from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.administration import JobBackup, Restore
-from rookfl.storage.state.records import encode_record
-from rookfl.storage.state.tombstones import Tombstone
+from rookfl.protocol.errors import RefusalError
+from rookfl.storage.state.records import decode_job, encode_record
+from rookfl.storage.state.tombstones import Tombstone, compute_lineage_digest
 
 NEW_SALT = "1" * 32
+UNIX_TIME = 1_800_000_000
 
 
 def create_history(config, version_count):
@@ -32,31 +35,48 @@ def create_history(config, version_count):
     return backup, [item.blobs for item in publications]
 
 
-@pytest.mark.parametrize(
-    ("privacy", "expected_state"), [(None, "paused"), (PrivacyConfig(5, 1e-8), "stopped")]
-)
-def test_restored_job_has_a_new_salt_and_skips_round_ids(privacy, expected_state):
-    backup, _ = create_history(
-        JobConfig(privacy=privacy, adaptive_clipping=False, max_example_count=1), version_count=1
-    )
-    job = _create_restored_job("job", Restore(backup, 70, NEW_SALT), Tombstone(), None, now=0.0)
-    assert (job.state, job.salt) == (expected_state, NEW_SALT)
-    assert job.last_round_id > 70
+def restore_backup(backup, blobs, tombstone=None, key_id=None, unix_time=UNIX_TIME):
+    """Return the restored job, after verifying its first version."""
+    restore = Restore(backup, NEW_SALT)
+    plan = plan_restore("job", restore, tombstone or Tombstone(), key_id, 0.0, unix_time)
+    saved = backup.versions[-1]
+    job, publication = add_first_version(plan, blobs[saved.version])
+    blobs[job.latest.version] = publication.blobs
+    inputs = blobs[saved.version] | publication.blobs
+    assert verify_version(job.latest, saved, inputs, saved).is_rederived
+    return job
+
+
+@pytest.mark.parametrize("last_number", [0, 2**48])
+def test_restored_job_has_a_new_salt_and_skips_every_number(last_number):
+    backup, blobs = create_history(JobConfig(), version_count=1)
+    tombstone = Tombstone(last_round_id=last_number, last_release=last_number)
+    job = restore_backup(backup, dict(enumerate(blobs)), tombstone)
+    assert (job.state, job.salt, job.latest.version) == ("paused", NEW_SALT, 1000 * UNIX_TIME)
+    assert 2**48 < job.last_round_id == job.releases[-1].number < 2**53
+
+
+def test_clock_before_an_earlier_restore_is_refused():
+    backup, blobs = create_history(JobConfig(), version_count=1)
+    blobs = dict(enumerate(blobs))
+    job = restore_backup(backup, blobs)
+    later_backup = JobBackup(encode_record(job), [*backup.versions, job.latest])
+    with pytest.raises(RefusalError, match="correct its clock"):
+        restore_backup(later_backup, blobs, unix_time=UNIX_TIME - 1)
+    with pytest.raises(RefusalError, match="correct its clock"):
+        restore_backup(backup, blobs, Tombstone(last_version=job.latest.version))
+    assert restore_backup(later_backup, blobs, unix_time=UNIX_TIME + 1).latest_index == 2
 
 
 @pytest.mark.parametrize(
     ("job_id", "indices", "expected_message"),
-    [
-        ("other", [0, 1, 2], "holds job"),
-        ("job", [0, 2], "consecutive"),
-        ("job", [0, 1], "version 2"),
-    ],
+    [("other", [0, 1, 2], "holds job"), ("job", [0, 2], "end with version 2")],
 )
 def test_inconsistent_backup_is_refused(job_id, indices, expected_message):
     backup, _ = create_history(JobConfig(), version_count=3)
     backup = JobBackup(backup.job_record, [backup.versions[index] for index in indices])
     with pytest.raises(ValueError, match=expected_message):
-        _create_restored_job(job_id, Restore(backup, 70, NEW_SALT), Tombstone(), None, now=0.0)
+        plan_restore(job_id, Restore(backup, NEW_SALT), Tombstone(), None, 0.0, UNIX_TIME)
 
 
 async def test_backup_ends_at_the_last_complete_version(tmp_path):
@@ -73,11 +93,28 @@ async def test_backup_ends_at_the_last_complete_version(tmp_path):
     assert [blob_id.version for blob_id in backup_file.missing_blobs] == [1]
 
 
-@pytest.mark.parametrize(("key_id", "expected_state"), [("a", "paused"), ("b", "stopped")])
-def test_private_job_continues_only_under_the_same_cluster_key(key_id, expected_state):
-    backup, _ = create_history(JobConfig(privacy=PrivacyConfig(5, 1e-8)), version_count=1)
-    restore = Restore(JobBackup(backup.job_record, backup.versions, "a"), 70, NEW_SALT)
-    assert _create_restored_job("job", restore, Tombstone(), key_id, 0.0).state == expected_state
+@pytest.mark.parametrize(
+    ("deleted_version", "saved_count", "key_id", "expected_state", "is_budget_spent"),
+    [
+        (1, 2, "a", "paused", False),
+        (1, 2, "b", "stopped", False),
+        (None, 2, "a", "stopped", True),
+        (2, 2, "a", "stopped", True),
+        (1, 1, "a", "stopped", True),
+    ],
+)
+def test_private_job_continues_only_if_nothing_followed_the_backup(
+    deleted_version, saved_count, key_id, expected_state, is_budget_spent
+):
+    backup, blobs = create_history(JobConfig(privacy=PrivacyConfig(5, 1e-8)), version_count=2)
+    tombstone = Tombstone()
+    if deleted_version:
+        digest = compute_lineage_digest(decode_job(backup.job_record))
+        tombstone = Tombstone(salt_digest=digest, last_version=deleted_version)
+    backup = JobBackup(backup.job_record, backup.versions[:saved_count], "a")
+    job = restore_backup(backup, dict(enumerate(blobs)), tombstone, key_id)
+    assert job.state == expected_state
+    assert job.latest.privacy.spent_epsilon == pytest.approx(5 * is_budget_spent, abs=0.01)
 
 
 async def test_model_that_is_pruned_during_a_backup_is_not_reported_as_missing(tmp_path):

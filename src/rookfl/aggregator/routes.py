@@ -137,11 +137,9 @@ class DeviceRoutes:
         return create_json_response(get_outages(self._view))
 
     async def _get_latest_version(self, request: Request, job_id: str) -> Response:
-        device_id = self._authenticate_device(request)
+        self._authenticate_device(request)
         highest_version = _parse_query_integer(request, device.HIGHEST_VERSION_PARAMETER)
-        return create_json_response(
-            await self._models.read_latest_version(job_id, highest_version, device_id)
-        )
+        return create_json_response(await self._models.read_latest_version(job_id, highest_version))
 
     async def _get_release(self, request: Request, job_id: str) -> Response:
         device_id = self._authenticate_device(request)

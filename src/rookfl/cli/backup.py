@@ -17,7 +17,7 @@ from rookfl.system.serialization.config_files import read_config
 
 if TYPE_CHECKING:
     from rookfl.client.operator import OperatorClient
-    from rookfl.cluster.backup import BackupFile
+    from rookfl.cluster.backup.files import BackupFile
 
 app = typer.Typer(help="Back up and restore jobs.", no_args_is_help=True)
 
@@ -32,8 +32,8 @@ ExistingDirectoryArgument = Annotated[
 async def create_backup(client: "OperatorClient", directory: DirectoryArgument) -> None:
     """Copy every job and the audit log. A later run copies only what is new."""
     from rookfl.cluster.audit import save_audit_log
-    from rookfl.cluster.backup import expire_absent_jobs
-    from rookfl.cluster.backup_set import back_up_jobs
+    from rookfl.cluster.backup.expiry import expire_absent_jobs
+    from rookfl.cluster.backup.job_set import back_up_jobs
     from rookfl.system.errors import ClusterError
 
     jobs = await client.list_jobs()
@@ -64,7 +64,8 @@ def expire_backup(
     ] = False,
 ) -> None:
     """Delete from a backup what the cluster had already deleted when it was last backed up."""
-    from rookfl.cluster.backup import delete_backup, expire_blobs, read_backup
+    from rookfl.cluster.backup.expiry import delete_backup, expire_blobs
+    from rookfl.cluster.backup.files import read_backup
 
     if not is_whole_job:
         freed_bytes = expire_blobs(directory, job_id, before_version, keep_models)
@@ -96,17 +97,20 @@ def fetch_saved_model(
 ) -> None:
     """Write one saved model to a file, without a cluster."""
     from rookfl.cluster.archive import DirectoryArchive
-    from rookfl.cluster.backup import read_backup
+    from rookfl.cluster.backup.files import read_backup
+    from rookfl.cluster.backup.missing_blobs import find_record
     from rookfl.tensors.control_variates import remove_controls
 
     backup_file = read_backup(directory, job_id)
     has_controls = backup_file.job.config.control_variates
-    for record in backup_file.backup.versions[version : version + 1]:
-        if content := DirectoryArchive(directory).read_blob(job_id, version, record.model_digest):
-            write_output_file(output_file, remove_controls(content) if has_controls else content)
-            typer.echo(f"Wrote version {version} to {output_file}")
-            return
-    raise CommandError(f"{directory} has no intact model of version {version} of job {job_id!r}")
+    record = find_record(backup_file.backup.versions, version)
+    content = record and DirectoryArchive(directory).read_blob(job_id, version, record.model_digest)
+    if not content:
+        raise CommandError(
+            f"{directory} has no intact model of version {version} of job {job_id!r}"
+        )
+    write_output_file(output_file, remove_controls(content) if has_controls else content)
+    typer.echo(f"Wrote version {version} to {output_file}")
 
 
 @app.command("salvage")
@@ -125,30 +129,16 @@ async def restore_backup(
     client: "OperatorClient",
     directory: DirectoryArgument,
     job_id: Annotated[str, typer.Argument(help="The job to restore.")],
-    last_version: Annotated[
-        int,
-        typer.Option(min=0, help="The highest version that the lost cluster may have published."),
-    ],
-    last_round_id: Annotated[
-        int,
-        typer.Option(
-            "--last-round", min=0, max=2**48, help="The highest round ID that it may have opened."
-        ),
-    ],
     added_pins: Annotated[
         list[int] | None,
         typer.Option("--pin", min=0, help="Pin this saved version, so that no policy omits it."),
-    ] = None,
-    last_release: Annotated[
-        int | None,
-        typer.Option(min=0, max=2**48, help="The highest release number that it may have served."),
     ] = None,
     served_release: Annotated[
         int | None,
         typer.Option(
             "--serve-release",
             min=0,
-            max=2**48,
+            max=2**53,
             help="The last saved release that was not withdrawn since, or 0.",
         ),
     ] = None,
@@ -158,29 +148,33 @@ async def restore_backup(
             "--withdraw-missing-releases", help="Withdraw releases whose model the cluster lacks."
         ),
     ] = False,
+    removed_bound: Annotated[
+        int | None, typer.Option("--last-version", "--last-round", "--last-release", hidden=True)
+    ] = None,
 ) -> None:
-    """Restore one job, paused. No version number or round ID up to the given ones is reused."""
-    from rookfl.cluster.backup import read_backup, restore_job
+    """Restore one job, paused. It reuses no version number, round ID or release number."""
+    from rookfl.cluster.backup.restore import restore_job
     from rookfl.core.records.releases import list_pinned_models
 
-    saved_version = read_backup(directory, job_id).backup.versions[-1].version
+    if removed_bound is not None:
+        raise CommandError(
+            "omit --last-version, --last-round and --last-release; since 0.6.0 a restore skips "
+            "every number that the lost cluster can have used"
+        )
     job = await restore_job(
         client,
         job_id,
         directory,
-        last_version,
-        last_round_id,
-        added_pins or (),
-        last_release,
-        withdraw_missing_releases,
-        served_release,
+        added_pins=added_pins or (),
+        served_release=served_release,
+        withdraw_missing_releases=withdraw_missing_releases,
     )
-    if last_version > saved_version:
-        typer.echo(f"Versions {saved_version + 1} to {last_version} are recorded as lost")
     typer.echo(
         f"Job {job_id} is {job.state} at version {job.latest.version}, "
-        f"which has the model of version {saved_version}"
+        f"which has the model of version {job.numbering.offset_version(job.latest.version, -1)}"
     )
+    if job.config.max_version:
+        typer.echo(f"max_version is now {job.config.max_version}, which leaves it as many rounds")
     if job.first_model_version:
         typer.echo(
             f"Models before version {job.first_model_version} are pruned, except kept ones; "
@@ -191,24 +185,22 @@ async def restore_backup(
             typer.echo(f"Restore job {source_id} next: it has a model that {job_id} has released")
     if job.config.privacy and job.state == "stopped":
         typer.echo(
-            "A private job continues only if it was not stopped, no version was lost, and the "
-            "aggregators have the cluster.key that the backup records"
+            "A private job continues only in the cluster that deleted it at the backup's last "
+            "version, with the same cluster.key. Elsewhere its spent budget is unknown"
         )
 
 
 def _report_backups(backup_files: "list[BackupFile]", errors: Sequence[str]) -> None:
-    from rookfl.cluster.missing_blobs import describe_blobs
+    from rookfl.cluster.backup.missing_blobs import describe_blobs
 
     errors = list(errors)
     for backup_file in backup_files:
         job, versions = backup_file.job, backup_file.backup.versions
-        typer.echo(
-            f"Job {job.job_id}: saved up to version {versions[-1].version}; "
-            f"last version {job.latest.version}, last round {job.last_round_id}"
-        )
+        typer.echo(f"Job {job.job_id}: saved up to version {versions[-1].version}")
         prefix = f"job {job.job_id!r}: the backup is usable, but the source lacks"
         if versions[-1].version < job.latest.version:
-            errors.append(f"{prefix} versions {len(versions)} to {job.latest.version}")
+            first_version = job.numbering.get_version(len(versions))
+            errors.append(f"{prefix} versions {first_version} to {job.latest.version}")
         if rebuilt := backup_file.backup.rebuilt_versions:
             errors.append(
                 f"{prefix} publication times of versions {min(rebuilt)} to {max(rebuilt)}"

@@ -61,7 +61,9 @@ async def verify_job(
     job = await client.get_job(await resolve_job_id(client, job_id))
     first_version = 0
     if job.first_manifest_version and not (archive or selected_versions):
-        first_version = min(job.first_manifest_version + 1, job.latest.version)
+        first_version = min(
+            job.numbering.offset_version(job.first_manifest_version, 1), job.latest.version
+        )
         typer.echo(f"warning: the versions below {first_version} need --archive", err=True)
     versions = selected_versions or range(first_version, job.latest.version + 1)
     if versions[-1] > job.latest.version:
@@ -69,10 +71,12 @@ async def verify_job(
             f"version {versions[-1]} is not published; "
             f"the latest version of job {job.job_id!r} is {job.latest.version}"
         )
+    # A selection of only skipped numbers fails with the cluster's explanation.
+    numbers = job.numbering.list_versions(versions.start, versions.stop) or versions[:1]
     # What an optimizer plugin prints must not become part of the JSON output.
     output = contextlib.redirect_stdout(sys.stderr) if as_json else contextlib.nullcontext()
     with create_progress() as progress, output:
-        tracked = progress.track(versions, description="Verifying")
+        tracked = progress.track(numbers, description="Verifying")
         report = await _verify_versions(client, job.job_id, tracked, archive, is_quiet=as_json)
     if as_json:
         print_json(report)

@@ -12,7 +12,8 @@ from urllib.parse import urlsplit
 
 from rookfl.auth.certificates import CertificateAuthority
 from rookfl.cluster.audit import save_audit_log
-from rookfl.cluster.backup import BackupFile, write_backup
+from rookfl.cluster.backup.files import BackupFile
+from rookfl.cluster.backup.saving import write_backup
 from rookfl.cluster.directory import CA_FILE, CERTIFICATE_FILE, KEY_FILE
 from rookfl.cluster.local import choose_loopback_address, find_free_ports
 from rookfl.core.records.identifiers import BlobId

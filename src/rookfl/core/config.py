@@ -82,7 +82,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     # Closing at a fixed count shortens rounds, but excludes slow devices and biases the model
     # (journal/close-rule.md). Set it for load tests, or near the expected number of updates.
     goal_count: PositiveInt | None = None
-    max_version: PositiveInt | None = None
+    max_version: Annotated[int, Meta(ge=1, le=2**53)] | None = None
     round_interval_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] = 0.0
 
     # Unset, it is steered. The key is then omitted, since earlier releases read only a number.

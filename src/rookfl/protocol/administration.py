@@ -39,7 +39,7 @@ class NodeCredentials(Struct, frozen=True):
 class JobBackup(Struct, frozen=True):
     # As etcd stores it.
     job_record: bytes
-    # From version 0, or from `FIRST_VERSION_PARAMETER`, without gaps.
+    # From version 0, or from `FIRST_VERSION_PARAMETER`, with none omitted.
     versions: Annotated[list[VersionRecord], Meta(min_length=1)]
     # Identifies the aggregators' `cluster.key`. A private job continues only under the same key.
     cluster_key_id: str | None = None
@@ -50,8 +50,8 @@ class JobBackup(Struct, frozen=True):
 
 
 class RestoredBlob(Struct, frozen=True):
-    # For `Restore.generation`. A coordinator up to 0.5.0 sends none.
-    generation: int | None = None
+    # For `Restore.generation`.
+    generation: int
     # The least free space above `min_free_disk_bytes` of the coordinators that store uploads.
     available_disk_bytes: int | None = None
 
@@ -62,23 +62,17 @@ class RestoredPage(Struct, frozen=True):
 
 class Restore(Struct, frozen=True):
     backup: JobBackup
-    # No round up to this ID is opened again.
-    last_round_id: Annotated[int, Meta(ge=0, le=2**48)]
     # Replaces the job's salt, and identifies the retries of this request.
     salt: Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
     # The stored pages of the versions that precede `backup.versions`, from version 0 on.
     page_digests: list[str] = []
-    # No device is served a release number below this one, or another model under it.
-    last_release: Annotated[int, Meta(ge=0, le=2**48)] = 0
     # Without it, the restore is refused if the cluster lacks the model of any release.
     withdraw_missing_releases: bool = False
-    # The last saved release that was not withdrawn since, or 0. Required if releases were lost.
-    served_release: Annotated[int, Meta(ge=0, le=2**48)] | None = None
+    # The last saved release that was not withdrawn since, or 0. Required if one has a model.
+    served_release: Annotated[int, Meta(ge=0, le=2**53)] | None = None
     # The lowest one in the replies to the uploads. With it, a refusal discards the uploads.
     generation: int | None = None
     # Saved jobs whose releases need this job. Its releases of their models stay if they are absent.
     cyclic_job_ids: list[str] = []
-    # The number of retained blobs that the backup lacks. With it, all others must be stored.
-    missing_blob_count: int | None = None
-    # The client has replaced the saved release by an earlier one, which must not be flagged.
-    has_new_fallback: bool = False
+    # The number of retained blobs that the backup lacks. All others must be stored.
+    missing_blob_count: int = 0

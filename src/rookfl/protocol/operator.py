@@ -7,6 +7,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from rookfl.core.config import JobConfig
+from rookfl.core.numbering import VersionGaps, VersionNumbering
 from rookfl.core.records.guard import UnconfirmedAlert
 from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
@@ -66,7 +67,7 @@ class Pin(Settings, frozen=True):
 class Archive(Settings, frozen=True):
     """The caller has stored the manifests below `before_version`."""
 
-    before_version: PositiveInt
+    before_version: Annotated[int, Meta(ge=1, le=2**53)]
     # That of the last stored manifest. It names all earlier ones through its parents.
     manifest_digest: str
 
@@ -156,8 +157,12 @@ class JobStatus(Struct, frozen=True):
     unconfirmed_alert: UnconfirmedAlert | None = None
     # The most recent ones, oldest first.
     releases: History = ()
-    # In a restored job: versions that up to two devices knew although the job lacked them.
-    reported_versions: tuple[int, ...] = ()
+    # The start and the exclusive end of each range of version numbers that a restore has skipped.
+    version_gaps: VersionGaps = ()
+
+    @property
+    def numbering(self) -> VersionNumbering:
+        return VersionNumbering(self.version_gaps)
 
 
 class NodeStatus(Struct, frozen=True):

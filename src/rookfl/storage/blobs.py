@@ -6,7 +6,7 @@ import logging
 import secrets
 import shutil
 import zlib
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 from rookfl.core.records.identifiers import BlobId
@@ -104,6 +104,13 @@ class BlobStore:
         path = self._get_path(blob_id, blob_id.generation)
         for candidate in (path, path.with_suffix(COMPRESSED_SUFFIX)):
             candidate.unlink(missing_ok=True)
+
+    def delete_versions(
+        self, job_id: str, generation: int, predicate: Callable[[int], bool]
+    ) -> None:
+        for path in self._get_job_directory(job_id, generation).glob("[0-9]*"):
+            if path.name.isdecimal() and predicate(int(path.name)):
+                shutil.rmtree(path, ignore_errors=True)
 
     def list_job_ids(self) -> list[str]:
         return [path.name.partition(".")[0] for path in self._directory.glob("[!.]*")]

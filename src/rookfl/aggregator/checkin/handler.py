@@ -164,7 +164,7 @@ class CheckInService:
         job = await self._view.get_job(job_id)
         # A finished job can be continued or restored, and its refusal is final for the device.
         if request.highest_version > job.latest.version or is_finished(job, request):
-            job = await self._models.read_job(job_id, request.highest_version, device_id)
+            job = await self._models.read_job(job_id, request.highest_version)
         # The snapshot may be newer than the one in `check_in`.
         if is_finished(job, request) if route else self.is_excluded(job, device_id, request):
             return self.create_rejection(route.job if route else job, device_id)

@@ -1,20 +1,15 @@
 """The published versions that devices may read."""
 
-import asyncio
-
 from rookfl.aggregator.caches import DerivedFile, JobCaches, StoredModel, list_evaluated_models
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.aggregator.downloads.scored_models import ScoredModelCache
-from rookfl.core.devices.selection import compute_pseudonym
 from rookfl.core.records.identifiers import BlobId
 from rookfl.core.records.releases import list_pinned_models, select_release
-from rookfl.core.rounds.jobs import Job, VersionReport
-from rookfl.core.rounds.version_reports import add_version_report
+from rookfl.core.rounds.jobs import Job
 from rookfl.core.settings.targeting import DeviceProfile
 from rookfl.protocol import device
 from rookfl.protocol.device import ModelVersion
 from rookfl.protocol.errors import ErrorCode, RefusalError, RetryableError
-from rookfl.storage.state.records import JOB_PREFIX
 from rookfl.storage.state.view import ClusterView
 
 
@@ -23,14 +18,11 @@ class ModelService:
         self._view = view
         self._caches = caches
         self._download_url = download_url
-        self._report_lock = asyncio.Lock()
         self.scored_models = ScoredModelCache(view, caches)
         self.differences = DifferenceService(view, caches, download_url)
 
-    async def read_latest_version(
-        self, job_id: str, highest_version: int, device_id: str | None = None
-    ) -> ModelVersion:
-        job = await self.read_job(job_id, highest_version, device_id)
+    async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
+        job = await self.read_job(job_id, highest_version)
         if not (job.next_config or job.config).serves_latest:
             message = f"job {job_id!r} has serves_latest = false; read its release instead"
             raise RefusalError(ErrorCode.FORBIDDEN, message)
@@ -73,28 +65,14 @@ class ModelService:
                 return await self._caches.load_model(job.job_id, record)
         return b""
 
-    async def read_job(
-        self, job_id: str, highest_version: int, device_id: str | None = None
-    ) -> Job:
+    async def read_job(self, job_id: str, highest_version: int) -> Job:
         job = await self._view.read_job(job_id)
         if highest_version > job.latest.version:
-            if device_id is not None:
-                await self._report_version(job, device_id, highest_version)
             raise RetryableError(
                 ErrorCode.VERSION_BEHIND,
                 f"highest_version is {highest_version}; the latest is {job.latest.version}",
             )
         return job
-
-    async def _report_version(self, job: Job, device_id: str, version: int) -> None:
-        """The device repeats its request, so a report that is skipped here comes again."""
-        pseudonym = compute_pseudonym(self._caches.get_job_key(job), 0, device_id).hex()
-        changed = add_version_report(job, VersionReport(pseudonym, version))
-        snapshot, job_key = self._view.snapshot, JOB_PREFIX + job.job_id
-        is_current = snapshot.jobs.get(job.job_id) is job
-        if changed is not job and is_current and not self._report_lock.locked():
-            async with self._report_lock:
-                await self._view.commit(snapshot.get_expected(job_key), {job_key: changed})
 
     def describe_model(self, job_id: str, record: StoredModel) -> ModelVersion:
         url = self._format_model_url(job_id, record.model_digest)

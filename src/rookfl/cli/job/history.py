@@ -64,7 +64,8 @@ async def list_versions(
 ) -> None:
     """List versions, newest first, with the times of their publication."""
     job = await client.get_job(await resolve_job_id(client, job_id))
-    numbers = range(job.latest.version + 1)[:before][-count:]
+    indices = job.numbering.list_indices(0, len(range(job.latest.version + 1)[:before]))
+    numbers = list(map(job.numbering.get_version, indices[-count:]))
     records = [await client.get_version(job.job_id, number) for number in reversed(numbers)]
     if as_json:
         print_json(records)

@@ -71,7 +71,8 @@ async def archive_manifests(
     with create_progress() as progress:
         progress.add_task("Archiving", total=None)
         job = await client.archive_manifests(job_id, before_version, archive)
-    for version in (min(first_version, before_version) - 1, 0) if first_version else ():
+    last_version = job.numbering.offset_version(min(first_version, before_version), -1)
+    for version in (last_version, 0) if first_version else ():
         if not await client.has_archived_manifest(job_id, version, archive):
             message = f"{directory} lacks the manifest of version {version}"
             typer.echo(f"warning: {message}; keep the earlier archive too", err=True)

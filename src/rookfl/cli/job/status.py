@@ -91,13 +91,16 @@ async def wait_for_version(
     job = await client.get_job(await resolve_job_id(client, job_id))
     if version is None:
         version = (job.next_config or job.config).max_version or job.latest.version + 1
+    get_index = job.numbering.get_index
     with create_progress(has_own_estimate=True) as progress:
-        task = progress.add_task("", total=version, completed=job.latest.version, estimate="")
+        task = progress.add_task(
+            "", total=get_index(version), completed=get_index(job.latest.version), estimate=""
+        )
 
         def show_status(status: JobStatus) -> None:
             progress.update(
                 task,
-                completed=status.latest.version,
+                completed=get_index(status.latest.version),
                 description=_format_state(status),
                 estimate=format_estimate(status, version),
             )
@@ -140,10 +143,8 @@ def print_job(job: JobStatus, as_json: bool) -> None:
             f"         `rookfl job rollback {job.job_id} --to {regression.last_good_version}` "
             "restores that model; `rookfl job resume` trains on from the latest one"
         )
-    for version in sorted(set(job.reported_versions)):
-        print(f"Alert    a device knew version {version} before this restored job had it")
-    if job.reported_versions:
-        print("         unless the device lies, restore again with a higher --last-version")
+    for start, end in job.version_gaps:
+        print(f"Restore  version {end} follows version {start - 1}")
     for evaluation in job.pending_evaluations:
         print(f"Pending  evaluation {evaluation.evaluation_id} of {evaluation.candidate}")
     _print_outliers(job.progress.outlier_counts)

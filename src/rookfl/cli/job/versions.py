@@ -115,12 +115,15 @@ async def print_metrics(
     stop = job.latest.version
     if version is not None and version >= stop:
         raise CommandError(f"version {version} has no metrics until {version + 1} is published")
-    unarchived = range(max(0, job.first_manifest_version - 1), stop)
-    versions = unarchived[-_PRINTED_VERSION_COUNT:] if version is None else [version]
+    children = job.numbering.list_indices(max(1, job.first_manifest_version), stop + 1)
+    recent = [job.numbering.get_version(index - 1) for index in children[-_PRINTED_VERSION_COUNT:]]
+    versions = recent if version is None else [version]
     evaluations = {}
     with create_progress() as progress:
         for number in progress.track(versions, description="Reading manifests"):
-            manifest = await client.get_manifest(job.job_id, number + 1)
+            manifest = await client.get_manifest(
+                job.job_id, job.numbering.offset_version(number, 1)
+            )
             evaluations[number] = manifest.evaluation
             for name, count in manifest.invalid_metric_counts.items():
                 message = format_invalid_values(manifest.config, name, count)

@@ -82,7 +82,8 @@ class AdministrationMethods(OperatorRequests):
         versions, rebuilt_versions = list[VersionRecord](), set[int]()
         while True:
             # Consecutive replies share one record, whose manifest names all earlier versions.
-            query = f"?{administration.FIRST_VERSION_PARAMETER}={max(0, len(versions) - 1)}"
+            first_version = versions[-1].version if versions else 0
+            query = f"?{administration.FIRST_VERSION_PARAMETER}={first_version}"
             backup = await self._get_message(path + query, administration.JobBackup)
             if versions and versions.pop() != backup.versions[0]:
                 raise UnavailableError(f"job {job_id!r} was deleted and created again meanwhile")
@@ -94,12 +95,6 @@ class AdministrationMethods(OperatorRequests):
                 )
 
     async def restore_blob(
-        self, job_id: str, version: int, digest: str, content: bytes
-    ) -> int | None:
-        """Return the value for `Restore.generation`."""
-        return (await self.upload_restored_blob(job_id, version, digest, content)).generation
-
-    async def upload_restored_blob(
         self, job_id: str, version: int, digest: str, content: bytes
     ) -> administration.RestoredBlob:
         path = format_job_path(
@@ -118,7 +113,7 @@ class AdministrationMethods(OperatorRequests):
         return page.digest
 
     async def restore_evaluation(
-        self, job_id: str, evaluation: FleetEvaluation, restore_id: str = ""
+        self, job_id: str, evaluation: FleetEvaluation, restore_id: str
     ) -> None:
         path = format_job_path(administration.RESTORE_EVALUATIONS_PATH, job_id)
         query = f"?{administration.RESTORE_ID_PARAMETER}={restore_id}"

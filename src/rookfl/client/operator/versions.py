@@ -61,9 +61,10 @@ class VersionMethods(OperatorRequests):
     async def list_metrics(self, job_id: str, first_version: int = 0) -> list[metrics.MetricRow]:
         """Return the means by version and stratum, except those in archived manifests."""
         job, path = await self.get_job(job_id), format_job_path(metrics.JOB_METRICS_PATH, job_id)
-        versions = range(max(first_version, job.first_manifest_version - 1), job.latest.version)
+        first_version = max(first_version, job.first_manifest_version - 1)
+        indices = job.numbering.list_indices(first_version, job.latest.version)
         rows: list[metrics.MetricRow] = []
-        for start in versions[:: metrics.DEFAULT_VERSION_COUNT]:
+        for start in map(job.numbering.get_version, indices[:: metrics.DEFAULT_VERSION_COUNT]):
             query = f"?first_version={start}&count={metrics.DEFAULT_VERSION_COUNT}"
             rows += await self._get_message(path + query, list[metrics.MetricRow])
         return rows
@@ -84,7 +85,10 @@ class VersionMethods(OperatorRequests):
         from rookfl.core.versions.verification import verify_version
 
         record = await self.get_version(job_id, version)
-        parent = await self.get_version(job_id, version - 1) if version else None
+        parent_version = version - 1
+        if version and record.sum_digest is None:
+            parent_version = (await self.get_job(job_id)).numbering.offset_version(version, -1)
+        parent = await self.get_version(job_id, parent_version) if version else None
         blobs = {} if blob_cache is None else blob_cache
         for digest in blobs.keys() - set(parent.digests if parent else ()):
             del blobs[digest]
@@ -101,19 +105,20 @@ class VersionMethods(OperatorRequests):
     ) -> JobStatus:
         """Store the manifests below `before_version` in `archive`, then delete the cluster's."""
         job = await self.get_job(job_id)
-        if before_version <= job.first_manifest_version:
+        last_version = job.numbering.offset_version(before_version, -1)
+        if last_version < job.first_manifest_version:
             if before_version > 0 and not await self.has_archived_manifest(
-                job_id, before_version - 1, archive
+                job_id, last_version, archive
             ):
                 raise RefusalError(
                     ErrorCode.NOT_FOUND,
                     f"the manifests below version {job.first_manifest_version} are already "
-                    f"archived, and this archive lacks that of version {before_version - 1}; "
+                    f"archived, and this archive lacks that of version {last_version}; "
                     "keep the earlier archive, or copy it",
                 )
             return job
-        last = await self.get_version(job_id, before_version - 1)
-        versions = range(job.first_manifest_version, before_version)
+        last = await self.get_version(job_id, last_version)
+        versions = job.numbering.list_versions(job.first_manifest_version, before_version)
         size = math.ceil(len(versions) / _ARCHIVE_CONCURRENCY)
         parts = (versions[start : start + size] for start in range(0, len(versions), size))
         tasks = [asyncio.create_task(self._copy_manifests(job_id, part, archive)) for part in parts]
@@ -129,7 +134,7 @@ class VersionMethods(OperatorRequests):
         digest = (await self.get_version(job_id, version)).manifest_digest
         return await asyncio.to_thread(archive.read_blob, job_id, version, digest) is not None
 
-    async def _copy_manifests(self, job_id: str, versions: range, archive: Archive) -> None:
+    async def _copy_manifests(self, job_id: str, versions: list[int], archive: Archive) -> None:
         digest = (await self.get_version(job_id, versions[-1])).manifest_digest
         for version in reversed(versions):
             content = await asyncio.to_thread(archive.read_blob, job_id, version, digest)

@@ -26,7 +26,6 @@ from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.outbox import enqueue_events
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.precision import find_precision_violation
@@ -56,6 +55,7 @@ from rookfl.protocol.job_config import change_job_config
 from rookfl.storage.state import records
 from rookfl.storage.state.fleet_summaries import FleetSummary, encode_summary
 from rookfl.storage.state.tombstones import read_tombstone
+from rookfl.storage.state.versions import format_record_key
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import (
@@ -374,9 +374,8 @@ class JobCommands:
                 self._view.store, job, changed, unix_time, self._view.clock.get_time()
             )
             if publication:
-                puts[records.format_version_key(job_id, changed.latest.version)] = changed.latest
+                puts[format_record_key(changed, changed.latest.version)] = changed.latest
             cancellations = list_cancellations(job, changed, unix_time)
-            log_restore_bounds(job, changed)
             await self._view.commit(
                 {**snapshot.get_expected(job_key), **expected, **related.expected, **heads},
                 {job_key: changed, **cancellations, **related.puts, **events, **puts},

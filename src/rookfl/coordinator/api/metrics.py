@@ -25,10 +25,11 @@ def create_metrics_route(view: ClusterView, replicator: BlobReplicator) -> web.R
         job = await view.read_job(request.match_info["job_id"])
         # The metrics of version N are in the manifest of version N + 1.
         start = max(query.first_version + 1, job.first_manifest_version)
-        count = min(query.first_version + query.count, job.latest.version) + 1 - start
+        last_version = job.numbering.offset_version(query.first_version, query.count)
+        count = len(job.numbering.list_indices(start, min(last_version, job.latest.version) + 1))
         rows: list[MetricRow] = []
         if count > 0:
-            for record in (await replicator.versions.read_all_versions(job, start, count))[:count]:
+            for record in await replicator.versions.read_all_versions(job, start, count):
                 blob_id = job.create_blob_id(record.version, record.manifest_digest)
                 content = await replicator.read_blob(blob_id)
                 rows += await asyncio.to_thread(_decode_rows, job.job_id, record, content)

@@ -54,12 +54,13 @@ async def read_legacy_optimizer_state(
 
 async def _count_steps(replicator: BlobReplicator, job: Job, record: VersionRecord) -> int:
     """Return the steps since version 0. From `EARLY_STEP_COUNT` on, it can be an upper bound."""
-    first_version = max(0, record.version + 1 - EARLY_STEP_COUNT)
+    index = job.numbering.get_index(record.version)
+    first_version = job.numbering.get_version(max(0, index + 1 - EARLY_STEP_COUNT))
     recent = await replicator.versions.read_all_versions(job, first_version, EARLY_STEP_COUNT)
     if all(item.sum_digest for item in recent):
-        return record.version
+        return index
     step_counts, step_count = dict[str, int](), -1
-    for item in await replicator.versions.read_all_versions(job, 0, record.version + 1):
+    for item in await replicator.versions.read_all_versions(job, 0, index + 1):
         # A rollback repeats an earlier model.
         step_count = step_counts.setdefault(item.model_digest, step_count + 1)
     return step_count

@@ -85,7 +85,8 @@ class RetentionCommands:
     async def archive_manifests(self, job_id: str, key: str, archive: Archive) -> None:
         checked, before_version = await self._view.read_job(job_id), archive.before_version
         _check_before_version(checked, before_version)
-        record = await self._versions.read_version(checked, before_version - 1)
+        last_version = checked.numbering.offset_version(before_version, -1)
+        record = await self._versions.read_version(checked, last_version)
 
         def change(job: Job) -> Job:
             if (job.salt, record.manifest_digest) != (checked.salt, archive.manifest_digest):

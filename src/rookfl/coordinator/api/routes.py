@@ -33,7 +33,7 @@ from rookfl.protocol.messages import decode_message
 from rookfl.protocol.operator import ClusterStatus, JobStatus, NodeStatus
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.version_recovery import VersionRecovery
-from rookfl.storage.state.versions import PAGE_SIZE
+from rookfl.storage.state.versions import get_page_index
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import MAX_MODEL_BYTES, InvalidModelError, get_metadata
 from rookfl.tensors.model_import import check_file_name, import_model
@@ -265,7 +265,7 @@ class OperatorRoutes:
         try:
             return job, await self._versions.read_version(job, version)
         except UnavailableError:
-            if version >= PAGE_SIZE * job.version_page_count:
+            if get_page_index(job, version) >= job.version_page_count:
                 raise
         # A backup reads many versions of a lost page, and each rebuild reads all of their blobs.
         if (key := (job.salt, job.version_page_count)) not in self._recoveries:
@@ -334,6 +334,6 @@ def _get_status(
         regression=job.regression if has_metric_values else None,
         unconfirmed_alert=get_guard_state(job).alert if has_metric_values else None,
         releases=job.releases,
-        reported_versions=tuple(report.version for report in job.version_reports or ()),
+        version_gaps=job.numbering.gaps,
     )
     return export_record(status)

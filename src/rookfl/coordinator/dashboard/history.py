@@ -6,6 +6,7 @@ import itertools
 import logging
 import secrets
 from dataclasses import dataclass, field
+from functools import partial
 
 import msgspec
 from async_lru import alru_cache
@@ -19,7 +20,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.weighting.round_statistics import RoundStatistics, compute_round_statistics
 from rookfl.protocol.errors import ProtocolError
 from rookfl.storage.blobs import BlobStore
-from rookfl.storage.state.versions import PAGE_SIZE, VersionIndex
+from rookfl.storage.state.versions import VersionIndex, get_page_index
 from rookfl.storage.state.view import ClusterView
 
 logger = logging.getLogger(__name__)
@@ -68,12 +69,11 @@ class _JobHistory:
 
 def list_charted_versions(job: Job) -> list[int]:
     """Return the recent versions and an even sample of the earlier ones, newest first."""
-    first_version, end_version = job.first_manifest_version, job.latest.version + 1
-    recent_version = max(first_version, end_version - _RECENT_VERSION_COUNT)
+    indices = job.numbering.list_indices(job.first_manifest_version, job.latest.version + 1)
+    earlier, recent = indices[:-_RECENT_VERSION_COUNT], indices[-_RECENT_VERSION_COUNT:]
     # A power of two, so that a later sample is a part of this one.
-    stride = 2 ** ((recent_version - first_version) // _MAX_SAMPLED_VERSION_COUNT).bit_length()
-    sampled_versions = range(first_version, recent_version, stride)
-    return [*reversed(range(recent_version, end_version)), *reversed(sampled_versions)]
+    stride = 2 ** (len(earlier) // _MAX_SAMPLED_VERSION_COUNT).bit_length()
+    return list(map(job.numbering.get_version, [*reversed(recent), *reversed(earlier[::stride])]))
 
 
 class VersionHistory:
@@ -133,7 +133,7 @@ class VersionHistory:
         if len(history.summaries) > _MAX_SUMMARY_COUNT:
             history.drop_uncharted_versions(job)
         unread_versions = history.list_unread_versions(job)
-        for _, group in itertools.groupby(unread_versions, lambda version: version // PAGE_SIZE):
+        for _, group in itertools.groupby(unread_versions, partial(get_page_index, job)):
             records = await self._read_records(job, list(group))
             for start in range(0, len(records), _BATCH_SIZE):
                 batch = records[start : start + _BATCH_SIZE]
@@ -149,7 +149,7 @@ class VersionHistory:
         """`versions` are in one page, newest first."""
         if len(versions) == 1 or versions[-1] >= job.recent_versions[0].version:
             return [await self._versions.read_version(job, version) for version in versions]
-        page = await self._versions.read_page(job, versions[0] // PAGE_SIZE)
+        page = await self._versions.read_page(job, get_page_index(job, versions[0]))
         return [record for record in reversed(page) if record.version in versions]
 
     def _encode_summaries(self, job: Job, records: list[VersionRecord]) -> dict[int, Raw]:

@@ -32,7 +32,6 @@ from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds import transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.version_reports import must_pause
 from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
@@ -137,9 +136,7 @@ class JobDriver:
         self._update_background_tasks(job)
         self._scores.start_if_due(job)
         active = job.active_round
-        if must_pause(job):
-            await self.writer.pause_restored_job(snapshot, job)
-        elif job.invited_rounds and not job.is_upgraded:
+        if job.invited_rounds and not job.is_upgraded:
             round_ids = [round_.round_id for round_ in job.invited_rounds]
             await self.writer.cancel_invitations(snapshot, job, round_ids, "the job is upgraded")
         elif active is None:

@@ -147,7 +147,7 @@ def _may_need_work(job: Job) -> bool:
 
 
 def _list_unpaged_indices(job: Job) -> range:
-    return range(job.version_page_count, job.latest.version // versions.PAGE_SIZE)
+    return range(job.version_page_count, job.latest_index // versions.PAGE_SIZE)
 
 
 def erase_private_sums(job: Job, now: float) -> Job:

@@ -32,9 +32,9 @@ from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads
 from rookfl.core.rounds.secure_rounds import find_exhausted_base
 from rookfl.core.versions.publication import InvalidRoundError
 from rookfl.node.key_holders.client import AttemptLostError
-from rookfl.storage.state import records
 from rookfl.storage.state.rounds import read_cohort, read_planned_round
 from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.versions import format_record_key
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.step_timer import StepTimer
 
@@ -131,7 +131,7 @@ class RoundPublisher:
             assert sealed is not None
             return transitions.publish_round(current, sealed, record, progress, now, unix_time)
 
-        puts = {records.format_version_key(job.job_id, record.version): record}
+        puts = {format_record_key(job, record.version): record}
         await self._writer.commit_change(snapshot, job.job_id, add_publication, puts, expected)
         timer.end_step("commit")
         logger.info("job %s: round %d publication seconds: %s", job.job_id, active.round_id, timer)

@@ -10,7 +10,6 @@ from rookfl.coordinator.access.audit import prepare_guard_entry
 from rookfl.coordinator.evaluations.queue import remove_evaluation
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.releases.outbox import enqueue_events
-from rookfl.coordinator.restore_bounds import log_restore_bounds
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.evaluation_rounds import (
     EvaluationReceipts,
@@ -115,17 +114,6 @@ class JobWriter:
         blocked = structs.replace(job, blocked_reason=reason)
         await self.abandon_round(snapshot, blocked, active, reason)
 
-    async def pause_restored_job(self, snapshot: Snapshot, job: Job) -> None:
-        """A running job is paused only once per restore, because devices can lie."""
-        reason = "devices report a later version than the restore has reserved"
-        logger.warning("job %s is paused: %s", job.job_id, reason)
-        job = structs.replace(job, requested_state="paused", has_paused_for_reports=job.is_running)
-        if active := job.active_round:
-            await self.abandon_round(snapshot, job, active, reason)
-        else:
-            now = self._view.clock.get_time()
-            await self.commit_job(snapshot, transitions.apply_requests(job, now))
-
     async def cancel_invitations(
         self, snapshot: Snapshot, job: Job, round_ids: Sequence[int], reason: str
     ) -> None:
@@ -176,7 +164,6 @@ class JobWriter:
         )
         entry = prepare_guard_entry(snapshot, before, job, self._view.get_unix_time())
         compared_keys = records.LEADER_KEY, job_key, *(entry.keys() & {HEAD_KEY})
-        log_restore_bounds(before, job)
         result = await self._view.commit(
             {**snapshot.get_expected(*compared_keys), **(expected or {})},
             {job_key: job, **events, **entry, **(puts or {})},

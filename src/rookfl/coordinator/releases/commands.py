@@ -190,7 +190,7 @@ class ReleaseCommands:
         snapshot = self._view.snapshot
         if (source := snapshot.jobs.get(model.job_id)) is None:
             return model.job_id in snapshot.unreadable_jobs
-        if model.version > source.latest.version or not source.retained.has_model(model.version):
+        if not (source.has_version(model.version) and source.retained.has_model(model.version)):
             return False
         # An unreadable version record must not prevent a withdrawal.
         with contextlib.suppress(ProtocolError, TimeoutError):

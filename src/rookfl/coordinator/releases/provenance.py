@@ -52,7 +52,7 @@ async def _read_initial_provenance(
     if job.provenance or source is None:
         return job.provenance or Provenance()
     others = {job_id: other for job_id, other in jobs.items() if job_id != job.job_id}
-    if (parent := others.get(source.job_id)) and source.version <= parent.latest.version:
+    if (parent := others.get(source.job_id)) and parent.has_version(source.version):
         record = await versions.read_version(parent, source.version)
         if record.model_digest == source.model_digest:
             return await read_provenance(versions, others, parent, record)

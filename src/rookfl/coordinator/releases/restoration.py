@@ -34,7 +34,8 @@ class _RestoredVersionIndex(RebuildingVersionIndex):
     async def read_version(self, job: Job, version: int) -> VersionRecord:
         if job.job_id != self._job_id:
             return await super().read_version(job, version)
-        return (await self._read_own_page(version // PAGE_SIZE))[version % PAGE_SIZE]
+        page_index, offset = divmod(job.numbering.get_index(version), PAGE_SIZE)
+        return (await self._read_own_page(page_index))[offset]
 
     async def read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
         if job.job_id != self._job_id:
@@ -76,7 +77,7 @@ async def remove_missing_releases(
         if model.job_id in later_job_ids:
             return True
         source = job if model.job_id == job.job_id else view.snapshot.jobs.get(model.job_id)
-        if not (source and model.version <= source.latest.version):
+        if not (source and source.has_version(model.version)):
             return False
         if not source.retained.has_model(model.version):
             return False

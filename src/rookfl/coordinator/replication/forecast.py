@@ -4,6 +4,8 @@ import asyncio
 import math
 from collections.abc import Iterable
 
+from msgspec import structs
+
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.versions import forecast
 from rookfl.core.versions.forecast import SECONDS_PER_DAY, JobUsage, VersionSizes
@@ -61,10 +63,16 @@ class DiskForecaster:
         self._usages.pop(job_id, None)
 
     def _measure_usage(self, job: Job) -> JobUsage:
+        retained, get_index = job.retained, job.numbering.get_index
         return JobUsage(
             config=job.next_config or job.config,
-            retained=job.retained,
-            latest_version=job.latest.version,
+            retained=structs.replace(
+                retained,
+                first_model_version=get_index(retained.first_model_version),
+                first_sum_version=get_index(retained.first_sum_version),
+                first_manifest_version=get_index(retained.first_manifest_version),
+            ),
+            latest_version=job.latest_index,
             pinned_version_count=len(job.pinned_versions),
             sizes=self._measure_sizes(job),
             seconds_per_version=forecast.estimate_seconds_per_version(

@@ -22,7 +22,12 @@ from rookfl.protocol.errors import RefusalError, UnavailableError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.tombstones import read_tombstone
 from rookfl.storage.state.version_recovery import VersionRecovery
-from rookfl.storage.state.versions import PAGE_SIZE, MissingVersionError
+from rookfl.storage.state.versions import (
+    PAGE_SIZE,
+    MissingVersionError,
+    get_page_index,
+    list_page_versions,
+)
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.serialization.json_checksums import add_checksum, has_valid_checksum
 from rookfl.system.tasks import start_task
@@ -109,8 +114,8 @@ class BlobRecovery:
         started_at, salts = self._loop.time(), []
         for job in jobs:
             try:
-                for page_index in range(job.latest.version // PAGE_SIZE + 1):
-                    for record in await self._read_records(job, page_index, _list_page(page_index)):
+                for page_index in range(job.latest_index // PAGE_SIZE + 1):
+                    for record in await self._read_page(job, page_index):
                         for digest in job.get_retained_digests(record):
                             blob_id = job.create_blob_id(record.version, digest)
                             await self._check_blob(blob_id, record)
@@ -191,7 +196,7 @@ class BlobRecovery:
         if synchronized and synchronized.salt == job.salt:
             progress = self._get_progress(synchronized)
         else:
-            await self._remove_earlier_generations(job)
+            await self._remove_obsolete_blobs(job)
             progress = await asyncio.to_thread(self._read_progress, job)
         await self._update_blobs(job, progress)
         self._synchronized_jobs[job.job_id] = job
@@ -199,14 +204,17 @@ class BlobRecovery:
 
     async def _update_blobs(self, job: Job, progress: _Progress) -> None:
         """Delete and fetch the blobs that have changed between `progress` and `job`."""
-        versions = itertools.chain(
+        ranges = (
             range(progress.version_count, job.latest.version + 1),
             *job.retained.list_changed_ranges(progress.retained, job.latest.version),
         )
+        versions = {
+            n for item in ranges for n in job.numbering.list_versions(item.start, item.stop)
+        }
         # Every deletion comes first, because a fetch may need the space.
         missing_blobs = []
         for page_index, group in itertools.groupby(
-            sorted(set(versions), reverse=True), lambda version: version // PAGE_SIZE
+            sorted(versions, reverse=True), partial(get_page_index, job)
         ):
             records = await self._read_records(job, page_index, list(group))
             missing_blobs += await asyncio.to_thread(self._retain_blobs, job, records)
@@ -260,9 +268,13 @@ class BlobRecovery:
                     # Without the file, the next start only checks more versions.
                     logger.debug("cannot save the progress of job %s: %r", job.job_id, error)
 
-    async def _remove_earlier_generations(self, job: Job) -> None:
+    async def _remove_obsolete_blobs(self, job: Job) -> None:
+        """Those of deleted jobs, and of an interrupted restore under numbers that are skipped."""
         if job.generation:
             await self._remove_deleted_job(job.job_id)
+        if job.version_gaps:
+            arguments = job.job_id, job.generation, job.numbering.is_skipped
+            await asyncio.to_thread(self._store.delete_versions, *arguments)
 
     async def _remove_deleted_job(self, job_id: str) -> None:
         """Only a tombstone proves a deletion. The blobs of a new job precede its record."""
@@ -274,6 +286,9 @@ class BlobRecovery:
         elif job_id in self._view.snapshot.unreadable_jobs:
             return
         await asyncio.to_thread(self._store.delete_generations, job_id, generation)
+
+    async def _read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
+        return await self._read_records(job, page_index, list_page_versions(job, page_index))
 
     async def _read_records(
         self, job: Job, page_index: int, versions: list[int]
@@ -299,7 +314,7 @@ class BlobRecovery:
             raise UnavailableError(f"job {job.job_id!r} was deleted meanwhile")
         read_blob = partial(read_blob_unless_lost, self._replicator)
         recovery = VersionRecovery(self._view.store, job, read_blob)
-        return await recovery.read_versions(PAGE_SIZE * page_index, PAGE_SIZE)
+        return await recovery.read_page(page_index)
 
     def _retain_blobs(
         self, job: Job, records: Iterable[VersionRecord]
@@ -340,14 +355,14 @@ class BlobRecovery:
         if (job := self._synchronized_jobs.get(job_id)) is None:
             await self._remove_deleted_job(job_id)
             return
-        await self._remove_earlier_generations(job)
+        await self._remove_obsolete_blobs(job)
         await self._eraser.erase_blobs(job)
-        for page_index in range(job.latest.version // PAGE_SIZE, -1, -1):
+        for page_index in range(job.latest_index // PAGE_SIZE, -1, -1):
             await self._scrub_page(job, page_index)
 
     async def _scrub_page(self, job: Job, page_index: int) -> None:
         await asyncio.sleep(_SCRUB_SECONDS_PER_PAGE)
-        records = await self._read_records(job, page_index, _list_page(page_index))
+        records = await self._read_page(job, page_index)
         await asyncio.to_thread(self._retain_blobs, job, records)
         for record in records:
             for digest in job.get_retained_digests(record):
@@ -392,7 +407,3 @@ class BlobRecovery:
         else:
             if await is_retained():
                 await self._replicator.write_local_blob(blob_id, content)
-
-
-def _list_page(page_index: int) -> list[int]:
-    return list(range(PAGE_SIZE * page_index, PAGE_SIZE * (page_index + 1)))

@@ -1,6 +1,7 @@
 """Checks the uploads of a restore, which no coordinator repairs before the job exists."""
 
 from collections.abc import AsyncIterator
+from itertools import count
 
 import msgspec
 
@@ -14,9 +15,11 @@ from rookfl.storage.blobs import PAGES_VERSION
 
 async def check_restored_blobs(replicator: BlobReplicator, job: Job, restore: Restore) -> None:
     """Fetch each uploaded blob that this coordinator lacks, and refuse if none has it."""
-    if (remaining_count := restore.missing_blob_count) is None:
-        return
+    remaining_count, versions = restore.missing_blob_count, map(job.numbering.get_version, count())
     async for record in _iterate_records(replicator, job, restore):
+        if record.version != (expected_version := next(versions)):
+            message = f"the backup has version {record.version}; expected {expected_version}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         digests = set(job.get_retained_digests(record))
         for digest in digests and digests - await replicator.list_local_blobs(job, record.version):
             blob_id = job.create_blob_id(record.version, digest)

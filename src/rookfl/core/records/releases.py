@@ -216,13 +216,13 @@ def restore_releases(
 ) -> History:
     """Return the history of a restored job, which serves the saved release `served_number`.
 
-    The lost cluster may have withdrawn any release unless `last_number` is the saved one.
+    Only the operator can know whether the lost cluster has withdrawn it.
     """
     renumbered, last = skip_release_numbers(history, last_number), get_last_release(history)
-    if served_number is None and last_number > last.number and list_pinned_models(history):
+    if served_number is None and list_pinned_models(history):
         raise ReleaseError(
-            f"the backup ends with {describe_release(last)}, and releases up to {last_number} may "
-            f"have withdrawn it or earlier ones; pass --serve-release {last.number} if none did, "
+            f"the backup ends with {describe_release(last)}, and the lost cluster may "
+            f"have withdrawn it or earlier ones; pass --serve-release {last.number} if it did not, "
             "or else the last release that was not withdrawn, or 0 for no model"
         )
     if served_number in (None, last.number):

@@ -11,6 +11,7 @@ from rookfl.core.devices.selection import Cohort, compute_pseudonym
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Pacing
 from rookfl.core.masking.descriptor import Attempt, AttemptKey
 from rookfl.core.masking.policy import HolderPolicy, SliceTotals
+from rookfl.core.numbering import VersionGaps, VersionNumbering
 from rookfl.core.records.guard import GuardState
 from rookfl.core.records.identifiers import BlobId, JobState
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
@@ -34,13 +35,6 @@ class GateCandidate(Struct, frozen=True):
     version: int
     # A cluster time.
     expires_at: float
-
-
-class VersionReport(Struct, frozen=True):
-    """A device's `highest_version` that was above the latest version of a restored job."""
-
-    pseudonym: str
-    version: int
 
 
 class Job(ExtensibleRecord, frozen=True, kw_only=True):
@@ -104,9 +98,8 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     evaluation_count: int = 0
     # The candidates of recent comparisons, whose models stay so that they can be released.
     gate_candidates: tuple[GateCandidate, ...] | UnsetType = UNSET
-    # In a restored job: evidence that the restore's `last_version` was too low.
-    version_reports: tuple[VersionReport, ...] | UnsetType = UNSET
-    has_paused_for_reports: bool | UnsetType = UNSET
+    # In a restored job: the version numbers that its restores have skipped.
+    version_gaps: VersionGaps | UnsetType = UNSET
     # The state of the regression guard, and its finding.
     guard: GuardState | UnsetType = UNSET
     regression: Regression | None = None
@@ -121,6 +114,17 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
     @property
     def latest(self) -> VersionRecord:
         return self.recent_versions[-1]
+
+    @property
+    def numbering(self) -> VersionNumbering:
+        return VersionNumbering(self.version_gaps or ())
+
+    @property
+    def latest_index(self) -> int:
+        return self.numbering.get_index(self.latest.version)
+
+    def has_version(self, version: int) -> bool:
+        return 0 <= version <= self.latest.version and not self.numbering.is_skipped(version)
 
     @property
     def state(self) -> JobState:

@@ -70,7 +70,9 @@ def apply_requests(job: Job, now: float) -> Job:
     # A new policy applies at once, because the active round may be waiting for disk space.
     if policy := (job.next_config or job.config).retention:
         protected_versions = get_protected_versions(job)
-        retained = apply_policy(job.retained, policy, protected_versions, job.latest.version)
+        retained = apply_policy(
+            job.retained, policy, protected_versions, job.latest.version, job.numbering
+        )
         job = job.replace_retained(retained)
     job = structs.replace(job, invited_rounds=pipeline.list_valid_invitations(job))
     if job.active_round is not None:
@@ -116,12 +118,13 @@ def set_publication_time(record: VersionRecord, unix_time: float) -> VersionReco
 
 
 def add_version(job: Job, record: VersionRecord) -> Job:
+    first_version = job.numbering.offset_version(
+        record.version, -job.config.verifiable_version_count
+    )
     return structs.replace(
         job,
         recent_versions=[*job.recent_versions, record][-SERVED_VERSION_COUNT:],
-        first_sum_version=max(
-            job.first_sum_version, record.version - job.config.verifiable_version_count
-        ),
+        first_sum_version=max(job.first_sum_version, first_version),
     )
 
 

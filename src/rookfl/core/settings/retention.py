@@ -5,6 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct, structs
 
+from rookfl.core.numbering import VersionNumbering
 from rookfl.core.settings.base import Settings
 
 # Devices may still download this many of the latest versions.
@@ -73,9 +74,11 @@ def apply_policy(
     config: RetentionConfig,
     pinned_versions: Collection[int],
     latest_version: int,
+    numbering: VersionNumbering = VersionNumbering(),  # noqa: B008
 ) -> RetainedBlobs:
-    before_version = latest_version + 1 - config.recent_version_count
-    exempt_versions = {*pinned_versions, *list_thinned_versions(config, latest_version)}
+    before_version = numbering.offset_version(latest_version, 1 - config.recent_version_count)
+    thinned_indices = list_thinned_versions(config, numbering.get_index(latest_version))
+    exempt_versions = {*pinned_versions, *map(numbering.get_version, thinned_indices)}
     return prune_models(retained, before_version, exempt_versions)
 
 

@@ -43,6 +43,7 @@ class VersionSizes:
 @dataclass(frozen=True)
 class JobUsage:
     config: JobConfig
+    # Both have the indices of versions, in which a restore leaves no gap.
     retained: RetainedBlobs
     latest_version: int
     pinned_version_count: int

@@ -84,14 +84,15 @@ def _verify_version(
         _require(record.version == 0, "the parent is missing")
         return VerificationResult(record.version, update_count=0, is_rederived=True)
 
+    is_restore = manifest.rollback_version == parent.version < record.version - 1
     _require(
         manifest.parent_manifest_digest == parent.manifest_digest
-        and record.version == parent.version + 1
+        and (record.version == parent.version + 1 or is_restore)
         and (record.round_id > parent.round_id or manifest.rollback_version is not None),
         f"the manifest does not follow version {parent.version}",
     )
     parent_manifest = decode_manifest(blobs[parent.manifest_digest])
-    _verify_account(manifest, parent_manifest)
+    _verify_account(manifest, parent_manifest, is_restore)
     if manifest.rollback_version is not None:
         _require(
             restored is not None
@@ -160,7 +161,7 @@ def _verify_version(
     return VerificationResult(record.version, len(manifest.updates), is_rederived)
 
 
-def _verify_account(manifest: Manifest, parent: Manifest) -> None:
+def _verify_account(manifest: Manifest, parent: Manifest, is_restore: bool) -> None:
     if reason := rules.find_forbidden_change(parent.config, manifest.config):
         raise VerificationError(reason)
     config, account = manifest.config.privacy, manifest.privacy
@@ -168,7 +169,7 @@ def _verify_account(manifest: Manifest, parent: Manifest) -> None:
         return
     if account is None or parent.privacy is None:
         raise VerificationError("the manifest has no privacy account")
-    if manifest.is_lost:
+    if manifest.is_lost or (is_restore and account != parent.privacy):
         expected = accounting.close_account(config, parent.privacy)
     elif manifest.rollback_version is not None:
         expected = parent.privacy

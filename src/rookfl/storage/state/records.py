@@ -142,8 +142,9 @@ def format_version_prefix(job_id: str) -> str:
     return f"versions/{job_id}/"
 
 
-def format_version_key(job_id: str, version: int) -> str:
-    return f"{format_version_prefix(job_id)}{version:016}"
+def format_version_key(job_id: str, index: int) -> str:
+    """`index` is the version's number only until a restore. See `versions.format_record_key`."""
+    return f"{format_version_prefix(job_id)}{index:016}"
 
 
 def format_fleet_key(job_id: str) -> str:

@@ -12,6 +12,7 @@ from rookfl.storage.state.versions import (
     PAGE_SIZE,
     MissingVersionError,
     VersionIndex,
+    list_page_indices,
     list_page_versions,
 )
 
@@ -45,13 +46,14 @@ class VersionRecovery:
     async def read_versions(
         self, first_version: int = 0, max_count: int | None = None
     ) -> list[VersionRecord]:
-        numbers = range(first_version, self._job.latest.version + 1)[:max_count]
-        indices = range(numbers[0] // PAGE_SIZE, numbers[-1] // PAGE_SIZE + 1)
+        numbering = self._job.numbering
+        indices = numbering.list_indices(first_version, self._job.latest.version + 1)[:max_count]
         # A damaged page needs the next one.
-        pages = [await self._read_page(index) for index in reversed(indices)]
-        return [record for page in reversed(pages) for record in page if record.version in numbers]
+        pages = [await self.read_page(index) for index in reversed(list_page_indices(indices))]
+        records = (record for page in reversed(pages) for record in page)
+        return [record for record in records if numbering.get_index(record.version) in indices]
 
-    async def _read_page(self, page_index: int) -> list[VersionRecord]:
+    async def read_page(self, page_index: int) -> list[VersionRecord]:
         if page_index not in self._pages:
             try:
                 self._pages[page_index] = await self._read_complete_page(page_index)
@@ -68,10 +70,11 @@ class VersionRecovery:
 
     async def _rebuild_page(self, page_index: int) -> list[VersionRecord]:
         """Each manifest has its parent's digest, so an intact later record proves the result."""
-        start, end = PAGE_SIZE * page_index, PAGE_SIZE * (page_index + 1)
+        start = self._job.numbering.get_version(PAGE_SIZE * page_index)
+        end = self._job.numbering.offset_version(start, PAGE_SIZE)
         records = self._job.recent_versions
         if records[0].version > end:
-            records = await self._read_page(page_index + 1)
+            records = await self.read_page(page_index + 1)
         records = list(records)
         while (child := records[0]).version > start:
             manifest = await self._read_manifest(child.version, child.manifest_digest)
@@ -80,7 +83,7 @@ class VersionRecovery:
         return [record for record in records if start <= record.version < end]
 
     async def _rebuild_record(self, child: VersionRecord, digest: str) -> VersionRecord:
-        job, version = self._job, child.version - 1
+        job, version = self._job, self._job.numbering.offset_version(child.version, -1)
         manifest, model = decode_manifest(await self._read_manifest(version, digest)), None
         if job.retained.has_model(version) and not manifest.is_lost:
             model = await self._read_blob(job.create_blob_id(version, manifest.model_digest))
@@ -121,12 +124,13 @@ class RebuildingVersionIndex(VersionIndex):
         try:
             return await super().read_version(job, version)
         except (_LostPageError, MissingVersionError):
-            return (await self.read_page(job, version // PAGE_SIZE))[version % PAGE_SIZE]
+            page_index, offset = divmod(job.numbering.get_index(version), PAGE_SIZE)
+            return (await self.read_page(job, page_index))[offset]
 
     async def read_page(self, job: Job, page_index: int) -> list[VersionRecord]:
         key = job.job_id, job.salt, job.latest.version
         recovery = self._recoveries.setdefault(key, self._create_recovery(job))
-        return await recovery.read_versions(PAGE_SIZE * page_index, PAGE_SIZE)
+        return await recovery.read_page(page_index)
 
 
 async def _read_required_page(

@@ -1,4 +1,7 @@
-"""A job's version records: recent ones in etcd, and earlier ones in blobs of one page each."""
+"""A job's version records: recent ones in etcd, and earlier ones in blobs of one page each.
+
+Keys and pages count the versions by index, so the numbers that a restore skips take no space.
+"""
 
 from collections.abc import Awaitable, Callable, Iterable
 
@@ -37,10 +40,12 @@ class VersionIndex:
                 ErrorCode.NOT_FOUND,
                 f"job {job.job_id!r} has no version {version}; the latest is {job.latest.version}",
             )
+        if not job.has_version(version):
+            message = f"job {job.job_id!r} has no version {version}; a restore has skipped it"
+            raise RefusalError(ErrorCode.NOT_FOUND, message)
         if version >= job.recent_versions[0].version:
             return job.recent_versions[version - job.recent_versions[0].version]
-        page_index = version // PAGE_SIZE
-        key = records.format_version_key(job.job_id, version)
+        page_index, key = get_page_index(job, version), format_record_key(job, version)
         found = await self._read_unpaged_versions(job, page_index, key) or [
             convert_fields(fields, VersionRecord)
             for fields in await self._read_page_blob(job, page_index)
@@ -70,12 +75,12 @@ class VersionIndex:
     async def read_all_versions(
         self, job: Job, first_version: int = 0, max_count: int | None = None
     ) -> list[VersionRecord]:
-        numbers = range(first_version, job.latest.version + 1)[:max_count]
+        indices = job.numbering.list_indices(first_version, job.latest.version + 1)[:max_count]
         return [
             record
-            for page_index in range(numbers.start // PAGE_SIZE, (numbers.stop - 1) // PAGE_SIZE + 1)
+            for page_index in list_page_indices(indices)
             for record in await self.read_page(job, page_index)
-            if record.version in numbers
+            if job.numbering.get_index(record.version) in indices
         ]
 
     async def read_page_id(self, job: Job, page_index: int) -> BlobId:
@@ -102,8 +107,21 @@ class VersionIndex:
         return msgspec.json.decode(content, type=list[Fields])
 
 
-def list_page_versions(job: Job, page_index: int) -> range:
-    return range(PAGE_SIZE * page_index, job.latest.version + 1)[:PAGE_SIZE]
+def get_page_index(job: Job, version: int) -> int:
+    return job.numbering.get_index(version) // PAGE_SIZE
+
+
+def list_page_indices(version_indices: range) -> range:
+    return range(version_indices.start // PAGE_SIZE, (version_indices.stop - 1) // PAGE_SIZE + 1)
+
+
+def list_page_versions(job: Job, page_index: int) -> list[int]:
+    indices = range(PAGE_SIZE * page_index, job.latest_index + 1)[:PAGE_SIZE]
+    return list(map(job.numbering.get_version, indices))
+
+
+def format_record_key(job: Job, version: int) -> str:
+    return records.format_version_key(job.job_id, job.numbering.get_index(version))
 
 
 def encode_page(versions: Iterable[VersionRecord]) -> bytes:

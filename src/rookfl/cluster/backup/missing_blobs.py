@@ -1,5 +1,6 @@
 """What a saved or restored job still retains when some of its blobs are absent."""
 
+import bisect
 from collections.abc import Collection, Sequence
 
 from msgspec import structs
@@ -13,6 +14,17 @@ from rookfl.core.settings.retention import prune_models
 MAX_RESTORED_KEPT_COUNT = 1024
 
 _MAX_DESCRIBED_COUNT = 20
+
+
+def find_record(versions: Sequence[VersionRecord], version: int) -> VersionRecord | None:
+    index = bisect.bisect_left(versions, version, key=lambda record: record.version)
+    return next((item for item in versions[index : index + 1] if item.version == version), None)
+
+
+def get_record(versions: Sequence[VersionRecord], version: int) -> VersionRecord:
+    if (record := find_record(versions, version)) is None:
+        raise KeyError(version)
+    return record
 
 
 def retain_last_version(job: Job, version: int) -> Job:
@@ -38,7 +50,7 @@ def exclude_blobs(job: Job, versions: Sequence[VersionRecord], blob_ids: Collect
     """
     model_versions = set()
     for blob_id in blob_ids:
-        version, record = blob_id.version, versions[blob_id.version]
+        version, record = blob_id.version, get_record(versions, blob_id.version)
         if blob_id.digest == record.model_digest:
             model_versions.add(version)
         elif blob_id.digest == record.sum_digest:
@@ -48,7 +60,7 @@ def exclude_blobs(job: Job, versions: Sequence[VersionRecord], blob_ids: Collect
     if not model_versions:
         return job
     end = max(model_versions) + 1
-    retained = prune_models(job.retained, end, set(range(end)) - model_versions)
+    retained = prune_models(job.retained, end, {item.version for item in versions} - model_versions)
     if len(retained.kept_versions) > max(MAX_RESTORED_KEPT_COUNT, len(job.kept_versions)):
         return job
     return job.replace_retained(retained)
@@ -58,7 +70,11 @@ def exclude_pruned_blobs(
     job: Job, versions: Sequence[VersionRecord], blob_ids: Collection[BlobId]
 ) -> Job:
     """Like `exclude_blobs`, for what the cluster has pruned or archived since `job` was read."""
-    ends = [b.version + 1 for b in blob_ids if b.digest == versions[b.version].manifest_digest]
+    ends = [
+        b.version + 1
+        for b in blob_ids
+        if b.digest == get_record(versions, b.version).manifest_digest
+    ]
     job = structs.replace(job, first_manifest_version=max([job.first_manifest_version, *ends]))
     return exclude_blobs(job, versions, blob_ids)
 
@@ -66,7 +82,7 @@ def exclude_pruned_blobs(
 def describe_blobs(versions: Sequence[VersionRecord], blob_ids: Sequence[BlobId]) -> str:
     descriptions = []
     for blob_id in blob_ids[:_MAX_DESCRIBED_COUNT]:
-        record = versions[blob_id.version]
+        record = get_record(versions, blob_id.version)
         kind = {
             record.manifest_digest: "manifest",
             record.model_digest: "model",

@@ -4,7 +4,9 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from rookfl.client.operator import OperatorClient
-from rookfl.cluster.backup import BackupFile, back_up_job
+from rookfl.cluster.backup.files import BackupFile
+from rookfl.cluster.backup.missing_blobs import find_record
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.records.releases import ReleasedModel, list_pinned_models
 from rookfl.protocol.errors import ProtocolError
 from rookfl.system.errors import ClusterError
@@ -51,8 +53,8 @@ def _list_unsaved_models(backup_files: Mapping[str, BackupFile]) -> list[tuple[s
         # Without the pin, the retention policy of the restored job can prune the model.
         if not source or model.version not in source.job.release_pins.get(job_id, ()):
             return False
-        records = source.backup.versions[model.version : model.version + 1]
-        return any(record.model_digest == model.digest for record in records)
+        record = find_record(source.backup.versions, model.version)
+        return record is not None and record.model_digest == model.digest
 
     return [
         (job_id, model)

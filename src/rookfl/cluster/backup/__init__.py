@@ -1,0 +1,1 @@
+"""Backups of jobs in a directory, and their restoration (journal/backup-and-restore.md)."""

@@ -1,0 +1,78 @@
+"""A backup directory holds `<job>.json`, and the blobs in the layout of a coordinator's store."""
+
+import contextlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct, structs
+
+from rookfl.cluster.archive import (
+    check_archive_directory,
+)
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.administration import JobBackup
+from rookfl.storage.state.records import decode_job
+from rookfl.system.errors import ClusterError
+from rookfl.system.file_lock import lock_file
+from rookfl.system.private_files import write_private_file
+from rookfl.tensors import compute_digest
+
+LOCK_FILE = "backup.lock"
+
+
+class BackupFile(Struct, frozen=True):
+    # From 2 on, manifests are compressed.
+    format_version: Literal[1, 2]
+    backup: JobBackup
+    # The blobs that the source should have had, and lacked.
+    missing_blobs: list[BlobId]
+    evaluations: list[FleetEvaluation] = []
+    # Of the other fields. Releases up to 0.5.0 wrote none.
+    checksum: str | None = None
+
+    @property
+    def job(self) -> Job:
+        """Its latest version is newer than the last of `backup.versions` if that lacked blobs."""
+        return decode_job(self.backup.job_record)
+
+
+@contextlib.contextmanager
+def lock_directory(directory: Path) -> Iterator[None]:
+    check_archive_directory(directory)
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with lock_file(directory / LOCK_FILE):
+        yield
+
+
+def read_backup(directory: Path, job_id: str) -> BackupFile:
+    path = directory / f"{job_id}.json"
+    content = path.read_bytes()
+    try:
+        backup_file = msgspec.json.decode(content, type=BackupFile)
+        if backup_file.checksum is not None and backup_file.checksum != _compute_checksum(content):
+            raise ClusterError(
+                f'{path} is damaged; use another copy, or remove its "checksum" key to accept it'
+            )
+        if backup_file.job.job_id != job_id:
+            raise ValueError(f"it holds job {backup_file.job.job_id!r}")
+    except ValueError as error:
+        raise ClusterError(f"{path} is not a backup of job {job_id!r}: {error}") from error
+    return backup_file
+
+
+def write_backup_file(directory: Path, backup_file: BackupFile) -> BackupFile:
+    checksum = _compute_checksum(msgspec.json.encode(backup_file))
+    backup_file = structs.replace(backup_file, checksum=checksum)
+    path = directory / f"{backup_file.job.job_id}.json"
+    write_private_file(path, msgspec.json.encode(backup_file).decode())
+    return backup_file
+
+
+def _compute_checksum(content: bytes) -> str:
+    """Independent of the JSON's layout, and of the fields that this release knows."""
+    fields = msgspec.json.decode(content, type=dict[str, Any]) | {"checksum": None}
+    return compute_digest(msgspec.json.encode(fields, order="sorted"))

@@ -1,0 +1,186 @@
+"""Adds the new versions of one job to a backup directory."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+
+from msgspec import structs
+
+from rookfl.client.operator import OperatorClient
+from rookfl.cluster.archive import (
+    delete_abandoned_files,
+)
+from rookfl.cluster.backup.files import (
+    BackupFile,
+    lock_directory,
+    read_backup,
+    write_backup_file,
+)
+from rookfl.cluster.backup.missing_blobs import (
+    exclude_pruned_blobs,
+    retain_last_version,
+)
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.manifest import VersionRecord
+from rookfl.core.records.quality import FleetEvaluation
+from rookfl.core.records.releases import (
+    get_last_release,
+)
+from rookfl.core.rounds.jobs import Job
+from rookfl.protocol.administration import JobBackup
+from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state.records import decode_job, encode_record
+from rookfl.system.errors import ClusterError
+
+# Returns None if the source lacks the blob. A live one raises `blob_lost` unless it is pruned.
+BlobSource = Callable[[BlobId], Awaitable[bytes | None]]
+
+
+async def back_up_job(client: OperatorClient, job_id: str, directory: Path) -> BackupFile:
+    async def fetch_blob(blob_id: BlobId) -> bytes | None:
+        try:
+            return await client.get_blob(job_id, blob_id.version, blob_id.digest)
+        except RefusalError as error:
+            if error.code != ErrorCode.NOT_FOUND:
+                raise
+            return None
+
+    # A record that was read before the lock could replace a newer one.
+    with lock_directory(directory):
+        backup, evaluations = await client.get_backup(job_id), list[FleetEvaluation]()
+        before_id = decode_job(backup.job_record).evaluation_count + 1
+        while before_id > 1 and (page := await client.list_evaluations(job_id, before_id)):
+            evaluations += page
+            before_id = page[-1].evaluation_id
+        return await _write_locked_backup(backup, fetch_blob, directory, evaluations[::-1], True)
+
+
+async def write_backup(
+    backup: JobBackup,
+    fetch_blob: BlobSource,
+    directory: Path,
+    evaluations: Sequence[FleetEvaluation] = (),
+    *,
+    is_live: bool = False,
+) -> BackupFile:
+    """Add what `directory` lacks, and delete nothing. An interruption leaves it restorable.
+
+    A source that `is_live` returns None only for the blobs that it has pruned during this call.
+    """
+    with lock_directory(directory):
+        return await _write_locked_backup(backup, fetch_blob, directory, evaluations, is_live)
+
+
+async def _write_locked_backup(
+    backup: JobBackup,
+    fetch_blob: BlobSource,
+    directory: Path,
+    evaluations: Sequence[FleetEvaluation],
+    is_live: bool,
+) -> BackupFile:
+    job, store = decode_job(backup.job_record), BlobStore(directory / "blobs")
+    numbers = [record.version for record in backup.versions]
+    if numbers != list(map(job.numbering.get_version, range(len(numbers)))):
+        raise ClusterError(f"the source's versions of job {job.job_id!r} are not consecutive")
+    delete_abandoned_files(directory, store)
+    path = directory / f"{job.job_id}.json"
+    saved = read_backup(directory, job.job_id) if path.exists() else None
+
+    if saved:
+        backup = _replace_rebuilt_records(backup, saved.backup)
+        saved = structs.replace(saved, backup=_replace_rebuilt_records(saved.backup, backup))
+
+    def check_history(versions: list[VersionRecord]) -> None:
+        if saved and versions[: len(saved.backup.versions)] != saved.backup.versions:
+            raise ClusterError(
+                f"{path} holds versions that job {job.job_id!r} lacks; use another directory"
+            )
+
+    check_history(backup.versions)
+    if saved and not _can_replace_record(saved.job, job, is_live):
+        raise ClusterError(
+            f"{path} may hold releases, pins or evaluations that the source's record of job "
+            f"{job.job_id!r} lacks; use another directory"
+        )
+    if saved and job.salt == saved.job.salt and backup.cluster_key_id is None:
+        backup = structs.replace(backup, cluster_key_id=saved.backup.cluster_key_id)
+    pruned_blobs = set[BlobId]()
+
+    async def fetch_unless_lost(blob_id: BlobId) -> bytes | None:
+        try:
+            content = await fetch_blob(blob_id)
+        except RefusalError as error:
+            if error.code != ErrorCode.BLOB_LOST:
+                raise
+            return None
+        if content is None and is_live:
+            pruned_blobs.add(blob_id)
+        return content
+
+    versions, absent_blobs = await _copy_blobs(job, backup.versions, fetch_unless_lost, store)
+    check_history(versions)
+    job = retain_last_version(job, versions[-1].version)
+    job = exclude_pruned_blobs(job, versions, pruned_blobs.intersection(absent_blobs))
+    missing_blobs = [blob_id for blob_id in absent_blobs if blob_id not in pruned_blobs]
+    backup = structs.replace(backup, job_record=encode_record(job), versions=versions)
+    return write_backup_file(directory, BackupFile(2, backup, missing_blobs, list(evaluations)))
+
+
+def _replace_rebuilt_records(backup: JobBackup, other: JobBackup) -> JobBackup:
+    """Return `backup` with the original of each rebuilt record that `other` has."""
+    versions, remaining = list(backup.versions), set(backup.rebuilt_versions)
+    other_rebuilt_versions = set(other.rebuilt_versions)
+    for index, (record, original) in enumerate(zip(backup.versions, other.versions, strict=False)):
+        version = record.version
+        # A restored job has no `rebuilt_versions`; only the absent time identifies such a record.
+        is_rebuilt = version in remaining or (
+            record.published_unix_time is None and original.published_unix_time is not None
+        )
+        if (
+            is_rebuilt
+            and version not in other_rebuilt_versions
+            and record.digests == original.digests
+        ):
+            versions[index] = original
+            remaining.discard(version)
+    return structs.replace(backup, versions=versions, rebuilt_versions=sorted(remaining))
+
+
+def _can_replace_record(saved: Job, job: Job, is_live: bool) -> bool:
+    """A disk may be older than the backup, and so may a job that was restored from another one."""
+    if is_live:
+        return job.salt == saved.salt or (
+            job.evaluation_count >= saved.evaluation_count
+            and get_last_release(job.releases).number >= get_last_release(saved.releases).number
+        )
+    return job.replace_retained(saved.retained) == saved or (
+        (job.last_used_round_id, job.latest.version)
+        > (saved.last_used_round_id, saved.latest.version)
+    )
+
+
+async def _copy_blobs(
+    job: Job, versions: list[VersionRecord], fetch_blob: BlobSource, store: BlobStore
+) -> tuple[list[VersionRecord], list[BlobId]]:
+    """Return the versions up to the last with a model and a manifest, and their absent blobs."""
+    versions, missing_blobs = list(versions), list[BlobId]()
+    for record in reversed(versions.copy()):
+        is_last, retained_digests = record == versions[-1], job.get_retained_digests(record)
+        required_digests = record.permanent_digests if is_last else []
+        absent_blobs = []
+        for digest in dict.fromkeys(required_digests + retained_digests):
+            blob_id = BlobId(job.job_id, record.version, digest)
+            if await asyncio.to_thread(store.read_blob, blob_id) is not None:
+                continue
+            if (content := await fetch_blob(blob_id)) is None:
+                absent_blobs.append(blob_id)
+            else:
+                await asyncio.to_thread(store.write_blob, blob_id, content)
+        if is_last and (record.is_lost or any(b.digest in required_digests for b in absent_blobs)):
+            versions.pop()
+        else:
+            missing_blobs += (b for b in absent_blobs if b.digest in retained_digests)
+    if not versions:
+        raise ClusterError(f"the source has no complete version of job {job.job_id!r}")
+    return versions, missing_blobs
