@@ -82,10 +82,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [job-control](job-control.md): Operator commands, integer tensors and device metrics
 - [idempotency-keys](idempotency-keys.md): Idempotency keys that identify their command
 - [stored-formats](stored-formats.md): Records that can grow
+- [stored-fixtures](stored-fixtures.md): Stored fixtures
 - [retention](retention.md): Retention, version pages, archives and deletion
 - [dependencies](dependencies.md): What depends on what
 - [disk-space](disk-space.md): Full disks and etcd's space
 - [backup-and-restore](backup-and-restore.md): Backup, restore, and the loss of a majority
+- [restore-numbering](restore-numbering.md): A restore continues at the Unix time
 - [start-up](start-up.md): Start-up after a restart of all nodes
 
 ## Server cost and placement
@@ -160,7 +162,6 @@ One entry per design decision. An entry names modules and figures as they were w
 ## Open bugs
 
 - [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
-- [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
@@ -171,13 +172,11 @@ One entry per design decision. An entry names modules and figures as they were w
 - [guard-misses-small-noisy-group](bugs/guard-misses-small-noisy-group.md): The guard misses a fivefold loss of a group with few, widely spread reports
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
-- [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
-- [restore-margin-prunes-saved-models](bugs/restore-margin-prunes-saved-models.md): A restore's lost versions displace saved models from the retention window
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
 - [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
@@ -213,6 +212,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [backup-aborts-concurrent-archive](bugs/backup-aborts-concurrent-archive.md): A backup made a concurrent archive fail
 - [backup-misses-released-version](bugs/backup-misses-released-version.md): A backup could hold a release without its model
 - [backup-of-running-job-saves-version-0](bugs/backup-of-running-job-saves-version-0.md): A slow backup of a running job saved only version 0
+- [backup-saves-stop-of-unreported-restore](bugs/backup-saves-stop-of-unreported-restore.md): A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 - [base-repeats-despite-other-devices](bugs/base-repeats-despite-other-devices.md): A secure job repeated its base although its fleet had enough other devices
 - [blobs-use-disk-reserve](bugs/blobs-use-disk-reserve.md): Concurrent blob writes used the disk reserve
 - [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
@@ -373,6 +373,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [lost-model-blocks-unrelated-rollout](bugs/lost-model-blocks-unrelated-rollout.md): One job's lost flagged model failed the rollouts of an unrelated job
 - [lost-page-hides-flagged-extension](bugs/lost-page-hides-flagged-extension.md): A lost page let a restore serve a copy of a flagged extension
 - [lost-page-of-other-job-prevents-restore](bugs/lost-page-of-other-job-prevents-restore.md): A lost page of one job's version records prevented the restore of another job
+- [low-restore-bound-reuses-version](bugs/low-restore-bound-reuses-version.md): A restore with too low a `--last-version` can reuse a version number
 - [low-restore-bound-spends-budget-twice](bugs/low-restore-bound-spends-budget-twice.md): A job continued although devices showed that its restore had lost a version
 - [lowered-clip-norm-shortens-secure-step](bugs/lowered-clip-norm-shortens-secure-step.md): A lowered clip norm shortened one step of a secure average
 - [lowered-rate-isolates-clipped-device](bugs/lowered-rate-isolates-clipped-device.md): A rollback with a lower local rate revealed the one clipped device
@@ -451,6 +452,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`
 - [restore-failover-drops-releases](bugs/restore-failover-drops-releases.md): A restore that changed its coordinator dropped releases
 - [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
+- [restore-margin-prunes-saved-models](bugs/restore-margin-prunes-saved-models.md): A restore's lost versions displace saved models from the retention window
 - [restore-of-pruned-job-fills-disks](bugs/restore-of-pruned-job-fills-disks.md): The restore of a pruned job filled the disks, and left its uploads
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
 - [restore-prunes-gate-candidate](bugs/restore-prunes-gate-candidate.md): A restore pruned the candidate of a recent comparison

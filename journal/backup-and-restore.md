@@ -18,6 +18,8 @@ that have gone as expired.
 
 ## Numbering
 
+[restore-numbering](restore-numbering.md) has replaced this design.
+
 | Option | Verdict |
 |---|---|
 | Restore under a new job ID | Safe, but the job ID is configured in millions of phones |

@@ -1,6 +1,6 @@
 # A periodic backup during a second restore leaves the job stopped if no device has reported a later version
 
-Status: open
+Status: fixed
 
 This remains from [an independent tester's (a model's) find](periodic-backup-makes-second-restore-stopped.md). If `backup create` runs between the stop and the deletion
 of the runbook's "restore again", that directory restores the job as stopped, and it cannot be resumed. The runbook's copy of the directory, made before the stop, is not affected.
@@ -16,4 +16,7 @@ Without a report, this stop looks like a final one, which a restore must keep.
 The two stops leave the same records, so only a new command could distinguish them, such as a restore that replaces a paused job in place.
 No version is lost: a new job can continue the model as its `[source]`.
 
-**Test.** `test_backup_during_a_second_restore_needs_no_device_report` in `tests/integration/test_restore_bounds.py`. It passes without the periodic backup.
+**Fix.** [A restore has no bound that can be too low](../restore-numbering.md), so the runbook's "restore again" and its temporary stop are gone, with their test. Every stop is final.
+
+**Test.** `tests/integration/test_restore_numbering.py::test_restore_reuses_no_version_that_no_device_reports` restores one backup twice without a stop,
+and `test_restored_stopped_arm_reserves_no_devices` keeps a stop final.

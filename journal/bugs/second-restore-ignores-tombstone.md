@@ -11,4 +11,5 @@ lineages.
 
 **Cost and limits.** Two new stored fields.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_second_restore_of_a_plain_job_reuses_no_version`.
+**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/test_restore_numbering.py`, and
+`tests/integration/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.
