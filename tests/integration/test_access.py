@@ -19,6 +19,7 @@ from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.audit import HEAD_KEY, AuditHead
+from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, send_request
 from tests.integration.browser import assert_no_horizontal_overflow, sign_in
 from tests.integration.test_blob_recovery import publish_versions
@@ -67,15 +68,22 @@ async def test_each_role_is_refused_exactly_the_operations_above_it(cluster, tra
             assert reply.status in ([403] if is_forbidden else [200, 400, 404]), (role, url)
 
 
-async def test_viewer_reads_models_but_no_sums(create_job):
+async def test_viewer_reads_models_and_metrics_but_nothing_per_device(create_job, tmp_path):
     job = await create_job(1, 1)
     record = (await publish_versions(job, 1))[1]
-    *_, viewer = await create_named_client(job, "viewer")
+    _, token, viewer = await create_named_client(job, "viewer")
     *_, trainer = await create_named_client(job, "trainer")
     assert await viewer.get_model(job.job_id, 1) == await job.operator.get_model(job.job_id, 1)
-    assert (await viewer.get_manifest(job.job_id, 1)).version == 1
-    with pytest.raises(RefusalError, match="forbidden: reading this blob needs the role trainer"):
-        await viewer.get_blob(job.job_id, 1, record.sum_digest)
+    for digest in record.manifest_digest, record.sum_digest:
+        with pytest.raises(
+            RefusalError, match="forbidden: reading this blob needs the role trainer"
+        ):
+            await viewer.get_blob(job.job_id, 1, digest)
+    (token_file := tmp_path / "token").write_text(token)
+    options = f"--url={job.cluster.operator_urls[0]}", f"--operator-token-file={token_file}"
+    assert json.loads(await run_rookfl("job", "metrics", job.job_id, "--json", *options)) == {
+        "0": {}
+    }
     assert (await trainer.verify_version(job.job_id, 1)).is_rederived
 
 
@@ -232,6 +240,7 @@ async def test_private_job_shows_a_viewer_only_what_has_noise(create_job):
     for request in (
         viewer.get_manifest(job.job_id, 1),
         viewer.list_metrics(job.job_id),
+        viewer.get_parent_metrics(job.job_id, 1),
         viewer.list_evaluations(job.job_id),
         trainer.get_blob(job.job_id, 1, record.sum_digest),
         trainer.get_blob(job.job_id, 1, record.privacy_digest),

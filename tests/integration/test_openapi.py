@@ -155,6 +155,7 @@ async def test_every_operation_matches_the_description(cluster, transport, tmp_p
         await client.restore_job(job_id, administration.Restore(backup, "0" * 32))
     await client.remove_node("absent")
     await client.list_metrics(job_id)
+    await client.get_parent_metrics(job_id, 1)
     await client.create_operator(job_id, "viewer")
     await client.revoke_operator(job_id)
     await client.list_operators()

@@ -19,6 +19,7 @@ from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.node.key_holders.client import open_key_holder_client
 from rookfl.protocol.device import MASKED_ENCODING, MASKED_ENCODINGS, CheckIn
 from rookfl.protocol.secure.reports import read_update_id
+from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, create_config, encode_values, list_update_ids, send_request
 from testkit.regressions import get_text, train_until
 from testkit.secure_jobs import (
@@ -436,3 +437,7 @@ async def test_mean_does_not_favor_a_small_locale(create_job, monkeypatch):
     await job.wait_for_values(1)
     mean = (await job.operator.get_manifest(job.job_id, 1)).evaluation["loss"].mean
     assert mean == pytest.approx(0.2 * 4 + 0.8 * 2, abs=0.001)
+    assert all(row.is_uncorrected for row in await job.operator.list_metrics(job.job_id))
+    assert "(uncorrected)" in await run_rookfl(
+        "job", "metrics", job.job_id, f"--cluster={job.cluster.directory}"
+    )

@@ -48,7 +48,7 @@ def test_private_job_raises_the_role_of_every_blob_but_the_model():
     }
     assert roles == {
         "model": ["viewer", "viewer"],
-        "manifest": ["viewer", "trainer"],
+        "manifest": ["trainer", "trainer"],
         "sum": ["trainer", "administrator"],
         "optimizer": ["trainer", "administrator"],
     }

@@ -1,6 +1,8 @@
 """What servers, viewers and devices can still do, although the threat model should exclude it."""
 
 import numpy as np
+import pytest
+from msgspec import structs
 
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.devices.slots import Pacing, PeriodDecrease, find_steered_slots
@@ -10,7 +12,7 @@ from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.protocol.disclosure import can_disclose
 from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
-from tests.unit.test_sampling import PLAN, encode_update, queue_update
+from tests.unit.test_sampling import CONFIG, PLAN, encode_update, parse_update
 
 
 @mark_known_bug("crafted-secure-round")
@@ -28,22 +30,26 @@ def test_narrow_metric_range_does_not_reveal_a_device():
         assert (weight, loss) != (100 + 7, 7)
 
 
-@mark_known_bug("sampled-rows-exceed-clip-norm")
-def test_sampled_rows_stay_within_the_clip_norm():
-    tensor = np.full((600, 24), 1e6, np.float32)
+@pytest.mark.parametrize(("min_row_fraction", "bound"), [("auto", 5), (1 / 4, 2.5), (1 / 64, 10)])
+@pytest.mark.parametrize("fraction", [1 / 2, 1 / 16, 1 / 64])
+def test_sampled_rows_stay_within_their_multiple_of_the_clip_norm(
+    min_row_fraction, bound, fraction
+):
+    tensor = np.full((6400, 24), 1e6, np.float32)
+    config = structs.replace(CONFIG, min_row_fraction=min_row_fraction)
+    update = parse_update(encode_update({"w": tensor}, fraction), {"w": tensor.shape})
     accumulator = Accumulator(tensor.size)
-    queue_update(accumulator, encode_update({"w": tensor}), schema={"w": tensor.shape})
+    fields = {"pseudonym": "a", "update_id": "", "stratum": "en/0", "example_count": 3}
+    accumulator.queue_update(update, config, PLAN, **fields)
     accumulator.flush_updates()
     added = accumulator.total / accumulator.entries["a"].weight / PLAN.unit_scale
-    with expect_bug():
-        assert np.linalg.norm(added) <= 1.001 * PLAN.clip_norm
+    ratio = np.linalg.norm(added) / PLAN.clip_norm
+    assert 0.99 * min(bound, fraction**-0.5) <= ratio <= 1.001 * bound
 
 
-@mark_known_bug("viewer-reads-direction-class")
 def test_viewer_cannot_read_direction_classes():
     is_listed = "direction_class" in UpdateEntry.__struct_fields__
-    with expect_bug():
-        assert not (is_listed and can_disclose("manifests", "viewer", is_private=False))
+    assert not (is_listed and can_disclose("manifests", "viewer", is_private=False))
 
 
 @mark_known_bug("polling-gains-invitations")

@@ -5,12 +5,12 @@ from collections import Counter
 import numpy as np
 import pytest
 
+from rookfl.coordinator.dashboard.series import summarize_version
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.secure.encoding import encode_vector
 from rookfl.core.secure.tail import TAIL_UNIT, split_tail
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.masking import create_parameters
 from testkit.virtual_masking import VirtualMaskedSum
 from tests.unit.test_sum_precision import SECURE, InProcessJob
@@ -52,12 +52,19 @@ def test_mean_corrects_the_dropout_of_earlier_rounds():
     assert publish_losses(job, groups) == pytest.approx(0.2 * 4 + 0.4 * 1 + 0.4 * 3, abs=0.02)
 
 
-@mark_known_bug("secure-sums-have-no-subgroups")
-def test_first_mean_corrects_its_dropout():
+@pytest.mark.parametrize("completed_count", [120, 480])
+def test_only_the_mean_of_a_round_without_history_is_marked_as_uncorrected(completed_count):
     job = InProcessJob({"w": VALUES}, 1000, **SECURE)
-    mean = publish_losses(job, [("en/0", 500, 480, 1), ("en/3", 500, 120, 3)])
-    with expect_bug():
-        assert mean == pytest.approx(2, abs=0.02)
+    groups = [("en/0", 500, 480, 1), ("en/3", 500, completed_count, 3)]
+    expected = np.average([1, 3], weights=[480, completed_count])
+    assert publish_losses(job, groups) == pytest.approx(expected, abs=0.02)
+    assert job.manifest.evaluation["loss"].is_uncorrected is True
+    record = job.latest.record
+    summary = summarize_version(record, job.latest.blobs[record.manifest_digest])
+    assert summary.parent_metrics["loss"].is_uncorrected is True
+    job.roll_back()
+    assert publish_losses(job, groups) == pytest.approx(2, abs=0.03)
+    assert not job.manifest.evaluation["loss"].is_uncorrected
 
 
 def sum_losses(losses, generator, metric_factor=4096):

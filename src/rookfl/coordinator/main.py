@@ -13,7 +13,7 @@ from rookfl.coordinator.access.middleware import create_access_middleware
 from rookfl.coordinator.access.routes import create_access_routes
 from rookfl.coordinator.address_guard import AddressGuard
 from rookfl.coordinator.api.administration import AdministrationRoutes
-from rookfl.coordinator.api.metrics import create_metrics_route
+from rookfl.coordinator.api.metrics import create_metrics_routes
 from rookfl.coordinator.api.restore import RestoreRoutes
 from rookfl.coordinator.api.routes import MAX_REQUEST_SIZE, OperatorRoutes
 from rookfl.coordinator.dashboard.history import VersionHistory
@@ -117,7 +117,7 @@ async def run_coordinator(config: CoordinatorConfig) -> None:
             *AdministrationRoutes(runtime).create_routes(),
             *RestoreRoutes(runtime, coordinator.replicator).create_routes(),
             *create_access_routes(runtime.view),
-            create_metrics_route(runtime.view, coordinator.replicator),
+            *create_metrics_routes(runtime.view, coordinator.replicator),
             *monitoring.create_routes(),
         ]
         async with (

@@ -32,7 +32,8 @@ DISCLOSURES: dict[DataKind, Disclosure] = {
     "metric_values": Disclosure("webhook", "trainer"),
     # Counts by stratum, locale or app version. A group can be one device.
     "group_counts": Disclosure("webhook", "trainer"),
-    "manifests": Disclosure("viewer", "trainer"),
+    # They have an entry per device, whose weight and direction class suggest its dialect.
+    "manifests": Disclosure("trainer", "trainer"),
     # With the optimizer and privacy states. They would remove the noise from a private model.
     "sums": Disclosure("trainer", "administrator"),
 }

@@ -7,11 +7,13 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct, structs
 
+from rookfl.core.records.evaluation import Evaluation
 from rookfl.core.settings.base import Settings
 from rookfl.protocol.device import NonNegativeInt
-from rookfl.protocol.operator import MAX_LIST_COUNT
+from rookfl.protocol.operator import MAX_LIST_COUNT, VERSION_PATH
 
 JOB_METRICS_PATH = "/v1/jobs/{job_id}/metrics"
+PARENT_METRICS_PATH = VERSION_PATH + "/parent-metrics"
 
 OVERALL_STRATUM = "all"
 DEFAULT_VERSION_COUNT = 100
@@ -38,6 +40,16 @@ class MetricRow(Struct, frozen=True):
     stratum: str
     device_count: int
     mean: float
+    # `MetricSummary.is_uncorrected`
+    is_uncorrected: bool = False
+
+
+class ParentMetrics(Struct, frozen=True):
+    """What the devices of a version's round measured on its parent. A viewer may read it."""
+
+    evaluation: Evaluation
+    # One for each metric whose mean omits invalid values.
+    warnings: list[str]
 
 
 def format_metrics_csv(rows: Iterable[MetricRow]) -> str:

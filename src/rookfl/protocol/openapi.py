@@ -159,6 +159,7 @@ _OPERATOR_OPERATIONS = [
     _Operation(
         "listMetrics", "get", metrics.JOB_METRICS_PATH, list[metrics.MetricRow], None, _METRIC_QUERY
     ),
+    _Operation("getParentMetrics", "get", metrics.PARENT_METRICS_PATH, metrics.ParentMetrics),
     _Operation(
         "createOperator", "post", access.OPERATORS_PATH, access.NewOperator, access.NewOperator
     ),

@@ -14,6 +14,7 @@ class AccessRule(NamedTuple):
 # These return metric values, so `DISCLOSURES` applies too.
 STATISTICS_PATHS = (
     metrics.JOB_METRICS_PATH,
+    metrics.PARENT_METRICS_PATH,
     evaluations.EVALUATIONS_PATH,
     evaluations.EVALUATION_PATH,
 )

@@ -17,7 +17,7 @@ from rookfl.core.rounds.routed_evaluations import (
 )
 from rookfl.node.peers import GetCandidates
 from rookfl.node.routing import JobRouter
-from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS, MASKED_EXACT_ENCODING, CheckIn
+from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS, CheckIn
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -145,10 +145,7 @@ class CandidateService:
         stratum = format_stratum(request.locale, request.link_class, values)
         routed_job_id = route.job.job_id if route else ""
         tag = slots.tag if self.has_usable_slot(job, slots) else 0
-        supports_exact = MASKED_EXACT_ENCODING in request.encodings
-        profile = Candidate(
-            stratum, request.can_prefetch, request.app_version, routed_job_id, tag, supports_exact
-        )
+        profile = Candidate(stratum, request.can_prefetch, request.app_version, routed_job_id, tag)
         poll_count = pool.poll_count
         self._waiting_job_ids[job.job_id] = None
         if await pool.wait_for_release(

@@ -58,7 +58,7 @@ async def print_status(
         try:
             manifest = await client.get_manifest(job.job_id, job.latest.version)
         except RefusalError as error:
-            # A viewer cannot read a private job's manifests.
+            # A viewer cannot read manifests.
             if error.code == ErrorCode.FORBIDDEN:
                 return
             raise

@@ -12,7 +12,6 @@ from rookfl.cli.common.operator_session import (
 )
 from rookfl.cli.common.options import CommandError, JsonOption
 from rookfl.cli.common.output import create_progress, print_json
-from rookfl.core.records.evaluation import format_invalid_values
 from rookfl.core.weighting.round_statistics import compute_round_statistics
 from rookfl.system.durable_files import write_output_file
 
@@ -120,13 +119,11 @@ async def print_metrics(
     versions = recent if version is None else [version]
     evaluations = {}
     with create_progress() as progress:
-        for number in progress.track(versions, description="Reading manifests"):
-            manifest = await client.get_manifest(
-                job.job_id, job.numbering.offset_version(number, 1)
-            )
-            evaluations[number] = manifest.evaluation
-            for name, count in manifest.invalid_metric_counts.items():
-                message = format_invalid_values(manifest.config, name, count)
+        for number in progress.track(versions, description="Reading metrics"):
+            child = job.numbering.offset_version(number, 1)
+            reply = await client.get_parent_metrics(job.job_id, child)
+            evaluations[number] = reply.evaluation
+            for message in reply.warnings:
                 typer.echo(f"Warning: version {number}: {message}", err=True)
     if as_json:
         print_json(evaluations)
@@ -140,6 +137,5 @@ async def print_metrics(
         for name, summary in evaluation.items():
             groups = {"all": summary, **({} if version is None else summary.strata)}
             for stratum, group in groups.items():
-                print(
-                    f"{number:7}  {name:16} {stratum:24} {group.device_count:7}  {group.mean:.5g}"
-                )
+                mean = f"{group.mean:.5g}{' (uncorrected)' if summary.is_uncorrected else ''}"
+                print(f"{number:7}  {name:16} {stratum:24} {group.device_count:7}  {mean}")

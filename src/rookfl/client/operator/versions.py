@@ -58,6 +58,11 @@ class VersionMethods(OperatorRequests):
         record = await self.get_version(job_id, version)
         return await self.get_blob(job_id, version, record.model_digest, record.model_size)
 
+    async def get_parent_metrics(self, job_id: str, version: int) -> metrics.ParentMetrics:
+        """Return the metrics in the manifest of `version`, which a viewer may not read."""
+        path = format_job_path(metrics.PARENT_METRICS_PATH, job_id, version=version)
+        return await self._get_message(path, metrics.ParentMetrics)
+
     async def list_metrics(self, job_id: str, first_version: int = 0) -> list[metrics.MetricRow]:
         """Return the means by version and stratum, except those in archived manifests."""
         job, path = await self.get_job(job_id), format_job_path(metrics.JOB_METRICS_PATH, job_id)

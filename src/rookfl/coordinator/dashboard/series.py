@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from rookfl.coordinator.dashboard.strata import get_group_name
 from rookfl.core.records.evaluation import POOLED_STRATUM, Evaluation, MetricMean, MetricSummary
@@ -30,6 +30,7 @@ class MetricPoint(Struct, frozen=True):
     mean: float
     # By locale: the mean and the device count.
     locales: dict[str, tuple[float, int]]
+    is_uncorrected: bool | UnsetType = UNSET
 
 
 class VersionSummary(Struct, frozen=True):
@@ -50,7 +51,7 @@ def summarize_version(record: VersionRecord, manifest_content: bytes) -> Version
     for name, summary in manifest.evaluation.items():
         groups = compute_group_means(summary, totals, _LOCALE_INDEX)
         locales = {key: (float(f"{g.mean:.6g}"), g.device_count) for key, g in groups.items()}
-        metrics[name] = MetricPoint(summary.mean, locales)
+        metrics[name] = MetricPoint(summary.mean, locales, summary.is_uncorrected)
     return VersionSummary(
         record.version, record.published_unix_time, manifest.rollback_version, metrics
     )

@@ -37,11 +37,13 @@ def plan_encoding(
     # An adaptive clip norm that has not adapted yet may be far above every norm.
     is_unadapted = config.adaptive_clipping and not has_measured_norms(config, state)
     is_normalized = plan.is_normalized or is_unadapted
+    lacks_history = config.correct_dropout and not (state.groups and state.groups.missing)
     rotation_seed = state.secure.rotation_seed if state.secure else 0
     return structs.replace(
         plan_bounded_encoding(config, plan, rotation_seed, is_normalized),
         max_summed_norm=config.clip_norm if is_normalized else UNSET,
         metric_factors=plan_metric_factors(config, state, plan),
+        lacks_dropout_history=lacks_history or UNSET,
     )
 
 

@@ -4,16 +4,18 @@ import math
 from collections.abc import Callable, Collection, Sequence
 from statistics import fmean
 
-from msgspec import UnsetType
+from msgspec import UnsetType, structs
 
 from rookfl.core.aggregation.clipping import select_ordinary_updates
 from rookfl.core.config import JobConfig
 from rookfl.core.records.evaluation import (
     INVALID_KEY,
     POOLED_STRATUM,
+    Evaluation,
     MetricSum,
     MetricSums,
     add_metric_sums,
+    summarize_metrics,
 )
 from rookfl.core.records.manifest import RoundPlan, UpdateEntry
 from rookfl.core.records.secure import SecureRecord
@@ -97,6 +99,15 @@ def compute_norm_correction(
     lower_bound, upper_bound = compute_bound(ascending[::-1], 1), compute_bound(ascending, 0)
     estimate = fmean(min(norm, limit) for norm in norms[:count])
     return min(max(estimate, lower_bound), upper_bound) / estimate
+
+
+def summarize_masked_metrics(
+    config: JobConfig, plan: RoundPlan, record: SecureRecord
+) -> Evaluation:
+    assert plan.secure
+    summaries = summarize_metrics(config, get_metric_sums(config, record))
+    mark = plan.secure.lacks_dropout_history
+    return {name: structs.replace(item, is_uncorrected=mark) for name, item in summaries.items()}
 
 
 def get_metric_sums(config: JobConfig, record: SecureRecord) -> MetricSums:

@@ -44,8 +44,6 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     routed_job_id: str = ""
     # The `Slots.tag` of the slot that the device uses, or 0 if slots are not used up.
     slot_tag: int = 0
-    # Its `encodings` have `masked_exact`.
-    supports_masked_exact: bool = False
 
 
 class Cohort(Struct, frozen=True, omit_defaults=True):
@@ -59,8 +57,6 @@ class Cohort(Struct, frozen=True, omit_defaults=True):
     dimensions: bytes = b""
     # The result of `encode_fleet_groups`, in such a cohort from format 5 on.
     underrepresented_groups: bytes = b""
-    # In a secure job: `Candidate.supports_masked_exact` holds for every member.
-    supports_masked_exact: bool = False
 
     @property
     def size(self) -> int:

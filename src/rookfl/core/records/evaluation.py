@@ -43,6 +43,8 @@ class MetricSummary(MetricMean, frozen=True):
     strata: dict[str, MetricMean]
     # The part of each of `strata` in `mean`, from format 5 on. Unset with secure aggregation.
     weight_shares: dict[str, float] | UnsetType = UNSET
+    # A secure round had no earlier round's dropout by which to correct `mean`.
+    is_uncorrected: bool | UnsetType = UNSET
 
 
 # By metric name.

@@ -7,12 +7,11 @@ from dataclasses import dataclass
 
 from rookfl.core.aggregation import clipping
 from rookfl.core.aggregation.secure_rounds import Unmasking, check_endorsements
-from rookfl.core.aggregation.secure_statistics import get_metric_sums, is_tail_possible
+from rookfl.core.aggregation.secure_statistics import is_tail_possible, summarize_masked_metrics
 from rookfl.core.legacy.selection import Arithmetic, select_arithmetic
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.outlier_verdicts import find_outlier_cause
 from rookfl.core.privacy import accounting, rules
-from rookfl.core.records.evaluation import summarize_metrics
 from rookfl.core.records.manifest import Manifest, RoundPlan, VersionRecord, decode_manifest
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.secure.sums import MaskSums
@@ -187,19 +186,20 @@ def _verify_account(manifest: Manifest, parent: Manifest, is_restore: bool) -> N
 
 
 def _verify_secure_record(manifest: Manifest, parent: VersionRecord) -> None:
-    config, secure = manifest.config, manifest.secure
+    config, plan, secure = manifest.config, manifest.plan, manifest.secure
     _require(
         bool(secure) == (config.secure_aggregation is not None),
         "the manifest's endorsements do not match its secure_aggregation setting",
     )
-    if not secure:
+    # `_verify_weights` refuses a missing or a plain plan.
+    if not (secure and plan and plan.secure):
         return
     attempt = Attempt(manifest.job_id, manifest.round_id, parent.version, parent.model_digest)
     check_endorsements(attempt, manifest.updates, secure)
     _require(
         len(secure.tail) == count_tail_words(len(config.metrics))
         and is_tail_possible(split_tail(secure.tail, config.metrics), len(manifest.updates))
-        and manifest.evaluation == summarize_metrics(config, get_metric_sums(config, secure)),
+        and manifest.evaluation == summarize_masked_metrics(config, plan, secure),
         "the metrics do not follow from the unmasked statistics",
     )
 

@@ -234,7 +234,8 @@ class MetricChart extends HTMLElement {
     const formatValue = (value) => (value === undefined ? "no value" : valueFormat.format(value));
     const input = this.querySelector("input");
     if (input !== document.activeElement) input.value = version;
-    this.querySelector("output").value = `version ${version}: ${formatValue(metric?.mean)}`;
+    const mark = metric?.is_uncorrected ? " (uncorrected)" : "";
+    this.querySelector("output").value = `version ${version}: ${formatValue(metric?.mean)}${mark}`;
     const unixTime = this.#series.summaries.get(version)?.published_unix_time;
     const time = unixTime && new Date(1000 * unixTime).toISOString().replace(/\.\d+/, "");
     this.querySelector("time").textContent = time ? `published ${time}` : "";
