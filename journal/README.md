@@ -66,6 +66,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-encoding](secure-encoding.md): The encoding of secure aggregation: slices, bits and the scale
 - [secure-rounds](secure-rounds.md): Secure rounds: when the servers call the key holders
 - [key-holders](key-holders.md): Key holders: what they remember, and how they are called
+- [secure-rules](secure-rules.md): One sum per device and model, no discarded sum, and one encoding
 - [secure-aggregation-review](secure-aggregation-review.md): The review of secure aggregation: findings, and what is left
 - [access-control](access-control.md): Named operators and the audit log
 - [signing-keys](signing-keys.md): Signing keys: their cost and their rotation
@@ -162,36 +163,34 @@ One entry per design decision. An entry names modules and figures as they were w
 ## Open bugs
 
 - [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
-- [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
-- [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [guard-misses-small-noisy-group](bugs/guard-misses-small-noisy-group.md): The guard misses a fivefold loss of a group with few, widely spread reports
-- [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
-- [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
-- [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
-- [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
-- [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
-- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 - [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
-- [upgraded-private-job-divides-mean-by-slices](bugs/upgraded-private-job-divides-mean-by-slices.md): A private secure job from 0.5.0 divides its mean by `slice_count`
-- [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
+
+## Limits
+
+- [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
+- [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
+- [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
+- [secure-noise-filter-freezes-small-deltas](bugs/secure-noise-filter-freezes-small-deltas.md): A secure job cannot tell very small deltas from unchanged values
+- [secure-sums-have-no-subgroups](bugs/secure-sums-have-no-subgroups.md): A secure round without history cannot correct for its own outliers or dropout
 
 ## Fixed bugs
 
@@ -226,6 +225,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [census-keeps-decoded-check-ins](bugs/census-keeps-decoded-check-ins.md): Ignored attributes inflate the census's memory and replication
 - [census-loses-offline-devices](bugs/census-loses-offline-devices.md): A gate overlooks offline devices after all aggregators stop at once
 - [changed-clip-norm-isolates-device](bugs/changed-clip-norm-isolates-device.md): A rollback with a lower clip norm revealed the device that it clipped
+- [changed-data-isolates-device-in-equal-list](bugs/changed-data-isolates-device-in-equal-list.md): A repeated list reveals the one device whose data has changed
 - [changed-device-blocks-repeated-base](bugs/changed-device-blocks-repeated-base.md): One changed device blocked a secure job's repeated base
 - [changed-metric-range-isolates-device](bugs/changed-metric-range-isolates-device.md): Key holders accepted an equal list with another metric range
 - [checker-ignores-stopped-cluster-clock](bugs/checker-ignores-stopped-cluster-clock.md): The fault test held a round that survived a full restart to its first deadline
@@ -335,6 +335,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [holder-counts-depend-on-wall-clock](bugs/holder-counts-depend-on-wall-clock.md): A key holder's safety after a disk loss depended on its wall clock
 - [holder-restarts-hide-combination](bugs/holder-restarts-hide-combination.md): Key holders that were down in turn released four sums that isolated a device
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
+- [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
 - [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
@@ -517,6 +518,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [source-job-fails-after-archive](bugs/source-job-fails-after-archive.md): No job could start from a version whose manifest was archived
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
 - [split-routes-count-as-not-targeted](bugs/split-routes-count-as-not-targeted.md): A gate refuses a better model if two routes together cover the entry job's arm
+- [spread-norms-fail-secure-retry](bugs/spread-norms-fail-secure-retry.md): Widely spread norms can cost a secure job of plain averaging two sums
 - [stable-locales-hide-shift](bugs/stable-locales-hide-shift.md): Constant locales hide a shift, which then pauses a healthy secure job
 - [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
 - [start-of-old-release-makes-disk-foreign](bugs/start-of-old-release-makes-disk-foreign.md): After one start with release 0.5.0, a coordinator's own disk was refused as another cluster's
@@ -549,10 +551,12 @@ One entry per design decision. An entry names modules and figures as they were w
 - [upgrade-blocks-secure-average](bugs/upgrade-blocks-secure-average.md): The upgrade blocked a secure job with a fixed clip norm
 - [upgrade-rejects-updates-with-controls](bugs/upgrade-rejects-updates-with-controls.md): After the upgrade, a job with control variates rejected every honest update of one round
 - [upgraded-job-differs-from-request](bugs/upgraded-job-differs-from-request.md): An upgraded job no longer equals the request that created it
+- [upgraded-private-job-divides-mean-by-slices](bugs/upgraded-private-job-divides-mean-by-slices.md): A private secure job from 0.5.0 divides its mean by `slice_count`
 - [upgraded-secure-job-rounds-statistics](bugs/upgraded-secure-job-rounds-statistics.md): An upgraded secure job published wrong batch-norm variances
 - [uploaded-model-loses-flag](bugs/uploaded-model-loses-flag.md): An uploaded copy of a flagged model loses its flag when the original job is deleted
 - [valid-http-request-is-refused](bugs/valid-http-request-is-refused.md): A gzip body with two members and a 12 KB header were refused
 - [version-page-with-gap](bugs/version-page-with-gap.md): A page of version records could be stored with a gap
+- [viewer-reads-direction-class](bugs/viewer-reads-direction-class.md): A viewer reads each pseudonym's direction class
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
 - [webhook-omits-skipped-withdrawal](bugs/webhook-omits-skipped-withdrawal.md): The webhook omitted the releases that a withdrawal skips
 - [weight-drift-isolates-device](bugs/weight-drift-isolates-device.md): A small change of the dropout weights let a second sum isolate a device

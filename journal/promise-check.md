@@ -400,7 +400,7 @@ Not repeated: the options of seed 6008, and what the fifth check did not repeat.
 | Pace steering, invitations ahead, time budgets (P21, P11) | `invitation_checks`, and P18 for steered jobs |
 | Sampled uploads and difference downloads | `check_models`, `difference_checks` |
 | Releases are linearizable, never go back and keep their model (R1 to R3) | `release_checks` |
-| A secure sum is that of the listed reports, and three holders signed the list (S1). No phone is in two released sums of a base (S2), nothing per update is visible (S3), a phone declines only with cause (S4), and one lost sum needs no operator and causes no needless repeat (S5). | `secure_checks` and `repeat_checks`, on one job of every seed |
+| A secure sum is that of the listed reports, and three holders signed the list (S1). No phone is in two released sums of a model (S2), nothing per update is visible (S3), a phone declines or is refused only with cause (S4), and so is a job blocked (S5). | `secure_checks` and `repeat_checks`, on one job of every seed |
 | One transaction seals and publishes | P8 and P13, in the seeds with a large model, whose faults are aimed at the close and at that transaction |
 | One check-in serves several jobs | **Added.** In a third of the seeds, two jobs share all their phones. The record is split by job, and both parts get every check. |
 | Each acknowledged evaluation ends (E2), counts each receipt once (E3) and has the right means (E4), also after an extension | **Added**, in another third. A phone's loss is a known function of the model. `test_evaluation_check.py` shows that E3 and E4 can fail. |

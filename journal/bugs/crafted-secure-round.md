@@ -3,7 +3,7 @@
 Status: open
 
 The [review](../secure-aggregation-review.md) lists the ways: a short time budget or a crafted model for the other devices, a narrow metric
-range, and repeated outlier limits. Nearly equal models, or [over 3 sums of one](holder-restarts-hide-combination.md), also pass the [key holders' comparison](two-sums-of-one-model.md).
+range, and repeated outlier limits. Nearly equal models also pass the key holders' [rule of one sum per model](../secure-rules.md).
 
 No bound on one value closes them. Honest devices get different budgets and model copies, so these cannot be bound. A device cannot tell a crafted
 model, range or limit from a real one. A limit on retries is void, because servers choose the version numbers. Only noise that the devices

@@ -1,6 +1,6 @@
 # A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 
-Status: open
+Status: fixed
 
 This is what remains of [the step length](normalized-secure-step-length.md), [the metrics' weights](secure-metrics-use-training-weights.md)
 and [the rejected controls](secure-job-rejects-devices-with-controls.md). A round that invites such an app restores a normalized step from the
@@ -22,5 +22,7 @@ Nor can the step with controls be exact. Let half of the devices have a delta of
 with controls of 1 in the second, give the same sum and histogram, and 100 times the mean. Likewise, an installed app compares only the density of all values, which can be
 equal for noise with constant statistics and for a sparse delta with changing ones.
 
-The tests are `test_normalized_secure_round_with_an_installed_app_restores_the_step_length`, `test_controls_of_some_apps_do_not_amplify_a_normalized_secure_step`
-and `test_normalized_secure_step_with_an_installed_app_is_the_mean_if_half_send_controls`.
+**Fix.** A secure job invites no app without `masked_exact`, and a job of 0.5.0 gets the current encoding in format 6 ([secure-rules](../secure-rules.md)).
+
+The tests are `test_app_without_exact_values_is_refused_by_every_secure_job` and `test_old_masking_app_stays_with_the_entry_job`. Since no such app reaches a round,
+`test_normalized_secure_round_restores_the_step_length` and `test_controls_of_some_apps_do_not_amplify_a_normalized_secure_step` now check the steps, with limits as low or lower.

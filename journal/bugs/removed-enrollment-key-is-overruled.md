@@ -1,6 +1,6 @@
 # A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 
-Status: open
+Status: limit
 
 These cases remain of [a fix](enrollment-key-removal-abandons-round.md). While aggregators still have the key, its device gets a receipt. Another holder's restart then abandons the round.
 Removing the key from the aggregators first, a round earlier, avoids both.
@@ -13,4 +13,6 @@ Removing the key from the aggregators first, a round earlier, avoids both.
 **Rejected without a prototype.** Obeying an upgraded holder for every key that it lacks restores [a worse bug](stale-key-holder-refuses-new-tokens.md), which abandoned 11 of 12 rounds.
 Waiting longer for every reply lets one slow holder delay all uploads. Waiting only after a holder has reported a removal misses the first such report, which suffices.
 
-**Test.** `test_removed_enrollment_key_is_refused` in `tests/integration/test_key_holders.py`.
+It takes two faults: the wrong order, and a holder that is late or has lost its database. [Rotation](../../docs/key-holders.md#rotation) states the order and the bound.
+
+**Test.** `test_removed_enrollment_key_is_overruled_only_after_a_second_fault` in `tests/integration/test_key_holders.py`.

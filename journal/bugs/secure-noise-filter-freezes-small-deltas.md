@@ -1,6 +1,6 @@
 # A secure job cannot tell very small deltas from unchanged values
 
-Status: open
+Status: limit
 
 An independent tester (a model) saw, in process, that the fix of [optimizer-amplifies-secure-rounding](optimizer-amplifies-secure-rounding.md) froze a tensor
 whose deltas were 1e-5 of the largest under `adam`. It set every value to 0 that was within about 7 standard deviations of the rounding error.
@@ -37,4 +37,13 @@ The factor raised the previous round's RMS toward 1/64 of the largest tensor's. 
 A factor counts in the norm, so it clips or rejects honest updates when a tensor starts to train, which is worse than this bug. Outside the norm, it would let the sum overflow.
 A first round has no factors at all. With 32 bits, the bound on the error of the devices' float32 rotation takes the place of the rounding error.
 
-Tests, in `tests/unit/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job`, and the expected failures of `test_small_deltas_are_distinguished_from_zeros`.
+This is the resolution of the words, and [the optimizers' page](../../docs/optimizers.md) states it. That page had said that losses begin at 1e-4, which understated them.
+With 24 devices and three rounds of `adam`, these shares of the used values never moved:
+
+| Deltas over the largest | 1e-2 | 1e-3 | 1e-4 | 1e-5 |
+|---|---|---|---|---|
+| Vector of 256 | 0% | 3.0% | 32% | 99% |
+| Masked matrix of 256 x 256 | 0.1% | 1.8% | 18% | 0% |
+| Its constants that moved | 0% | 0% | 1.7% | 100% |
+
+Tests, in `tests/unit/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job` and `test_share_of_lost_or_moved_values_is_bounded_by_the_size_of_the_deltas`.

@@ -1,6 +1,6 @@
 # Widely spread norms can cost a secure job of plain averaging two sums
 
-Status: open
+Status: fixed
 
 This remained of [a find](median-retry-blocks-new-job.md) of an independent tester (a model). With `max_example_count = 10000`, 5 examples per device and log-normal norms,
 the retry often clipped an update and failed. A small fleet then [waited for a rollback](secure-job-needs-rollback.md). No wrong version was published.
@@ -20,5 +20,7 @@ These are the failures among 48 simulated jobs, with 100 devices and then 75:
 The range of 32 bits is still finite, as the sigma of 3 shows. A job with `control_variates` gains nothing, because the histogram omits the controls.
 Later rounds [keep that range while they need it](large-device-fails-every-round-after-retry.md). Others are unchanged, so widely spread norms still cost single sums.
 
-The tests are `test_retry_tolerates_a_norm_far_above_those_of_the_first_sum` and `test_retry_publishes_the_exact_mean_or_measures_its_norms`.
-`test_retry_tolerates_extremely_spread_norms` shows what remains.
+**Fix.** The retry is deleted. The error is bounded before a round opens, and these settings are refused ([secure-rules](../secure-rules.md)).
+
+The tests are `test_fixed_clip_norm_far_above_the_norms_is_refused_until_it_is_lowered`, with this bug's settings, and
+`test_accepted_settings_publish_every_sum_within_the_error_bound`, with its norms.

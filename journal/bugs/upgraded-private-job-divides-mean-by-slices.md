@@ -1,6 +1,6 @@
 # A private secure job from 0.5.0 divides its mean by `slice_count`
 
-Status: open
+Status: fixed
 
 A developer (a model) recorded this remainder of [a fix](private-secure-slices-shorten-mean.md). It shortens the steps of an optimizer that does not normalize, such as `average`.
 A job that is created during the upgrade has it too, if it later gets such an optimizer or more slices. The privacy guarantee holds.
@@ -16,5 +16,7 @@ The table has the final distance to the optimum of a noisy quadratic with 4 slic
 | `whitened` | 1.39 | 1.38 |
 
 Dividing the job's rate to match would give today's steps again.
+
+**Fix.** From format 6 on, every job has the factor ([secure-rules](../secure-rules.md)). The table's cost is that of a new job with the same settings, and the changelog names the learning rate to remove.
 
 **Test.** `test_upgraded_private_job_has_the_step_of_a_new_one` in `tests/unit/test_secure_encoding.py`.

@@ -1,6 +1,6 @@
 # A viewer reads each pseudonym's direction class
 
-Status: open
+Status: fixed
 
 A comparison of the documents with the promises found it. The class can suggest a dialect, although a pseudonym is valid for one round only.
 
@@ -10,4 +10,6 @@ The manual of 0.5.0 promises viewers the manifests, so this would break their pr
 **Why no compatible fix exists.** Those programs check a manifest's digest, so a viewer cannot get a redacted one, and they read each update's documented `weight`.
 The weight discloses the dialect without the field. In the fleet of `tests/unit/test_direction_classes.py`, one threshold on it identified the dialect of 998 of 1,000 devices.
 
-The test is `test_viewer_cannot_read_direction_classes` in `tests/unit/test_privacy_limits.py`.
+**Fix.** Manifests need the trainer role after all, and the changelog says so. `job metrics` read manifests too, so it now reads a route with only their metrics.
+
+The tests are `test_viewer_cannot_read_direction_classes` and `test_viewer_reads_models_and_metrics_but_nothing_per_device`.
