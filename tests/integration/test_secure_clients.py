@@ -102,6 +102,7 @@ async def test_simulated_phones_publish_verified_versions(cluster, transport, tm
         {
             "privacy": PrivacyConfig(1000, 1e-3, round_count=1),
             "optimizer": WhitenedConfig(fine_tune=False),
+            "tied_tensors": (("embedding.weight", "output.weight"),),
         },
     ],
     ids=["secure", "private"],

@@ -37,7 +37,7 @@ from rookfl.system.process.file_limit import raise_file_limit
 from rookfl.system.serialization.config_files import read_config, read_secret, read_table
 from tests.robustness import hosts
 from tests.robustness.commands import CommandSender
-from tests.robustness.deltas import encode_initial_model, get_run_schema
+from tests.robustness.deltas import TIED_TENSORS, encode_initial_model, get_run_schema
 from tests.robustness.evaluations import EvaluationLoad
 from tests.robustness.history import AuditLog, Finding, HistoryWriter, LoadEnd, Run, get_time
 from tests.robustness.observer import HistoryFollower
@@ -107,6 +107,7 @@ def create_scaled_config(
             "clip_norm": 1.5,
             "optimizer": {"fine_tune": True},
             "averaged_tensors": [],
+            "tied_tensors": [TIED_TENSORS],
             # Each noise key is stored with its sum, and the checker needs all of them.
             "verifiable_version_count": 2 * private_round_count + 100,
         }

@@ -6,12 +6,15 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.config import AdaptiveConfig, JobConfig, WhitenedConfig
+from rookfl.core.formats import FORMAT_VERSION, get_format_rules
+from rookfl.core.legacy.optimizers import adaptive as legacy_adaptive
 from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.job_config import convert_job_config
-from rookfl.tensors import flatten_tensors, get_schema
+from rookfl.tensors import encode_tensors, flatten_tensors, get_schema
 from testkit.reference.optimizers import compute_reference_step
 
+CHANCE_METRICS = {"accuracy": 0.01, "loss": 4.6}
 SHAPES = st.sampled_from(
     [(), (0, 3), (7,), (1, 9), (5, 3), (3, 40), (4, 3, 2, 2), (90, 70), (300, 3), (2000, 4)]
 )
@@ -23,9 +26,8 @@ SHAPES = st.sampled_from(
     st.integers(0, 2**32),
     st.sampled_from([1e-7, 1e-2, 30]),
     st.sampled_from([None, 0.001, 0.5]),
-    st.sampled_from([3, 4, 5]),
 )
-def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accuracy, format_version):
+def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accuracy):
     generator, config = np.random.default_rng(seed), AdaptiveConfig(decay_rounds=3)
     model = {
         f"t{index}": generator.normal(0, 3.0**-index, shape).astype(np.float32)
@@ -41,32 +43,54 @@ def test_steps_match_the_independent_reference(shapes, seed, delta_scale, accura
         metrics = {"accuracy": accuracy, "loss": 9 * generator.random()} if accuracy else {}
         arguments = (step_number, 10.0, 2 * float(np.linalg.norm(mean)), metrics)
         inputs = StepInput(model, mean, state, *arguments)
-        step, state = create_optimizer(config, format_version).compute_step(inputs)
+        step, state = create_optimizer(config).compute_step(inputs)
         expected, moments = compute_reference_step(
-            config, get_schema(model), parent, moments, mean, *arguments, format_version
+            config, get_schema(model), parent, moments, mean, *arguments
         )
         np.testing.assert_allclose(step, expected, atol=2**-21 * np.abs(expected).max())
 
 
 @pytest.mark.parametrize(
-    ("format_version", "digest"), [(3, "37e14a665be1273f"), (4, "37e14a665be1273f")]
+    ("format_version", "encoding", "metrics", "digest"),
+    [
+        (3, "int8", CHANCE_METRICS, "cf7c572ece9aa6bf"),
+        (4, "int8", CHANCE_METRICS, "d612fce9b91248e7"),
+        (5, "int8", CHANCE_METRICS, "992be3c90fd3b37b"),
+        (5, "int8", {}, "8e20bfe1e6456dde"),
+        (5, "int8", {"loss": 2.2}, "b3dc57ee5b3690a2"),
+        (6, "int8", {}, "bf9e02c35af2d4c9"),
+    ],
 )
-def test_step_has_the_same_bits_on_every_machine(format_version, digest):
-    values = (np.arange(100 * 70 + 9) ** 2 % 1009 - 500) / 997
-    model = {"bias": np.zeros(9, np.float32), "w": values[9:].reshape(70, 100).astype(np.float32)}
-    state = {}
-    for number in range(1, 7):
-        delta = (values + np.roll(values, number)) / 1000
-        inputs = StepInput(model, delta, state, number, 100.0, 0.2)
-        step, state = create_optimizer(AdaptiveConfig(), format_version).compute_step(inputs)
-    assert hashlib.sha256(step.tobytes()).hexdigest()[:16] == digest
+def test_step_has_the_same_bits_on_every_machine(format_version, encoding, metrics, digest):
+    """The digests of formats 3 to 5 are those of commit d4def0b."""
+    optimizer = create_format_optimizer(format_version, encoding)
+    values = (np.arange(100 * 70 + 9) ** 3 % 100_003 - 50_000) / 5_000_000
+    tensors = np.zeros(9), values[9:3509].reshape(70, 50), values[3509:].reshape(35, 100)
+    model, state = dict(zip(("bias", "first", "second"), map(np.float32, tensors), strict=True)), {}
+    is_used = np.arange(values.size) % 700 < 509
+    for number in (*range(1, 7), 40):
+        delta = is_used * (values[::-1] + np.roll(values, number)) / 1e4
+        delta[:9] *= 1000
+        delta -= 1e-5 * flatten_tensors(model)
+        step, state = optimizer.compute_step(
+            StepInput(model, delta, state, number, 100.0, 0.01, metrics)
+        )
+    assert hashlib.sha256(step.tobytes() + encode_tensors(state)).hexdigest()[:16] == digest
+
+
+def create_format_optimizer(format_version, encoding="float32"):
+    if format_version == FORMAT_VERSION:
+        return create_optimizer(AdaptiveConfig(), encoding, encoding)
+    return legacy_adaptive.AdaptiveOptimizer(
+        AdaptiveConfig(), get_format_rules(format_version), encoding, encoding
+    )
 
 
 def compare_first_steps(delta, metrics):
     """Return the norm in format 4 over that in format 3."""
     model = {"w": np.ones(delta.shape, np.float32)}
     inputs = StepInput(model, delta.ravel(), {}, 1, 3000.0, 10 * np.linalg.norm(delta), metrics)
-    steps = (create_optimizer(AdaptiveConfig(), number).compute_step(inputs) for number in (4, 3))
+    steps = (create_format_optimizer(number).compute_step(inputs) for number in (4, 3))
     return np.divide(*(np.linalg.norm(step) for step, _ in steps))
 
 

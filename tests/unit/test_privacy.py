@@ -16,6 +16,7 @@ from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.devices.selection import compute_pseudonym
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.privacy import accounting, correlation, mechanism, noise
 from rookfl.core.privacy.plan import compute_max_contribution
 from rookfl.core.records.manifest import (
@@ -29,7 +30,6 @@ from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import (
     InvalidRoundError,
     create_initial_version,
-    derive_version,
 )
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.job_config import convert_job_config
@@ -59,7 +59,8 @@ def publish_round(parent, updates, config=None):
     """`updates` maps a device ID to its delta and example count."""
     manifest, round_id = get_manifest(parent), parent.record.round_id + 1
     config = config or manifest.config
-    plan = create_plan(config, manifest.learning_state, {"en/0": config.cohort_size})
+    derive_plan = select_arithmetic(config).derive_plan
+    plan = derive_plan(config, manifest.learning_state, {("en/0", 0): config.cohort_size}, "none")
     model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
     plan = add_tensor_rules(plan, config, model, roles)
     size = count_sum_values(plan, tensors.get_schema(model))
@@ -74,7 +75,7 @@ def publish_round(parent, updates, config=None):
             stratum="en/0",
             example_count=example_count,
         )
-    return derive_version(
+    return select_arithmetic(config).derive_version(
         parent.record,
         parent.blobs,
         round_id=round_id,

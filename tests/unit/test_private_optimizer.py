@@ -1,4 +1,4 @@
-"""What `whitened` must never do to a model in format 3, with privacy and without."""
+"""What `whitened` must never do to a model, with privacy and without."""
 
 import hashlib
 
@@ -17,7 +17,6 @@ from rookfl.core.versions.publication import derive_rollback
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import flatten_tensors, get_schema
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.optimizers import compute_private_step
 from tests.unit.test_optimizer_safety import (
     BEST_ACCURACY,
@@ -107,7 +106,6 @@ def test_rollback_loses_no_accuracy_against_an_uninterrupted_job():
     assert job.train_rounds(15)[-1] > early_accuracy - 5 > BEST_ACCURACY / 2
 
 
-@mark_known_bug("private-job-at-full-rate-stays-below-its-best-accuracy")
 def test_only_a_rollback_to_version_0_resumes_the_large_steps():
     job = PrivateJob(create_random_model(0.2), config=create_config(fine_tune=False))
     initial, early_accuracy = job.version, job.train_rounds(60)[10]
@@ -115,21 +113,8 @@ def test_only_a_rollback_to_version_0_resumes_the_large_steps():
     accuracies = job.train_rounds(40)
     job.restore_version(initial)
     assert job.train_rounds(15)[-1] > early_accuracy - 5 > BEST_ACCURACY / 2
-    with expect_bug():
-        assert min(accuracies) > accuracies[0] - 1
-        assert accuracies[-1] > BEST_ACCURACY - 1
-
-
-def test_only_a_rollback_to_version_0_resumes_the_large_steps_in_format_4():
-    config = downgrade_config(create_config(fine_tune=False), 4)
-    job = PrivateJob(create_random_model(0.2), config=config)
-    initial, early_accuracy = job.version, job.train_rounds(60)[10]
-    job.restore_version(job.version)
-    accuracies = job.train_rounds(40)
     assert min(accuracies) > accuracies[0] - 1
     assert accuracies[-1] > BEST_ACCURACY - 1
-    job.restore_version(initial)
-    assert job.train_rounds(15)[-1] > early_accuracy - 5 > BEST_ACCURACY / 2
 
 
 def test_upgrade_continues_the_schedule_and_both_formats_verify():
@@ -144,13 +129,13 @@ def test_upgrade_continues_the_schedule_and_both_formats_verify():
     assert unchanged.is_version_rederived()
 
 
-def test_upgrade_keeps_a_customized_optimizer_without_privacy():
+def test_upgrade_replaces_the_optimizer_of_format_2_without_damage():
     config = JobConfig(cohort_size=3, optimizer=WhitenedConfig(damping=0.2, fine_tune=False))
     job = BigramJob(create_random_model(0.2), config=downgrade_config(config, 2))
     start_accuracy = job.train_rounds(60)[-1]
     job.config = upgrade_config(job.config)
     assert min(job.train_rounds(20)) > start_accuracy - 1
-    assert get_manifest(job.version).optimizer_step_count == 80
+    assert get_manifest(job.version).optimizer_step_count == 20
 
 
 @pytest.mark.parametrize(("fine_tune", "max_rate"), [(None, 0.006), (False, 0.6)])
@@ -159,7 +144,7 @@ def test_noise_raises_neither_the_rate_nor_the_step(value, fine_tune, max_rate):
     optimizer = PrivateOptimizer(create_config(fine_tune=fine_tune, decay_rounds=10**6).optimizer)
     model, state = {"w": np.full((50, 20), value, np.float32)}, {}
     for number, noise in zip(range(1, 2001), iterate_noise(1000), strict=False):
-        release = ReleaseInfo(1.0, number, number == 1)
+        release = ReleaseInfo(1.0, number, random_tensors=("w",) if fine_tune is False else ())
         inputs = StepInput(model, noise, state, number, 1.0, release=release)
         step, state = optimizer.compute_step(inputs)
         assert 0 < step.std() < 1.001 * max_rate
@@ -184,9 +169,10 @@ def test_private_steps_match_the_reference(shapes, fine_tune, spent_count):
     config = create_config(fine_tune=fine_tune, decay_rounds=20).optimizer
     model = {f"t{i}": generator.normal(0, i / 2, s).astype("f4") for i, s in enumerate(shapes)}
     parent, state, moments = flatten_tensors(model).astype(np.float64), {}, {}
+    random_tensors = tuple(model)[::2] if fine_tune is False else ()
     for number in range(1, 25):
         mean = generator.normal(5 if number < 12 else 20 * (-1) ** number, 1, parent.size)
-        release = ReleaseInfo(1.0, spent_count + number, spent_count == 0)
+        release = ReleaseInfo(1.0, 10 * spent_count + number, random_tensors=random_tensors)
         inputs = StepInput(model, mean, state, number, 1.0, release=release)
         step, state = PrivateOptimizer(config).compute_step(inputs)
         arguments = get_schema(model), parent, moments, mean, number, release

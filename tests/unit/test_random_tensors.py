@@ -32,7 +32,7 @@ def apply_events(history, frozen_tensors=()):
     config = structs.replace(
         create_config(fine_tune=False), frozen_tensors=frozen_tensors, clip_norm=0.5
     )
-    config = downgrade_config(config, 4 if "upgrade" in events else 5)
+    config = downgrade_config(config, 4) if "upgrade" in events else config
     job = NoiseJob(create_random_model(0.2), config=config)
     versions = [job.version]
     for event in events:
@@ -125,15 +125,15 @@ def test_restart_does_not_raise_a_controlled_rate(history):
     assert list_full_rate_tensors(history) == []
 
 
-EVENTS = ["round", "round", "round repeat", "rollback-0", "upgrade", "true", "false", "adam round"]
+EVENTS = ["round", "round", "round repeat", "rollback-0", "true", "false", "adam round"]
 EVENTS += ["repeat", "round rollback-0 rollback-1"]
 
 
 @settings(derandomize=True, deadline=None, max_examples=25, phases=[Phase.generate])
 @given(st.lists(st.sampled_from(EVENTS), min_size=4, max_size=8))
 @example(["true round rollback-0 repeat false"])
-@example(["true round false round upgrade repeat"])
-@example(["repeat repeat round upgrade"])
+@example(["true round false round repeat"])
+@example(["repeat repeat round"])
 @example(["true round false rollback-0 round rollback-1"])
 def test_reference_agrees_after_any_history(events):
     versions = apply_events(" ".join([*events, "round"]))

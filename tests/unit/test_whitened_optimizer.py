@@ -1,4 +1,7 @@
+"""`whitened` as formats 1 and 2 ran it."""
+
 import hashlib
+import math
 
 import numpy as np
 import pytest
@@ -6,8 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.config import WhitenedConfig
-from rookfl.core.optimizers.dispatch import compute_step
-from rookfl.core.optimizers.whitened import get_learning_rate, is_model_trained
+from rookfl.core.legacy.optimizers.relative_step import RelativeStepOptimizer, get_learning_rate
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers.whitened import is_model_trained
 from rookfl.core.settings.privacy import resolve_whitened_config
 from rookfl.tensors import flatten_tensors, get_schema
 from testkit.reference.optimizers import compute_reference_step
@@ -24,6 +28,11 @@ CONFIG = WhitenedConfig(
 SHAPES = st.one_of(
     st.lists(st.integers(1, 5), max_size=4).map(tuple), st.sampled_from([(70, 130), (150, 65)])
 )
+
+
+def compute_step(config, state, model, mean_delta, step_number, update_count=math.inf):
+    inputs = StepInput(model, mean_delta, state, step_number, update_count)
+    return RelativeStepOptimizer(resolve_whitened_config(config)).compute_step(inputs)
 
 
 def compute_first_step(tensor, delta):

@@ -26,8 +26,8 @@ from rookfl.coordinator.releases.webhook import WebhookSender
 from rookfl.coordinator.service import Coordinator
 from rookfl.core.aggregation.kernels import compile_kernels
 from rookfl.core.aggregation.packing import compile_packing
-from rookfl.core.optimizers.dispatch import compile_optimizers
 from rookfl.core.privacy.noise import compile_sampler
+from rookfl.core.versions.model_step import compile_optimizers
 from rookfl.etcd_supervisor.divergence import monitor_external_members
 from rookfl.etcd_supervisor.member import EtcdMember
 from rookfl.node.config import CoordinatorConfig

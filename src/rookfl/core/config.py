@@ -107,6 +107,9 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     trained_tensors: tuple[str, ...] = ()
     averaged_tensors: tuple[str, ...] = ()
     frozen_tensors: tuple[str, ...] = ()
+    # The names of each shared weight, and glob patterns of separate weights that start equal.
+    tied_tensors: tuple[Annotated[tuple[str, ...], Meta(min_length=2)], ...] = ()
+    distinct_tensors: tuple[str, ...] = ()
     training: TrainingSettings = msgspec.field(default_factory=dict)
     # Controls steer local steps toward the mean gradient. They double every transfer and gained no
     # accuracy (journal/drift.md). Try them if devices take many steps on very different data.

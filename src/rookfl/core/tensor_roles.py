@@ -10,7 +10,7 @@ from fnmatch import fnmatchcase
 import numpy as np
 
 from rookfl.core.config import JobConfig
-from rookfl.core.tensor_ties import find_tied_groups
+from rookfl.core.tensor_ties import check_ties
 from rookfl.tensors import (
     InvalidModelError,
     Metadata,
@@ -80,6 +80,7 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
     for key, patterns in (
         ("trained_tensors", config.trained_tensors),
         ("frozen_tensors", config.frozen_tensors),
+        ("distinct_tensors", config.distinct_tensors),
         ("privacy.frozen_tensors", config.privacy.frozen_tensors if config.privacy else ()),
     ):
         for pattern in _find_unused_patterns(patterns, model):
@@ -106,6 +107,7 @@ def check_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
     roles = resolve_roles(config, model, metadata)
     if not any(model[name].size for name in roles if roles[name] != "frozen"):
         raise InvalidModelError("the model has only frozen tensors; name some in trained_tensors")
+    check_ties(config, model, metadata, roles)
 
 
 def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> None:
@@ -121,7 +123,7 @@ def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -
 
 
 def list_role_warnings(config: JobConfig, model: Tensors, metadata: Metadata) -> list[str]:
-    """Describe guessed roles and ties, patterns that have no effect, and costly frozen tensors."""
+    """Describe guessed roles, patterns that have no effect, and costly frozen tensors."""
     warnings = [
         f"no tensor matches {pattern!r} of averaged_tensors"
         for pattern in _find_unused_patterns(config.averaged_tensors, model)
@@ -135,11 +137,6 @@ def list_role_warnings(config: JobConfig, model: Tensors, metadata: Metadata) ->
             f"set the role with one of {', '.join(ROLE_SETTINGS)}"
         )
     roles = resolve_roles(config, model, metadata)
-    for group in find_tied_groups(config, model, metadata, roles):
-        warnings.append(
-            f"{_format_names(list(group))}: equal, and will be trained as one tied weight; "
-            "if they are separate weights, change a value of one"
-        )
     frozen_tensors = select_tensors(roles, "frozen")
     if (size := sum(model[name].nbytes for name in frozen_tensors)) > _FROZEN_WARNING_SIZE:
         warnings.append(

@@ -1,28 +1,27 @@
-"""Tied embeddings that a model stores under several names (docs/models.md, "Tied weights").
+"""Weights that a model stores under several names (docs/models.md, "Tied weights").
 
-In a plain job, equal deltas keep such copies equal. Privacy noise and the rounding of a secure sum
-are independent for each copy. The verifier repeats this inference, so a change needs a new format.
+Without privacy, equal deltas keep such copies equal. Privacy noise is independent for each copy,
+and hides whether their deltas are equal, so a private job needs a declaration.
 """
 
-import re
+import json
+from collections import Counter
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.config import JobConfig
-from rookfl.tensors import Metadata, Tensors
-from rookfl.tensors.role_inference import Roles, decode_roles, normalize_name
+from rookfl.core.config import FORMAT_VERSION, JobConfig
+from rookfl.tensors import InvalidModelError, Metadata, Tensors, matches_any_pattern
+from rookfl.tensors.role_inference import Roles, decode_roles
 
 # Each group has the names of one weight, in ascending order.
 TiedGroups = tuple[tuple[str, ...], ...]
 
-# It matches the result of `normalize_name`, and only the last layer in it.
-_EMBEDDING = re.compile(
-    r"(emb(d|ed|eds|edder|eddings?)?( (tokens?|in|table|layer|matrix))?|\bwte|^shared|^encoder)"
-    r"( ?\d+)?( weights?)?$"
-)
+TIE_SETTINGS = ("tied_tensors", "distinct_tensors")
+
 _FINGERPRINT_STRIDE = 251
+_MAX_LISTED_GROUP_COUNT = 20
 
 
 def compute_fingerprint(tensor: NDArray[Any]) -> tuple[tuple[int, ...], bytes]:
@@ -30,29 +29,63 @@ def compute_fingerprint(tensor: NDArray[Any]) -> tuple[tuple[int, ...], bytes]:
     return tensor.shape, tensor.flat[::_FINGERPRINT_STRIDE].tobytes()
 
 
-def find_tied_groups(
-    config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles
-) -> TiedGroups:
-    """Return the groups of equal trained matrices that have an embedding and another layer.
+def list_tied_groups(config: JobConfig, roles: Roles, inferred: TiedGroups = ()) -> TiedGroups:
+    """Return the trained ties. A declaration replaces each `inferred` group that it mentions."""
+    patterns = *config.distinct_tensors, *(name for group in config.tied_tensors for name in group)
+    kept = [
+        group
+        for group in inferred
+        if not any(name in patterns or matches_any_pattern(name, patterns) for name in group)
+    ]
+    groups = (
+        tuple(sorted(name for name in group if roles.get(name) == "trained"))
+        for group in (*config.tied_tensors, *kept)
+    )
+    return tuple(group for group in groups if len(group) > 1)
 
-    Equal values alone are no evidence, because the deep copies of a layer start equal too.
-    """
-    if not (config.rules.ties_embeddings and (config.privacy or config.secure_aggregation)):
-        return ()
+
+def check_ties(config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles) -> None:
+    """Raise `InvalidModelError` for a tie that cannot hold, or that a private job must declare."""
+    tied_counts = Counter(name for group in config.tied_tensors for name in group)
+    for name, count in tied_counts.items():
+        if name not in model:
+            raise InvalidModelError(f"the model lacks the tensor {name!r} of tied_tensors")
+        if count > 1:
+            raise InvalidModelError(f"tied_tensors lists {name!r} {count} times; expected once")
+    for first, *names in config.tied_tensors:
+        for name in names:
+            if roles[name] != roles[first] or not np.array_equal(model[name], model[first]):
+                raise InvalidModelError(
+                    f"tied_tensors groups {first!r} and {name!r}, whose values or roles differ"
+                )
+    # During an upgrade, a job of format 5 cannot store a declaration.
+    if not config.privacy or config.format_version < FORMAT_VERSION:
+        return
     # `save_module` writes both keys, and stores a tied weight once.
-    distinct_names = decode_roles(metadata) if metadata.get("format") == "pt" else {}
-    candidates: dict[object, list[str]] = {}
-    for name in sorted(model.keys() - distinct_names.keys()):
-        if roles[name] == "trained" and model[name].ndim == 2:
-            candidates.setdefault(compute_fingerprint(model[name]), []).append(name)
-    groups = []
-    for names in candidates.values():
-        embeddings = {name for name in names if _EMBEDDING.search(normalize_name(name))}
-        while embeddings and len(names) > 1:
-            table = model[min(embeddings)]
-            group = tuple(name for name in names if np.array_equal(model[name], table))
-            # A constant, such as 0, initializes unrelated layers.
-            if not embeddings.issuperset(group) and (table.ravel() != table.flat[:1]).any():
+    declared = {*tied_counts, *(decode_roles(metadata) if metadata.get("format") == "pt" else ())}
+    declared.update(config.distinct_tensors)
+    undeclared = [
+        group
+        for group in _find_equal_groups(model, roles)
+        if not all(n in declared or matches_any_pattern(n, config.distinct_tensors) for n in group)
+    ]
+    if undeclared:
+        raise InvalidModelError(
+            f"{len(undeclared)} group(s) of trained tensors are equal, and the noise of a private "
+            "job would separate the copies of a shared weight; list each shared weight's names in "
+            "tied_tensors, and separate weights in distinct_tensors: "
+            f"{json.dumps(undeclared[:_MAX_LISTED_GROUP_COUNT])}"
+        )
+
+
+def _find_equal_groups(model: Tensors, roles: Roles) -> list[list[str]]:
+    """Omit constant tensors, because a value such as 0 initializes unrelated layers."""
+    candidates: dict[object, list[list[str]]] = {}
+    for name, tensor in sorted(model.items()):
+        if roles[name] == "trained" and tensor.size and tensor.min() < tensor.max():
+            groups = candidates.setdefault(compute_fingerprint(tensor), [])
+            group = next((item for item in groups if np.array_equal(model[item[0]], tensor)), [])
+            if not group:
                 groups.append(group)
-            embeddings -= {min(embeddings), *group}
-    return tuple(groups)
+            group.append(name)
+    return [group for groups in candidates.values() for group in groups if len(group) > 1]

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from rookfl.core.config import Encoding, JobConfig
+from rookfl.core.config import AdaptiveConfig, Encoding, JobConfig, WhitenedConfig
 from rookfl.core.secure.parameters import estimate_upload_size
 from rookfl.core.tensor_roles import decode_model
 from rookfl.tensors import (
@@ -20,11 +20,15 @@ from rookfl.tensors import (
     get_header,
     get_schema,
     is_float_tensor,
-    matches_any_pattern,
     view_tensors,
 )
 from rookfl.tensors.control_variates import is_control
-from rookfl.tensors.quantization import dequantize_values, get_blocks_shape, quantize_values
+from rookfl.tensors.quantization import (
+    dequantize_values,
+    get_blocks_shape,
+    is_narrow,
+    quantize_values,
+)
 from rookfl.tensors.role_inference import Roles
 from rookfl.tensors.sampling import allocate_sample_sizes, decode_sample, encode_sample
 
@@ -52,13 +56,15 @@ def find_exact_tensors(
     """Return the large tensors that a download or an upload does not quantize."""
 
     def is_exact(name: str) -> bool:
-        if not config.rules.has_tensor_roles:
-            is_averaged = matches_any_pattern(name, config.averaged_tensors)
-            return is_averaged or not is_float_tensor(model[name])
+        if roles[name] == "trained":
+            # Only its exact values show which part of a narrow tensor's delta is a penalty.
+            return is_amplified and not is_download and is_narrow(model[name].shape)
         # An earlier SDK uploads frozen tensors, which the server skips.
-        is_frozen = roles[name] == "frozen" and is_download
-        return (roles[name] == "averaged" or is_frozen) and not is_control(name)
+        return (roles[name] == "averaged" or is_download) and not is_control(name)
 
+    is_amplified = (
+        isinstance(config.optimizer, AdaptiveConfig | WhitenedConfig) and not config.privacy
+    )
     return tuple(filter(is_exact, select_quantized_tensors(get_schema(model), ())))
 
 

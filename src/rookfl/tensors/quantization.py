@@ -3,6 +3,8 @@
 A block is a float32 scale, which is its largest magnitude, and `BLOCK_SIZE` codes.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,8 +17,16 @@ BLOCK_SIZE = 128
 SCALE_BYTES = 4
 CODE_BITS: dict[str, int] = {"float16": 16, "int8": 8, "int4": 4, "int2": 2}
 
+# Fewer rounded values cannot show whether a row has a gradient or only a penalty.
+MIN_SLICE_SIZE = 8
+
 # The temporary arrays of one batch fit in the L2 cache.
 _BATCH_BLOCK_COUNT = 512
+
+
+def is_narrow(shape: tuple[int, ...]) -> bool:
+    """Return whether an index of the longest axis selects under `MIN_SLICE_SIZE` values."""
+    return math.prod(shape) < MIN_SLICE_SIZE * max(shape, default=1)
 
 
 def get_blocks_shape(value_count: int, encoding: str) -> tuple[int, int]:

@@ -32,12 +32,17 @@ from rookfl.core.aggregation.tensor_scales import (
     list_exact_indices,
 )
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.model_step import apply_mean_delta, load_optimizer_state
+from rookfl.core.legacy.optimizers.untrained_start import (
+    advance_untrained_start,
+    restore_untrained_start,
+)
 from rookfl.core.legacy.planning import advance_learning_state
 from rookfl.core.legacy.secure_sums import decode_sum, get_private_slice_count
+from rookfl.core.legacy.tensor_ties import find_tied_groups
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.optimizer_interface import OptimizerError, ReleaseInfo, Vector
 from rookfl.core.optimizers import dispatch
-from rookfl.core.optimizers.whitened import scale_state
 from rookfl.core.privacy import mechanism
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import Evaluation, count_invalid_values, summarize_metrics
@@ -50,15 +55,7 @@ from rookfl.core.records.manifest import (
 )
 from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.records.secure import SecureRecord
-from rookfl.core.settings.optimizer import WhitenedConfig
 from rookfl.core.tensor_roles import preserve_roles, resolve_roles
-from rookfl.core.tensor_ties import find_tied_groups
-from rookfl.core.versions.model_step import (
-    apply_mean_delta,
-    convert_state,
-    get_effective_optimizer,
-    get_optimized_schema,
-)
 from rookfl.core.versions.publication import (
     MASK_TENSOR_NAMES,
     NOISE_KEY_TENSOR_NAME,
@@ -74,14 +71,12 @@ from rookfl.core.versions.random_tensors import (
     advance_random_tensors,
     get_initial_model_digest,
 )
-from rookfl.core.versions.untrained_start import advance_untrained_start, restore_untrained_start
 from rookfl.tensors import (
     IntVector,
     Metadata,
     Tensors,
     get_metadata,
 )
-from rookfl.tensors.role_inference import Roles
 
 
 def summarize_updates(
@@ -140,7 +135,7 @@ def derive_version(
     model = base = tensors.decode_tensors(parent_blobs[parent.model_digest])
     metadata: Metadata = get_metadata(parent_blobs[parent.model_digest])
     roles = resolve_roles(config, model, metadata)
-    state = _load_optimizer_state(config, parent_manifest, parent_blobs, model, roles)
+    state = load_optimizer_state(config, parent_manifest, parent_blobs, model, roles)
     step_number = 1 if state is None else parent_manifest.optimizer_step_count + 1
     schema = get_sum_schema(plan, tensors.get_schema(model))
 
@@ -167,9 +162,13 @@ def derive_version(
         values, exact_total = split_exact_sum(config, plan.exact, total)
     account, blobs, release_info = parent.privacy, {}, None
     optimizer_state = parent_blobs.get(parent.optimizer_digest or "")
-    random_tensors = advance_random_tensors(
-        config, parent_manifest, parent_blobs[parent.model_digest], optimizer_state
-    )
+    random_tensors: tuple[str, ...] | UnsetType = UNSET
+    initial_model_digest: str | UnsetType = UNSET
+    if config.rules.stores_random_tensors:
+        random_tensors = advance_random_tensors(
+            config, parent_manifest, parent_blobs[parent.model_digest], optimizer_state
+        )
+        initial_model_digest = get_initial_model_digest(config, parent_manifest)
     if account is None:
         weights = [entry.weight for entry in updates]
         measured = list_measured_updates(config, updates, secure)
@@ -266,7 +265,7 @@ def derive_version(
             config, parent_manifest, parent_blobs[parent.model_digest], state
         ),
         random_tensors=random_tensors,
-        initial_model_digest=get_initial_model_digest(config, parent_manifest),
+        initial_model_digest=initial_model_digest,
         privacy=account,
         evaluation=evaluation or {},
         invalid_metric_counts=dict(invalid_metric_counts or {}),
@@ -276,28 +275,3 @@ def derive_version(
         outliers=rejected,
     )
     return create_publication(manifest, blobs | dict(encoded))
-
-
-def _load_optimizer_state(
-    config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
-) -> Tensors | None:
-    """Return None if the optimizer would misread the parent's state, and so starts afresh."""
-    previous = parent.config
-    if not dispatch.is_state_compatible(*map(get_effective_optimizer, (config, previous))):
-        return None
-    is_same_kind = type(config.optimizer) is type(previous.optimizer)
-    if config.rules.restarts_on_kind_change and not is_same_kind:
-        return None
-    digest = parent.optimizer_digest
-    # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
-    views = tensors.view_tensors(blobs[digest]) if digest else {}
-    state = {name: view.copy() for name, view in views.items()}
-    if not config.rules.has_tensor_roles or config == previous:
-        return state if config.averaged_tensors == previous.averaged_tensors else None
-    clip_ratio = config.clip_norm / previous.clip_norm
-    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
-        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
-        state = scale_state(state, clip_ratio)
-    previous_roles = resolve_roles(previous, model, get_metadata(blobs[parent.model_digest]))
-    previous_schema = get_optimized_schema(previous, model, previous_roles)
-    return convert_state(config, state, previous_schema, get_optimized_schema(config, model, roles))

@@ -9,12 +9,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from rookfl.core.formats import FORMAT_VERSION, get_format_rules
 from rookfl.core.optimizer_interface import ServerOptimizer, StepInput
 from rookfl.core.optimizer_interface import Vector as Vector
 from rookfl.core.optimizers.adaptive import AdaptiveOptimizer
 from rookfl.core.optimizers.plugins import PluginOptimizer
-from rookfl.core.optimizers.whitened import WhitenedOptimizer
+from rookfl.core.optimizers.whitened import convert_to_adaptive
 from rookfl.core.settings.optimizer import (
     AdamConfig,
     AdaptiveConfig,
@@ -66,18 +65,18 @@ class YogiOptimizer(AdamOptimizer):
 
 def create_optimizer(
     config: OptimizerConfig,
-    format_version: int = FORMAT_VERSION,
     download_encoding: str = "float32",
     upload_encoding: str = "float32",
+    has_differences: bool = False,
 ) -> ServerOptimizer:
-    """Raises `OptimizerError`, and so does the `compute_step` of a plugin."""
+    """For a job without privacy. Raises `OptimizerError`, as a plugin's `compute_step` does."""
+    transfers = download_encoding, upload_encoding, has_differences
     match config:
         case AdaptiveConfig():
-            return AdaptiveOptimizer(
-                config, get_format_rules(format_version), download_encoding, upload_encoding
-            )
+            return AdaptiveOptimizer(config, *transfers)
         case WhitenedConfig():
-            return WhitenedOptimizer(resolve_whitened_config(config))
+            adaptive_config = convert_to_adaptive(resolve_whitened_config(config))
+            return AdaptiveOptimizer(adaptive_config, *transfers)
         case YogiConfig():
             return YogiOptimizer(config)
         case AdamConfig():
@@ -85,7 +84,7 @@ def create_optimizer(
         case AverageConfig():
             return AverageOptimizer(config)
         case PluginConfig():
-            return PluginOptimizer(config, get_format_rules(format_version).rejects_nan_state)
+            return PluginOptimizer(config)
 
 
 def compute_step(
@@ -114,22 +113,7 @@ def is_state_compatible(config: OptimizerConfig, previous: OptimizerConfig) -> b
     return type(config) is type(previous)
 
 
-def includes_averaged_tensors(config: OptimizerConfig) -> bool:
-    """Return whether the state covers the averaged tensors too, as stored format 1 requires."""
-    if isinstance(config, WhitenedConfig):
-        return not config.adaptive_rate
-    return not isinstance(config, PluginConfig)
-
-
 def get_adam_learning_rate(config: AdamConfig, step_number: int) -> float:
     warmup = min(1.0, step_number / config.warmup_rounds)
     decay = max(config.min_rate_fraction, 1 - (step_number - 1) / config.decay_rounds)
     return config.learning_rate * warmup * decay
-
-
-def compile_optimizers() -> None:
-    """Compile every loop now, so that no publication waits for the compiler."""
-    model = {"": np.ones((4, 3), np.float32)}
-    for config in (AdaptiveConfig(), WhitenedConfig()):
-        _, state = compute_step(config, {}, model, np.ones(12), 1)
-        compute_step(config, state, model, np.ones(12), 2)

@@ -26,8 +26,8 @@ def check_plugin(config: PluginConfig) -> None:
 class PluginOptimizer:
     """Raises `OptimizerError` for every failure of the plugin."""
 
-    def __init__(self, config: PluginConfig, rejects_nan_state: bool = True) -> None:
-        self._name, self._rejects_nan_state = config.name, rejects_nan_state
+    def __init__(self, config: PluginConfig) -> None:
+        self._name = config.name
         with self._convert_errors("cannot be loaded"):
             entry_points = importlib.metadata.entry_points(group=ENTRY_POINT_GROUP)
         if config.name not in entry_points.names:
@@ -53,16 +53,18 @@ class PluginOptimizer:
                 raise ValueError(
                     f"the step has shape {step.shape}; expected {inputs.mean_delta.shape}"
                 )
-            size = sum(np.asarray(tensor).nbytes for tensor in state.values())
-            # Versions from before format 5 must still verify, so they have neither limit.
-            if self._rejects_nan_state and size > MAX_STATE_SIZE:
-                raise ValueError(f"the state has {size} bytes; expected at most {MAX_STATE_SIZE}")
-            # A state that cannot be read back would fail every later round.
-            state = decode_tensors(encode_tensors(state))
-            for name, tensor in state.items():
-                if self._rejects_nan_state and np.isnan(tensor).any():
-                    raise ValueError(f"the state's tensor {name!r} holds NaN")
-            return step, state
+            return step, self._check_state(state)
+
+    def _check_state(self, state: Tensors) -> Tensors:
+        size = sum(np.asarray(tensor).nbytes for tensor in state.values())
+        if size > MAX_STATE_SIZE:
+            raise ValueError(f"the state has {size} bytes; expected at most {MAX_STATE_SIZE}")
+        # A state that cannot be read back would fail every later round.
+        state = decode_tensors(encode_tensors(state))
+        for name, tensor in state.items():
+            if np.isnan(tensor).any():
+                raise ValueError(f"the state's tensor {name!r} holds NaN")
+        return state
 
     @contextlib.contextmanager
     def _convert_errors(self, description: str) -> Iterator[None]:

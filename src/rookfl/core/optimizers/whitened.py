@@ -1,86 +1,22 @@
-"""The default optimizer of formats 1 and 2, whose versions must verify bit for bit."""
+"""What the implementations of `kind = "whitened"` share.
+
+A private job runs `PrivateOptimizer`, and any other runs `AdaptiveOptimizer` with converted
+settings. Formats 1 and 2 ran `RelativeStepOptimizer`.
+"""
 
 import math
-from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from rookfl.core.optimizer_interface import StepInput, Vector
 from rookfl.core.optimizers import whitening
+from rookfl.core.optimizers.preconditioner import TINY
 from rookfl.core.optimizers.whitening import view_as_tall_matrix
 from rookfl.core.settings.optimizer import AdaptiveConfig, WhitenedConfig
-from rookfl.tensors import Tensors, get_schema, iterate_slices
+from rookfl.tensors import Tensors
 
-# A relative step could never move a bias, or any other tensor that starts at 0.
-_FALLBACK_SCALE = 0.1
 _FULL_RATE_MATRIX_COUNT = 3
-_FINE_TUNE_WARMUP_ROUNDS = 10
-_FULL_RATE_UPDATE_COUNT = 1000
-# The gain falls twice as fast as it rises, so that it stays near 1 if the deltas are only noise.
-_GAIN_INCREASE = 1.2
-_GAIN_DECREASE = 1.44
-_MAX_TAIL_FACTOR = 4.0
-_INITIAL_AVERAGING_RATE = 0.4
-_MIN_AVERAGING_RATE = 0.01
-# Keeps a row of zeros at zero. Every other row is many orders of magnitude larger.
-_TINY = 1e-100
-
-
-@dataclass(frozen=True)
-class WhitenedOptimizer:
-    config: WhitenedConfig
-
-    def compute_step(self, inputs: StepInput) -> tuple[Vector, Tensors]:
-        config, model = self.config, inputs.model
-        fine_tune = config.fine_tune
-        if fine_tune is None:
-            stored = inputs.state.get("fine_tune")
-            fine_tune = is_model_trained(model) if stored is None else bool(stored[0])
-        next_state: Tensors = {"fine_tune": np.array([fine_tune], np.float32)}
-        spans = {name: span for name, span in iterate_slices(get_schema(model)) if model[name].size}
-        deltas = {
-            name: np.ascontiguousarray(
-                view_as_tall_matrix(inputs.mean_delta[span], model[name].shape)
-            )
-            for name, span in spans.items()
-        }
-        scales = {name: _compute_scale(model[name], deltas[name]) for name in spans}
-
-        tail_factor, averaging_rate = 1.0, 0.0
-        if config.adaptive_rate:
-            # The loss that noise adds to a trained model is proportional to rate / sqrt(count).
-            count = min(inputs.effective_update_count, _FULL_RATE_UPDATE_COUNT)
-            noise_factor = math.sqrt(count / _FULL_RATE_UPDATE_COUNT) if fine_tune else 1.0
-            agrees = _compute_agreement(inputs, deltas, scales) > 0
-
-            def adapt_value(key: str, value: float, minimum: float, maximum: float) -> float:
-                if key in inputs.state:
-                    value = float(inputs.state[key][0])
-                    value = value * _GAIN_INCREASE if agrees else value / _GAIN_DECREASE
-                value = min(max(value, minimum), maximum)
-                next_state[key] = np.array([value], np.float32)
-                return value
-
-            gain = adapt_value("gain", 1.0, 1.0, _MAX_TAIL_FACTOR / noise_factor)
-            tail_factor = noise_factor * gain
-            if fine_tune:
-                # The relative step alone barely moves a deep model that has a new task to learn.
-                averaging_rate = adapt_value(
-                    "averaging_rate", _INITIAL_AVERAGING_RATE, _MIN_AVERAGING_RATE, 1.0
-                )
-        depth_factor = compute_depth_factor(model)
-        rate = depth_factor * get_learning_rate(config, inputs.step_number, fine_tune, tail_factor)
-
-        step = np.empty_like(inputs.mean_delta)
-        for name, span in spans.items():
-            direction = compute_direction(config, inputs, name, deltas[name], next_state)
-            factor = rate * scales[name] / inputs.get_bias_correction(config.beta1)
-            np.multiply(factor, direction, out=view_as_tall_matrix(step[span], model[name].shape))
-        if averaging_rate:
-            step += averaging_rate * inputs.mean_delta
-        return step, next_state
+MAX_TAIL_FACTOR = 4.0
 
 
 def compute_direction(
@@ -96,13 +32,13 @@ def compute_direction(
         return value
 
     # Without the normalization, the rows of frequent words alone would decide the correlations.
-    normalized = delta / np.sqrt(whitening.compute_row_powers(delta) + _TINY)
+    normalized = delta / np.sqrt(whitening.compute_row_powers(delta) + TINY)
     gram = whitening.compute_gram_blocks(normalized)
     gram = update_average(f"gram/{name}", gram, config.beta2)
     whitened = whitening.multiply_by_inverse(delta, gram, config.damping, result=normalized)
     powers = whitening.compute_row_powers(whitened)
     second = update_average(f"second/{name}", powers, config.beta2)
-    whitened /= np.sqrt(second / inputs.get_bias_correction(config.beta2) + _TINY)
+    whitened /= np.sqrt(second / inputs.get_bias_correction(config.beta2) + TINY)
     return update_average(f"first/{name}", whitened, config.beta1)
 
 
@@ -114,7 +50,7 @@ def compute_depth_factor(model: Tensors) -> float:
 
 def convert_to_adaptive(config: WhitenedConfig) -> AdaptiveConfig:
     """Return the settings with which the rates of `config` are upper limits."""
-    tail_factor = _MAX_TAIL_FACTOR if config.adaptive_rate else 1.0
+    tail_factor = MAX_TAIL_FACTOR if config.adaptive_rate else 1.0
     return AdaptiveConfig(
         learning_rate=config.learning_rate,
         beta1=config.beta1,
@@ -133,16 +69,10 @@ def scale_state(state: Tensors, factor: float) -> Tensors:
     }
 
 
-def get_learning_rate(
-    config: WhitenedConfig, step_number: int, fine_tune: bool, tail_factor: float
-) -> float:
+def compute_scheduled_rate(config: WhitenedConfig, round_number: int) -> float:
     """Decay linearly, then with the inverse square root, which needs no known last round."""
-    tail = config.tail_rate_fraction * math.sqrt(min(1.0, config.decay_rounds / step_number))
-    tail = min(1.0, tail * tail_factor)
-    if fine_tune:
-        # The large early steps would erase what the initial model has learned.
-        return config.learning_rate * tail * min(1.0, step_number / _FINE_TUNE_WARMUP_ROUNDS)
-    return config.learning_rate * max(tail, 1 - (step_number - 1) / config.decay_rounds)
+    tail = config.tail_rate_fraction * math.sqrt(min(1.0, config.decay_rounds / round_number))
+    return config.learning_rate * max(tail, 1 - (round_number - 1) / config.decay_rounds)
 
 
 def is_model_trained(model: Tensors) -> bool:
@@ -154,19 +84,3 @@ def is_model_trained(model: Tensors) -> bool:
         for tensor in model.values()
         if tensor.size
     )
-
-
-def _compute_agreement(
-    inputs: StepInput, deltas: dict[str, Vector], scales: dict[str, float]
-) -> float:
-    """Return a positive value if this round's devices continue the previous whitened step."""
-    return math.fsum(
-        scales[name] * whitening.compute_inner_product(delta, inputs.state[f"first/{name}"])
-        for name, delta in deltas.items()
-        if f"first/{name}" in inputs.state
-    )
-
-
-def _compute_scale(tensor: NDArray[Any], delta: Vector) -> float:
-    scale = math.sqrt(whitening.compute_row_powers(tensor.reshape(1, -1))[0, 0])
-    return max(scale, _FALLBACK_SCALE) if scale == 0 or delta.shape[1] == 1 else scale

@@ -19,10 +19,15 @@ BLOCK_SIZE = 64
 _TILE_ROW_COUNT = 32
 
 
-def view_as_tall_matrix(values: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
-    """Split the axes where the two sides are most nearly equal, and put the longer side first."""
+def count_leading_rows(shape: tuple[int, ...]) -> int:
+    """Split the axes where the two sides are most nearly equal, and return the first's size."""
     row_counts = (math.prod(shape[:index]) for index in range(len(shape) + 1))
-    matrix = values.reshape(min(row_counts, key=lambda count: count + values.size // count), -1)
+    return min(row_counts, key=lambda count: count + math.prod(shape) // count)
+
+
+def view_as_tall_matrix(values: NDArray[Any], shape: tuple[int, ...]) -> NDArray[Any]:
+    """Split the axes as `count_leading_rows` does, and put the longer side first."""
+    matrix = values.reshape(count_leading_rows(shape), -1)
     return matrix if matrix.shape[0] >= matrix.shape[1] else matrix.T
 
 

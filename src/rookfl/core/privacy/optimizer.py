@@ -1,10 +1,11 @@
-"""`whitened` in a private job of format 3. journal/private-step-sizes.md has the measurements.
+"""`whitened` in a private job. journal/private-step-sizes.md has the measurements.
 
 It reads only the noised releases and public settings. Its statistics are in units of the standard
 deviation of a round's independent noise, so a new `clip_norm` or `quorum` does not bias them.
 """
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -15,9 +16,10 @@ from rookfl.core.optimizer_interface import StepInput, Vector
 from rookfl.core.optimizers.whitened import (
     compute_depth_factor,
     compute_direction,
-    get_learning_rate,
+    compute_scheduled_rate,
 )
 from rookfl.core.optimizers.whitening import (
+    average_step,
     compute_inner_product,
     compute_squared_norm,
     view_as_tall_matrix,
@@ -42,6 +44,13 @@ _MIN_AGREEMENT = 0.2
 # A job that began with small steps keeps its highest rate for longer.
 _SCHEDULE_FACTOR = 1.4
 
+# At the full rate, a version is this fraction a moving average of the iterates, in which their
+# noise cancels. The fraction rises between these rounds (journal/private-averaging.md).
+_AVERAGE_FRACTION = 0.88
+_FIRST_AVERAGED_ROUND, _LAST_RISING_ROUND = 20, 40
+_AVERAGE_ORDER = 2.5
+_MIN_AVERAGE_WEIGHT = 0.02
+
 _MIN_VECTOR_SCALE = 0.1
 _MIN_COLUMN_NORM = 0.5
 # Without a limit, noise raises a tensor's RMS and with it the next step, exponentially.
@@ -53,48 +62,49 @@ class PrivateOptimizer:
     config: WhitenedConfig
 
     def compute_step(self, inputs: StepInput) -> tuple[Vector, Tensors]:
-        config, schema = self.config, get_schema(inputs.model)
-        deltas = {
-            name: np.ascontiguousarray(view_as_tall_matrix(delta, delta.shape))
-            for name, delta in split_vector(inputs.mean_delta, schema).items()
-            if delta.size
-        }
-        random_names = inputs.release.random_tensors
-        if random_names is None:
-            is_controlled = self._is_rate_controlled(inputs)
-            controlled = deltas if is_controlled else {}
-        else:
-            controlled = {name: deltas[name] for name in sorted(deltas.keys() - random_names)}
-            is_controlled = bool(controlled)
-        next_state: Tensors = {"fine_tune": np.array([is_controlled], np.float32)}
-        rate = get_learning_rate(config, inputs.release.round_number, False, 1.0)
-        controlled_rate = 0.0
-        if is_controlled:
-            full_rate = min(config.learning_rate, _SCHEDULE_FACTOR * rate)
-            controlled_rate = _control_rate(inputs, controlled, full_rate, next_state)
-        depth_factor = compute_depth_factor(inputs.model)
-        controlled_rate *= depth_factor / inputs.get_bias_correction(config.beta1)
+        number, random_names = inputs.release.round_number, inputs.release.random_tensors or ()
         # After a restart, correcting the new momentum would make one noisy release a whole step.
-        step_number = inputs.step_number if random_names is None else inputs.release.round_number
-        correction = replace(inputs, step_number=step_number).get_bias_correction(config.beta1)
-        rate *= depth_factor / correction
-
-        step = np.empty_like(inputs.mean_delta)
-        steps = split_vector(step, schema)
-        for name, delta in deltas.items():
-            direction = compute_direction(config, inputs, name, delta, next_state)
-            tensor_rate = controlled_rate if name in controlled else rate
-            factor = tensor_rate * _compute_scale(inputs.model[name], delta)
-            np.multiply(factor, direction, out=view_as_tall_matrix(steps[name], schema[name]))
+        step, next_state = compute_iterate_step(self.config, inputs, random_names, number)
+        weight = max(_MIN_AVERAGE_WEIGHT, _AVERAGE_ORDER / (_AVERAGE_ORDER - 1 + number))
+        progress = (number - _FIRST_AVERAGED_ROUND) / (_LAST_RISING_ROUND - _FIRST_AVERAGED_ROUND)
+        fraction = _AVERAGE_FRACTION * min(max(progress, 0.0), 1.0)
+        for name, tensor in split_vector(step, get_schema(inputs.model)).items():
+            if name in random_names:
+                values = tensor.reshape(1, -1)
+                lag = inputs.state.get(f"lag/{name}", np.zeros(values.shape, np.float32))
+                next_state[f"lag/{name}"] = average_step(values, lag, weight, fraction)
         return step, next_state
 
-    def _is_rate_controlled(self, inputs: StepInput) -> bool:
-        """Return False if the rate is that of the schedule, before format 5."""
-        if "fine_tune" in inputs.state:
-            # Format 2 stores this too, so an upgraded job continues its schedule.
-            return bool(self.config.fine_tune or inputs.state["fine_tune"][0])
-        # `fine_tune = false` describes version 0, and not the model that a rollback restores.
-        return not (self.config.fine_tune is False and inputs.release.is_initial_model)
+
+def compute_iterate_step(
+    config: WhitenedConfig, inputs: StepInput, random_names: Collection[str], momentum_age: int
+) -> tuple[Vector, Tensors]:
+    """Only `random_names` take the full rate, whose bias correction is for `momentum_age` steps."""
+    schema = get_schema(inputs.model)
+    deltas = {
+        name: np.ascontiguousarray(view_as_tall_matrix(delta, delta.shape))
+        for name, delta in split_vector(inputs.mean_delta, schema).items()
+        if delta.size
+    }
+    controlled = {name: delta for name, delta in deltas.items() if name not in random_names}
+    next_state: Tensors = {}
+    rate, controlled_rate = compute_scheduled_rate(config, inputs.release.round_number), 0.0
+    if controlled:
+        full_rate = min(config.learning_rate, _SCHEDULE_FACTOR * rate)
+        controlled_rate = _control_rate(inputs, controlled, full_rate, next_state)
+    depth_factor = compute_depth_factor(inputs.model)
+    controlled_rate *= depth_factor / inputs.get_bias_correction(config.beta1)
+    correction = replace(inputs, step_number=momentum_age).get_bias_correction(config.beta1)
+    rate *= depth_factor / correction
+
+    step = np.empty_like(inputs.mean_delta)
+    steps = split_vector(step, schema)
+    for name, delta in deltas.items():
+        direction = compute_direction(config, inputs, name, delta, next_state)
+        tensor_rate = controlled_rate if name in controlled else rate
+        factor = tensor_rate * _compute_scale(inputs.model[name], delta)
+        np.multiply(factor, direction, out=view_as_tall_matrix(steps[name], schema[name]))
+    return step, next_state
 
 
 def _control_rate(

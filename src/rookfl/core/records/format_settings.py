@@ -5,7 +5,10 @@ from rookfl.system.serialization.unknown_fields import Fields
 
 # Every setting that format 6 adds, with the value that reproduces a round of formats 2 to 5.
 # The name of a nested setting is a path, such as "privacy.key" or "optimizer.adaptive.key".
-FORMAT_6_SETTINGS: Fields = {}
+FORMAT_6_SETTINGS: Fields = {
+    "tied_tensors": (),
+    "distinct_tensors": (),
+}
 
 # Nothing below may change: these tables describe released formats.
 

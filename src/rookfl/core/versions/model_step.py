@@ -1,6 +1,7 @@
 """Applies a round's mean delta to each tensor according to its role."""
 
 import math
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -16,9 +17,10 @@ from rookfl.core.optimizer_interface import (
     Vector,
 )
 from rookfl.core.optimizers import dispatch
-from rookfl.core.optimizers.whitened import convert_to_adaptive
+from rookfl.core.optimizers.whitened import convert_to_adaptive, scale_state
 from rookfl.core.privacy.optimizer import PrivateOptimizer
 from rookfl.core.records.evaluation import Evaluation
+from rookfl.core.records.manifest import Manifest
 from rookfl.core.settings.optimizer import (
     AdamConfig,
     AdaptiveConfig,
@@ -26,49 +28,57 @@ from rookfl.core.settings.optimizer import (
     OptimizerConfig,
     WhitenedConfig,
 )
+from rookfl.core.settings.privacy import resolve_whitened_config
+from rookfl.core.tensor_roles import resolve_roles, select_tensors
 from rookfl.core.tensor_ties import TiedGroups
-from rookfl.tensors import Schema, Tensors, role_inference_format_3
+from rookfl.tensors import Schema, Tensors
 from rookfl.tensors.control_variates import is_control
 from rookfl.tensors.role_inference import Roles, get_lower_bound
 
-_FORMAT_2_VARIANCE_SUFFIXES = ("running_var", "moving_variance")
-
 
 def get_effective_optimizer(config: JobConfig) -> OptimizerConfig:
-    """Without privacy, a job from format 3 on runs `adaptive` in place of `whitened`."""
+    """Without privacy, `whitened` selects `adaptive`."""
     optimizer = config.optimizer
-    if (
-        isinstance(optimizer, WhitenedConfig)
-        and config.initial_rules.replaces_whitened_optimizer
-        and not config.privacy
-    ):
+    if isinstance(optimizer, WhitenedConfig) and not config.privacy:
         return convert_to_adaptive(optimizer)
     return optimizer
 
 
-def _create_job_optimizer(config: JobConfig) -> ServerOptimizer:
-    optimizer = get_effective_optimizer(config)
-    is_private = config.privacy and config.rules.replaces_whitened_optimizer
-    if is_private and isinstance(optimizer, WhitenedConfig):
-        return PrivateOptimizer(optimizer)
-    upload_encoding = "float32" if config.secure_aggregation else config.assigned_upload_encoding
+def _create_optimizer(config: JobConfig) -> ServerOptimizer:
+    if config.privacy and isinstance(config.optimizer, WhitenedConfig):
+        return PrivateOptimizer(config.optimizer)
+    encoding = "float32" if config.secure_aggregation else config.assigned_upload_encoding
+    has_differences = config.download_differences and config.download_encoding == "int8"
     return dispatch.create_optimizer(
-        optimizer, config.format_version, config.download_encoding, upload_encoding
+        config.optimizer, config.download_encoding, encoding, has_differences
     )
 
 
-def get_optimized_schema(config: JobConfig, model: Tensors, roles: Roles) -> Schema:
-    """Return the tensors that the optimizer receives. Only trained ones take its step."""
+def get_trained_schema(model: Tensors, roles: Roles) -> Schema:
+    return {name: model[name].shape for name in sorted(select_tensors(roles, "trained"))}
 
-    def is_optimized(name: str) -> bool:
-        if config.rules.has_tensor_roles:
-            return roles[name] == "trained"
-        if is_control(name) or not tensors.is_float_tensor(model[name]):
-            return False
-        is_averaged = tensors.matches_any_pattern(name, config.averaged_tensors)
-        return not is_averaged or dispatch.includes_averaged_tensors(config.optimizer)
 
-    return {name: model[name].shape for name in filter(is_optimized, sorted(model))}
+def load_optimizer_state(
+    config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
+) -> Tensors | None:
+    """Return None if the optimizer would misread the parent's state, and so starts afresh."""
+    previous, digest = parent.config, parent.optimizer_digest
+    if not dispatch.is_state_compatible(config.optimizer, previous.optimizer):
+        return None
+    # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
+    views = tensors.view_tensors(blobs[digest]) if digest else {}
+    state = {name: view.copy() for name, view in views.items()}
+    if config == previous:
+        return state
+    clip_ratio = config.clip_norm / previous.clip_norm
+    if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
+        # The noise is proportional to the clip norm. Its old powers would suppress later steps.
+        state = scale_state(state, clip_ratio)
+    previous_roles = resolve_roles(
+        previous, model, tensors.get_metadata(blobs[parent.model_digest])
+    )
+    schemas = (get_trained_schema(model, item) for item in (previous_roles, roles))
+    return convert_state(config, state, *schemas)
 
 
 def convert_state(
@@ -87,6 +97,26 @@ def convert_state(
 
 
 def apply_mean_delta(
+    config: JobConfig, model: Tensors, roles: Roles, *arguments: Any, **options: Any
+) -> tuple[Tensors, Tensors]:
+    """Return the next model and optimizer state. Raises `OptimizerError`.
+
+    The other arguments are those of `compute_steps`, from `state` on.
+    """
+    schema = get_trained_schema(model, roles)
+    steps, state = compute_steps(
+        _create_optimizer, schema, config, model, roles, *arguments, **options
+    )
+    return model | {
+        name: add_step(name, tensor, restrict_step(name, model, roles, steps[name]))
+        for name, tensor in model.items()
+        if roles[name] != "frozen"
+    }, state
+
+
+def compute_steps(
+    create_optimizer: Callable[[JobConfig], ServerOptimizer],
+    schema: Schema,
     config: JobConfig,
     model: Tensors,
     roles: Roles,
@@ -100,10 +130,10 @@ def apply_mean_delta(
     release: ReleaseInfo | None = None,
     tied_groups: TiedGroups = (),
 ) -> tuple[Tensors, Tensors]:
-    """Return the next model and optimizer state. Raises `OptimizerError`."""
+    """Return each tensor's step and the next state. The optimizer receives those of `schema`."""
     steps = tensors.split_vector(mean_delta, delta_schema)
-    if schema := get_optimized_schema(config, model, roles):
-        optimizer = _create_job_optimizer(config)
+    if schema:
+        optimizer = create_optimizer(config)
         for names in tied_groups:
             total = sum((steps[name] for name in names[1:]), steps[names[0]])
             if isinstance(optimizer, PrivateOptimizer):
@@ -134,35 +164,19 @@ def apply_mean_delta(
                 steps[name] = tensor
         for names in tied_groups:
             steps |= dict.fromkeys(names, steps[names[0]])
-    next_model = dict(model)
-    for name, tensor in model.items():
-        if roles[name] != "frozen":
-            step = _restrict_step(config, name, model, roles, steps[name])
-            next_model[name] = _add_step(name, tensor, step)
-        elif not config.rules.has_tensor_roles:
-            # This turns -0.0 into 0.0.
-            next_model[name] = _add_step(name, tensor, np.zeros(tensor.shape))
-    return next_model, state
+    return steps, state
 
 
-def _restrict_step(
-    config: JobConfig, name: str, model: Tensors, roles: Roles, step: Vector
-) -> Vector:
+def restrict_step(name: str, model: Tensors, roles: Roles, step: Vector) -> Vector:
     """Rounding, or a faulty device, can take a small variance below 0 and the output to NaN."""
     tensor = model[name]
-    if not config.rules.has_tensor_roles:
-        is_averaged = tensors.matches_any_pattern(name, config.averaged_tensors)
-        is_variance = is_averaged and name.endswith(_FORMAT_2_VARIANCE_SUFFIXES)
-        return np.where(tensor + step < 0, 0, step) if is_variance else step
     if is_control(name) or not tensors.is_float_tensor(tensor):
         return step
-    if not config.rules.trains_unclear_tensors:
-        return role_inference_format_3.restrict_step(name, roles[name], model, step)
     bound = get_lower_bound(name, roles[name], model)
     return step if bound is None else np.where(tensor + step < bound, 0, step)
 
 
-def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
+def add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
     if tensors.is_float_tensor(tensor):
         with np.errstate(over="ignore"):
             values = np.empty(tensor.shape, np.float32)
@@ -180,3 +194,17 @@ def _add_step(name: str, tensor: NDArray[Any], step: Vector) -> NDArray[Any]:
     totals = integers[changed].astype(object) + increments[changed].astype(object)
     integers[changed] = np.clip(totals, minimum, maximum)
     return integers.reshape(tensor.shape)
+
+
+def compile_optimizers() -> None:
+    """Compile every loop now, so that no publication waits for the compiler."""
+    model: Tensors = {"matrix": np.ones((9, 8), np.float32), "vector": np.ones(8, np.float32)}
+    for optimizer in (
+        dispatch.create_optimizer(AdaptiveConfig()),
+        PrivateOptimizer(resolve_whitened_config(WhitenedConfig())),
+    ):
+        state: Tensors = {}
+        for number in (1, 2):
+            release = ReleaseInfo(1.0, number, random_tensors=("matrix",))
+            inputs = StepInput(model, np.full(80, -0.01), state, number, 1.0, release=release)
+            _, state = optimizer.compute_step(inputs)

@@ -26,7 +26,7 @@ def inherit_random_tensors(
     config: JobConfig, parent: Manifest, model: bytes, optimizer_state: bytes | None
 ) -> tuple[str, ...] | UnsetType:
     """Return those of `parent`, whose `optimizer_digest` has the blob `optimizer_state`."""
-    if not _stores_random_tensors(config):
+    if not config.privacy:
         return UNSET
     if _get_fine_tune(config):
         return ()
@@ -51,20 +51,16 @@ def restrict_random_tensors(
 
 def get_legacy_state_digest(config: JobConfig, parent: Manifest) -> str | None:
     """Return `parent.optimizer_digest` if `inherit_random_tensors` needs its blob."""
-    is_needed = _stores_random_tensors(config) and parent.random_tensors is UNSET
+    is_needed = config.privacy and parent.random_tensors is UNSET
     return parent.optimizer_digest if is_needed and not _get_fine_tune(config) else None
 
 
 def get_initial_model_digest(config: JobConfig, parent: Manifest) -> str | UnsetType:
     """Return `Manifest.initial_model_digest` for a child of `parent`."""
-    if not _stores_random_tensors(config):
+    if not config.privacy:
         return UNSET
     is_initial = 0 in (parent.version, parent.rollback_version)
     return parent.model_digest if is_initial else parent.initial_model_digest
-
-
-def _stores_random_tensors(config: JobConfig) -> bool:
-    return bool(config.privacy and config.rules.stores_random_tensors)
 
 
 def _get_fine_tune(config: JobConfig) -> bool | None:

@@ -7,11 +7,11 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.model_step import get_effective_optimizer
 from rookfl.core.optimizers.rate_control import RateState, is_chance_level
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.settings.optimizer import AdaptiveConfig
 from rookfl.core.tensor_roles import decode_model, select_tensors
-from rookfl.core.versions.model_step import get_effective_optimizer
 from rookfl.tensors import Tensors
 
 

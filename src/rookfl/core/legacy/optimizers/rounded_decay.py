@@ -1,4 +1,4 @@
-"""Finds the weight decay that the quantization of uploads has made too noisy for a fit.
+"""Finds the weight decay that the uploads' rounding has made too noisy for format 5's fits.
 
 Stochastic rounding never flips a sign. An unused slice of a tensor therefore only shrinks, however
 coarse its block's scale is, while a gradient also makes some values grow.
@@ -9,9 +9,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from rookfl.core.optimizers.penalties import compute_block_scales
 from rookfl.core.optimizers.preconditioner import TINY
 from rookfl.core.optimizers.whitening import Matrix, compute_row_powers
-from rookfl.tensors.quantization import BLOCK_SIZE
 
 # By upload encoding: the RMS rounding error of a mean delta, over its block's largest gradient.
 # More devices shrink both.
@@ -41,7 +41,7 @@ def find_rounded_decay(
             np.ascontiguousarray(np.moveaxis(item, axis, 0)[indices], float).reshape(
                 len(indices), -1
             )
-            for item in (remainder, parameters, _compute_block_scales(remainder))
+            for item in (remainder, parameters, compute_block_scales(remainder))
         )
         indices = indices[_is_parallel(remainders, values, scales, upload_encoding)]
         if growing_counts[indices].sum() < _MAX_GROWING_SHARE * shrinking_counts[indices].sum():
@@ -60,9 +60,3 @@ def _is_parallel(
     products = np.cumsum(remainders * values, axis=1)[:, -1:] / value_count
     errors = remainders - products / (compute_row_powers(values) + TINY) * values
     return (compute_row_powers(errors) <= fraction * fraction * compute_row_powers(scales)).ravel()
-
-
-def _compute_block_scales(tensor: NDArray[Any]) -> NDArray[Any]:
-    """Return the largest magnitude in each value's block."""
-    scales = np.maximum.reduceat(np.abs(tensor).ravel(), np.arange(0, tensor.size, BLOCK_SIZE))
-    return np.repeat(scales, BLOCK_SIZE)[: tensor.size].reshape(tensor.shape)

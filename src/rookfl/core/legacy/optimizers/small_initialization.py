@@ -1,4 +1,4 @@
-"""Detects random weights so small that the step bounds would stall training (docs/optimizers.md).
+"""Detects random weights so small that the step bounds would stall training, in format 5.
 
 Several such layers are near a saddle point, where only the output bias has a gradient. A trained
 matrix can be small and uncorrelated too, so each condition here only excludes trained models.
@@ -6,8 +6,8 @@ matrix can be small and uncorrelated too, so each condition here only excludes t
 
 import math
 from collections.abc import Mapping
+from decimal import Context, Decimal
 
-from rookfl.core.optimizers.rate_control import is_uniform_guess
 from rookfl.core.optimizers.whitening import Matrix, compute_rms, has_correlated_columns
 
 # The RMS of a stalled matrix's mean delta is under this fraction of the output bias's.
@@ -21,6 +21,9 @@ _MIN_COLUMN_COUNT = 8
 _MAX_VECTOR_RMS_RATIO = 2.0
 # An untrained output bias is also within this multiple of its mean delta.
 _MAX_BIAS_DELTA_RATIO = 10.0
+# Beyond these, the reported metrics are not those of a uniform guess.
+_MAX_ACCURACY_EXCESS = 0.1
+_MAX_LOSS_DEVIATION = 0.02
 
 
 def find_untrained_tensors(
@@ -37,7 +40,7 @@ def find_untrained_tensors(
     bias_name, matrices = max(vectors, key=changes.__getitem__), deltas.keys() - vectors
     stalled = {name for name in matrices if changes[name] < _MAX_STALLED_RATIO * changes[bias_name]}
     class_count = max(2, len(parameters[bias_name]))
-    if 2 * len(stalled) <= len(matrices) or not is_uniform_guess(metrics, class_count):
+    if 2 * len(stalled) <= len(matrices) or not _is_uniform_guess(metrics, class_count):
         return set()
     small = {name for name in stalled if _is_small_and_random(parameters[name])}
     if sum(deltas[name].shape[1] >= _MIN_COLUMN_COUNT for name in small) < _MIN_MATRIX_COUNT:
@@ -48,6 +51,13 @@ def find_untrained_tensors(
     if "accuracy" not in metrics and compute_rms(parameters[bias_name]) > max_bias_rms:
         return set()
     return small | {name for name in vectors if _is_nearly_constant(parameters[name], max_rms)}
+
+
+def _is_uniform_guess(metrics: Mapping[str, float], class_count: int) -> bool:
+    # The C library's log() may differ between machines; a decimal one cannot.
+    expected_loss = float(Context().ln(Decimal(class_count)))
+    is_near = abs(metrics.get("loss", 0.0) - expected_loss) < _MAX_LOSS_DEVIATION * expected_loss
+    return is_near and metrics.get("accuracy", 0.0) <= 1 / class_count + _MAX_ACCURACY_EXCESS
 
 
 def _is_small_and_random(matrix: Matrix) -> bool:

@@ -1,0 +1,38 @@
+"""Converts the optimizer's state of formats 2 to 5, which the first round of format 6 continues."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from rookfl.core.config import JobConfig
+from rookfl.core.legacy import model_step
+from rookfl.core.legacy.optimizers.untrained_start import restore_untrained_start
+from rookfl.core.records.manifest import Manifest
+from rookfl.core.settings.optimizer import WhitenedConfig
+from rookfl.tensors import Tensors
+from rookfl.tensors.role_inference import Roles
+
+
+def convert_optimizer_state(
+    config: JobConfig, parent: Manifest, blobs: Mapping[str, bytes], model: Tensors, roles: Roles
+) -> Tensors | None:
+    """Like `load_optimizer_state`, for a `parent` of an earlier format."""
+    previous = model_step.get_effective_optimizer(parent.config)
+    if isinstance(previous, WhitenedConfig) and not config.privacy:
+        # `AdaptiveOptimizer` replaces `RelativeStepOptimizer`, and starts at a safe rate.
+        return None
+    state = model_step.load_optimizer_state(config, parent, blobs, model, roles)
+    if not state:
+        return state
+    state = restore_untrained_start(config, parent, blobs[parent.model_digest], state)
+    if "is_untrained" not in state:
+        return state
+    is_untrained = state.pop("is_untrained").any()
+    for name, tensor in model.items():
+        gain = state.get(key := f"gain/{name}")
+        if gain is not None and (is_untrained or gain[3:].any()):
+            # A tensor that had no bounds is trusted, and its slices need no growth.
+            growth = np.full(sum(tensor.shape or (1,)), math.inf)
+            state[key] = np.hstack([gain[:3], 1, 0, growth], dtype=np.float32)
+    return state

@@ -1,0 +1,1 @@
+"""The server optimizers of formats 1 to 5."""
