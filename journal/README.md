@@ -53,7 +53,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [release-provenance](release-provenance.md): Releases: a gate or an audited skip, recorded provenance, and recorded targeting
 - [gate-groups](gate-groups.md): A gate for every large group
 - [fleet-sample](fleet-sample.md): The fleet sample: one stored summary instead of replicated memory
-- [regression-guard](regression-guard.md): The regression guard
+- [regression-guard](regression-guard.md): The guard that compared rounds' means, until 0.6.0
+- [paired-guard](paired-guard.md): The regression guard on paired scores
 
 ## Privacy and security
 
@@ -162,30 +163,24 @@ One entry per design decision. An entry names modules and figures as they were w
 
 ## Open bugs
 
-- [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
-- [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
-- [guard-misses-small-noisy-group](bugs/guard-misses-small-noisy-group.md): The guard misses a fivefold loss of a group with few, widely spread reports
-- [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
-- [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
-- [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
-- [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
 
 ## Limits
 
+- [flipped-updates-are-accepted](bugs/flipped-updates-are-accepted.md): Updates with a flipped sign are accepted
 - [fleet-near-quorum-cannot-retrain-model](bugs/fleet-near-quorum-cannot-retrain-model.md): A fleet barely above its quorum cannot train a model again after one device has changed
 - [removed-enrollment-key-is-overruled](bugs/removed-enrollment-key-is-overruled.md): A holder's removal of an enrollment key is overruled if it has no record of the key, or answers late
 - [sampled-rows-exceed-clip-norm](bugs/sampled-rows-exceed-clip-norm.md): Sampled rows can add five times the clip norm
@@ -202,6 +197,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [adapter-loads-as-another-model](bugs/adapter-loads-as-another-model.md): `load_adapter` returned another model than was saved
 - [adapter-stores-packed-base](bugs/adapter-stores-packed-base.md): An adapter contained the packed weights of a Quanto base
 - [adapters-refuse-control-variates](bugs/adapters-refuse-control-variates.md): The adapters refused a version with control variates
+- [app-version-crossing-group-size-loses-history](bugs/app-version-crossing-group-size-loses-history.md): An app version that falls from 20 or more reports to under 10 has no reference
 - [archive-into-data-directory-loses-manifests](bugs/archive-into-data-directory-loses-manifests.md): An archive in a coordinator's data directory lost every copy
 - [assigned-gradient-repeats-proximal-term](bugs/assigned-gradient-repeats-proximal-term.md): A gradient that the app computes from `.grad` and assigns got the proximal term again
 - [async-client-hangs-on-stop-iteration](bugs/async-client-hangs-on-stop-iteration.md): The asynchronous clients hung if `train` raised `StopIteration`
@@ -326,6 +322,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [guard-misses-group-without-comparison](bugs/guard-misses-group-without-comparison.md): The guard misses harm to a spread group that is alone in its small locales
 - [guard-misses-groups](bugs/guard-misses-groups.md): The guard misses harm to a large group, or names a damaged version
 - [guard-misses-small-app-versions](bugs/guard-misses-small-app-versions.md): The guard misses harm to app versions with few reports per locale
+- [guard-misses-small-noisy-group](bugs/guard-misses-small-noisy-group.md): The guard misses a fivefold loss of a group with few, widely spread reports
 - [guard-misses-spread-attribute](bugs/guard-misses-spread-attribute.md): The guard misses an attribute value that is spread over locales
 - [guard-misses-undeclared-minority](bugs/guard-misses-undeclared-minority.md): The guard misses harm to under a quarter of the devices that form no declared group
 - [guard-pools-large-locale](bugs/guard-pools-large-locale.md): The guard does not test a large locale, and tests groups at another limit
@@ -369,6 +366,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [locale-near-group-size-resets-series](bugs/locale-near-group-size-resets-series.md): A locale's round with under 10 reports restarts its series of worse rounds
 - [locale-shift-hides-harm-in-secure-job](bugs/locale-shift-hides-harm-in-secure-job.md): A secure job's guard misses harm to some devices that begins with a shift
 - [locale-shift-pauses-secure-job](bugs/locale-shift-pauses-secure-job.md): A shift between locales pauses a healthy secure job
+- [locale-shift-raises-secure-mean](bugs/locale-shift-raises-secure-mean.md): A large shift between locales raises a secure job's mean and pauses it
 - [log-omits-published-versions](bugs/log-omits-published-versions.md): The log omitted publications, so a restore by the runbook reused a version
 - [lost-blob-stops-all-backups](bugs/lost-blob-stops-all-backups.md): One lost blob stopped the backups of all later jobs
 - [lost-model-blocks-unrelated-rollout](bugs/lost-model-blocks-unrelated-rollout.md): One job's lost flagged model failed the rollouts of an unrelated job
@@ -388,6 +386,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [mutual-releases-prevent-restore](bugs/mutual-releases-prevent-restore.md): Jobs that had released each other's models could not be restored
 - [new-client-repeats-open-round](bugs/new-client-repeats-open-round.md): A new `DeviceClient` for each call trained one round again and again
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
+- [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job
 - [node-without-progress-keeps-work](bugs/node-without-progress-keeps-work.md): Two failure domains that could not reach each other committed no update
 - [non-ascii-values-share-stratum](bugs/non-ascii-values-share-stratum.md): Attribute values outside ASCII shared a stratum if their lengths were equal
 - [non-utf8-old-state-stops-two-coordinators](bugs/non-utf8-old-state-stops-two-coordinators.md): A member state of 0.5.0 that is not UTF-8 stopped a cluster of two
@@ -506,6 +505,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
 - [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
+- [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [signing-refusal-is-outvoted](bugs/signing-refusal-is-outvoted.md): A key holder's refusal after the dry run was outvoted
 - [single-large-update-blocks-job](bugs/single-large-update-blocks-job.md): One large update cost a secure job of plain averaging two sums
 - [single-reports-pause-healthy-job](bugs/single-reports-pause-healthy-job.md): Single reports of three different locales pause a healthy job
@@ -541,6 +541,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [two-of-five-members-confirm-damage](bugs/two-of-five-members-confirm-damage.md): Two of five etcd members confirmed each other's damage
 - [two-sums-of-one-model](bugs/two-sums-of-one-model.md): Two secure sums of one model isolated a device
 - [undone-rollback-raises-private-rate](bugs/undone-rollback-raises-private-rate.md): An undone rollback to version 0 gave an unfrozen pretrained tensor the full rate
+- [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreachable-initial-model-hides-flags](bugs/unreachable-initial-model-hides-flags.md): An unreachable version 0 hid the flags of its job
 - [unrelated-lost-model-blocks-withdrawal](bugs/unrelated-lost-model-blocks-withdrawal.md): An unrelated job's lost model prevents a withdrawal while a coordinator is down
 - [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model

@@ -1,5 +1,7 @@
 # The regression guard
 
+The [paired guard](paired-guard.md) has replaced this one. Its code, tests and benchmark are in commit d4def0b.
+
 A job's reported loss rose from 0.004 to 100 with no warning. A guard that is on by default must catch
 that, and almost never pause a healthy job.
 

@@ -1,6 +1,6 @@
 # An app version that falls from 20 or more reports to under 10 has no reference
 
-Status: open
+Status: fixed
 
 A developer (a model) found it at unit level. An app version falls from 24 reports to 8 in the round in which its loss rises tenfold, and no alarm comes.
 
@@ -8,4 +8,6 @@ A developer (a model) found it at unit level. An app version falls from 24 repor
 
 **Not attempted.** Large app versions have no reserved references, so their pools would displace those of attribute values.
 
-**Test.** The expected failure `test_app_version_keeps_its_past_across_the_minimum_group_size` in `tests/unit/test_guard_absent_groups.py`.
+**Fix.** The [paired guard](../paired-guard.md). A group's history is a version, which its devices score again, so its earlier size does not matter.
+
+**Tests.** `test_app_version_keeps_its_past_across_the_minimum_group_size` in `tests/unit/test_guard.py`.

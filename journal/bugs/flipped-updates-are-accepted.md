@@ -1,6 +1,6 @@
 # Updates with a flipped sign are accepted
 
-Status: open
+Status: limit
 
 The developers recorded this with [the outlier rule](../outliers.md) and [broken builds](../broken-builds.md). No test of the rule depends on a delta's direction.
 
@@ -9,6 +9,7 @@ is exactly the negative of another device's. A dialect that contests the majorit
 The previous mean is no reference either: after a step that overshoots, the whole fleet opposes it.
 A comparison of app versions within a round cannot decide either: a version that first serves such a dialect, or that corrects wrong labels, uploads the same bytes as a flipped build.
 Only the device's own loss after the update tells them apart. The SDK could measure it only by a second call of the training function, which doubles the work and repeats the function's side effects. That was not built.
-The regression guard pauses a job that such updates damage.
 
-`test_flipped_update_is_rejected` in `tests/unit/test_open_learning_bugs.py` shows it.
+**Bound.** [docs/outliers.md](../../docs/outliers.md#limits) states it: such an update counts with at most its weight and the clip norm, and the [paired guard](../paired-guard.md) pauses the job once a group's scores are 1.5 times worse.
+
+**Test.** `test_flipped_updates_are_accepted_until_the_guard_pauses_the_job` in `tests/integration/test_paired_guard.py`. `benchmarks.regression_guard` shows it on trained models.

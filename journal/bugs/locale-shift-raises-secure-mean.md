@@ -1,6 +1,6 @@
 # A large shift between locales raises a secure job's mean and pauses it
 
-Status: open
+Status: fixed
 
 A developer (a model) found it while [fixing the test of the tail](locale-shift-pauses-secure-job.md).
 A locale with a tenfold loss rose from 3% to 50% of the reports, and no locale's loss changed. The guard fired in the third such round.
@@ -38,4 +38,6 @@ A missed regression is worse than a false pause, so the discount was undone.
 
 **Proposed fix.** A masked histogram for each large locale. That changes the secure protocol in all three clients, and was not tried.
 
-**Tests.** The three expected failures in `tests/unit/test_guard_secure.py`.
+**Fix.** The [paired guard](../paired-guard.md). A mean pauses no job. A secure job has no paired scores, so the shift still gives an alert that says that it is unconfirmed, and real harm gives only that alert too.
+
+**Tests.** `test_shift_between_locales_only_alerts_a_secure_job` and `test_secure_job_alerts_on_a_slow_decline` in `tests/unit/test_guard.py`.

@@ -1,6 +1,6 @@
 # One group's new app version with another unit can pause a healthy job
 
-Status: open
+Status: fixed
 
 An independent tester (a model) found it on a cluster. A group with 0.4 times the others' loss alone installed an app version that reported 8 times the value.
 
@@ -15,5 +15,6 @@ Of 27 generated fleets with such harm, none is paused, and 4 were before. The ve
 **Why the reports allow no fix.** They name no unit. An app that reports 3 times a loss of 0.8 sends the same values as an app with the old unit whose loss has risen to 2.4.
 A rule that accepts the first also accepts the second, which is real harm.
 
-**Tests.** In `tests/unit/test_guard_attributes.py`: `test_group_that_alone_changes_its_unit_is_no_regression`, `test_harm_to_a_group_that_is_alone_in_its_unit_is_found`,
-and the expected failure `test_new_unit_that_matches_the_level_of_other_devices_is_no_regression`.
+**Fix.** The [paired guard](../paired-guard.md). One app scores both versions, so its unit cancels. Harm that begins with the new unit is found too.
+
+**Tests.** `test_new_unit_of_one_group_is_no_regression_and_hides_none` in `tests/unit/test_guard.py`, and `test_worse_reports_for_every_model_pause_nothing` in `tests/integration/test_paired_guard.py`.

@@ -1,6 +1,6 @@
 # A shift between pooled small locales pauses a healthy job
 
-Status: open
+Status: fixed
 
 A developer (a model) found it at unit level. Five locales with a loss of 0.1 fell from 9 reports each to 2, five with 0.7 rose from 2 to 9, and the guard fired.
 Small locales that replace others have the same effect.
@@ -29,5 +29,6 @@ A missed regression is worse than a false pause, so the reweighting was undone.
 **Earlier attempt.** Each shift gave the pool a new reference at once, and absent locales counted as unchanged. Of 200 healthy fleets, 4 were paused instead of 58.
 But the guard lost 22 harms that it had found, among them tenfold ones, and slow declines at a constant mix.
 
-**Tests.** The expected failures in `tests/unit/test_guard_pools.py`.
-`test_earlier_shift_hides_no_harm_to_a_part_of_the_pool` has the tester's case.
+**Fix.** The [paired guard](../paired-guard.md). A shift only starts a check, in which each device scores both versions.
+
+**Tests.** `test_shift_between_small_locales_is_no_regression`, `test_replacement_of_small_locales_is_no_regression` and `test_harm_after_a_shift_is_found` in `tests/unit/test_guard.py`. The last allows 14 rounds, not 3, because the checks of a shift come first.

@@ -138,11 +138,14 @@ def print_job(job: JobStatus, as_json: bool) -> None:
         print(f"Source   {escape_line(describe_source(job.config.source))}")
     print(f"State    {_format_state(job)}")
     if regression := job.regression:
-        print(f"Alert    regression: {regression}")
+        print(f"Alert    regression: {escape_line(str(regression))}")
         print(
             f"         `rookfl job rollback {job.job_id} --to {regression.last_good_version}` "
             "restores that model; `rookfl job resume` trains on from the latest one"
         )
+    if alert := job.unconfirmed_alert:
+        print(f"Alert    {escape_line(str(alert))}")
+        print(f"         `rookfl job resume {job.job_id}` dismisses this while the job runs")
     for start, end in job.version_gaps:
         print(f"Restore  version {end} follows version {start - 1}")
     for evaluation in job.pending_evaluations:

@@ -1,0 +1,64 @@
+# The regression guard on paired scores
+
+The [earlier guard](regression-guard.md) compared the reports of one round with those of earlier rounds, which come from
+other devices. It had 1,335 lines of rules for shifts, pools and units, and six open bugs. Two of them had no fix on those
+reports: a new unit and real harm can send the same numbers.
+
+Now only paired scores pause a job: one device scores two versions on the same examples. Its own level, its app's unit and
+the fleet's mix all cancel. A mean only decides when to look.
+
+## The verdict
+
+A prototype ran both guards on synthetic fleets, which favour pairing. On three healthy shifts, the earlier guard alarmed in
+60 of 60 runs and the paired one in 0 of 300. On four harms of the open bugs' kinds, the earlier one alarmed in 1 of 80 and the
+paired one in all. On trained models a ratio of 1.25 gave false alarms, and 1.5 none in 360.
+
+A group is harmed if two binomial tests reject at 1e-4, divided by the number of tests: that its much worse devices exceed its
+much better ones by at most a tenth of the group, and that both are equally likely. The second needs at least 14 devices, so 10 or
+more that are all much worse also suffice (a quorum, if that is smaller). The inputs are sums per group, so masked sums can supply them later.
+
+A reference advances unless a sign test on differences of any size shows the candidate worse at 1%, or the net share exceeds a tenth.
+
+## Who scores
+
+Only the last option was built. The others were rejected from the code.
+
+| Option | Why not |
+|---|---|
+| An evaluation round | It replaces a training round, moves two float32 models, and waits for the slowest link. One in 30 rounds is already over 3%. |
+| Members of a cohort, instead of training | The round loses updates, and a cohort that equals its quorum has none to spare. Slow links cannot fetch two models within a round's budget. |
+| Members, after their upload | A simulated phone takes part once per session, and so does an app that calls `run_round` once per wake-up. The cohort would also have to outlive its round. |
+| **New candidates** | Chosen. They have a slot, so eagerness gains nothing, and pace steering already asks for 1.25 times the needed slots. |
+
+A sampled candidate gets an ordinary assignment with `evaluated_models`, so installed apps need no change. Its `round_id` is the device's own
+`completed_round_id`. A new ID would overwrite that field, and a member that had finished the open round would train it again. The files are the
+int8 copies: a quarter of the bytes, and rounding cannot hide a factor of 1.5.
+
+Scores are not replicated. Losing them costs only a part of a random sample, and a group with too few keeps its reference.
+The leader may stop early on an alarm, but only after a whole round of sampling and with the pending devices counted as unchanged. Otherwise false reports, which need no download, would be all of the first ones.
+
+## What the prototype lacked
+
+Its healthy losses were flat. A real model improves, which broke three things.
+
+- **The reference can be worse than a harmed version.** After harm at version 15, version 0 is still worse. So a rise first checks the version before it, and then compares the latest one with that.
+- **A periodic check could confirm a harmed version** a round or two before its rise was complete, after which the rise compared two harmed versions. Its candidate is now the last steady version, not the latest.
+- **The recent level lags a fast improvement.** On a cluster, the first version with flipped updates had 1.7 times its parent's loss, seemed steady, and was named the last good one. A steady version must also be within 1.1 times its predecessor.
+
+A device belongs to several groups but scores one pair, so it uses the oldest of their references. The prototype ran one evaluation per reference.
+
+A private job with `regression_guard = "alert"` runs no check. Devices would see when one starts and which reference it uses, both of which follow from metrics without noise.
+
+## What got worse
+
+- A pause comes about 6 rounds after the harm, not 3. Harm that no mean shows waits for the periodic check, up to 32 rounds.
+- The factor is 1.5, not 1.25.
+- A secure job is never paused, and its alert uses the plain mean, which false reports can move.
+- A small job pays more: a check samples up to a fifth of the candidates for 10 of 20 rounds.
+
+## Tests
+
+The nine unit files of the earlier guard tested its rules on reports, and are now one file of fleets whose devices score versions. It keeps
+their scenarios of harm, shifts, units, noise, false reports, absence and retention, with the delays above. Tests of releases and restores
+store a regression directly, because a real check takes a varying number of rounds. In the fault test, a phone of the evaluated job now completes a
+guard's assignment without counting it for an evaluation round.
