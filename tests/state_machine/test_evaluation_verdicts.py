@@ -15,7 +15,9 @@ import pytest
 from msgspec import UNSET
 
 from rookfl.coordinator.api.restore import RestoreRoutes
+from rookfl.coordinator.leader.fleet_collector import COLLECTION_INTERVAL_SECONDS
 from rookfl.core.config import SecureAggregationConfig, TargetingConfig
+from rookfl.core.quality import fleet_sample
 from rookfl.core.records.releases import get_gate_baseline, get_last_release
 from rookfl.protocol.administration import JobBackup, Restore
 from rookfl.protocol.errors import ErrorCode, RefusalError
@@ -143,6 +145,11 @@ class GateOperator:
         await routes._restore_job(ENTRY_ID, restore)
         assert get_last_release((await self.read_job()).releases).model == served.model
 
+    async def restore_and_wait(self):
+        """A gate refuses until the sample of the restored job's fleet covers a window."""
+        await self.restore_job()
+        await asyncio.sleep(fleet_sample.WINDOW_SECONDS + 2 * COLLECTION_INTERVAL_SECONDS)
+
     async def draw_candidate(self):
         job = await self.read_job()
         served = get_last_release(job.releases).model
@@ -239,7 +246,9 @@ def approximate_sample_mean(values, sample_size):
 
 
 @pytest.mark.parametrize("seed", [2, 3, 29, 46, 48, 78])
-def test_shares_means_and_verdicts_are_those_of_the_fleet(seed):
+def test_shares_means_and_verdicts_are_those_of_the_fleet(seed, monkeypatch):
+    monkeypatch.setattr(fleet_sample, "WINDOW_SECONDS", COLLECTION_INTERVAL_SECONDS)
+
     async def check_cluster(environment):
         environment.rng.seed(seed)
         operator = GateOperator(environment, random.Random(seed))
@@ -250,7 +259,7 @@ def test_shares_means_and_verdicts_are_those_of_the_fleet(seed):
         await asyncio.sleep(operator.rng.choice([3, 40]))
         completed_count = 0
         while completed_count < GATE_COUNT:
-            await operator.run_actions(operator.rng.choice([1, 2, 3]), operator.restore_job)
+            await operator.run_actions(operator.rng.choice([1, 2, 3]), operator.restore_and_wait)
             completed_count += await operator.run_gate()
         assert not any(task.done() for task in operator.fleet.tasks.values())
 
