@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import random
 
-import aiohttp
 import pytest
 from msgspec import UNSET, structs
 
@@ -13,12 +12,8 @@ from rookfl.core.records.guard import GuardState, Reference
 from rookfl.core.records.quality import ALL_DEVICES, Regression
 from rookfl.core.rounds import transitions
 from rookfl.protocol.errors import ProtocolError
-from rookfl.storage.etcd.gateway import EtcdStore
-from rookfl.storage.etcd.transactions import Transaction
-from rookfl.storage.state import records
-from rookfl.storage.state.replica import StateReplica
-from rookfl.storage.state.snapshot import Snapshot
 from testkit.jobs import send_request
+from testkit.operations import change_record
 from testkit.waiting import WAIT_TIMEOUT_SECONDS
 
 
@@ -88,27 +83,22 @@ async def report_regression(job, last_good_version=1):
     A real check takes a varying number of rounds, so later versions would have no fixed numbers.
     """
     await run_rounds(job, 1)
-    node = job.cluster.read_node_config(job.cluster.coordinator_names[0])
-    key = records.JOB_PREFIX + job.job_id
-    async with aiohttp.ClientSession() as session:
-        store = EtcdStore(session, node.etcd_endpoints, node.etcd_prefix, 60)
-        while True:
-            content = await store.read_value(key)
-            if (stored := records.decode_job(content)).regression:
-                break
-            is_pausing = stored.config.regression_guard == "pause"
-            regression = Regression("loss", last_good_version, 1, stored.latest.version - 1, 9)
-            is_unseen = stored.requested_state == "paused" or UNSET
-            changed = structs.replace(
-                stored,
-                regression=structs.replace(regression, is_unseen=is_unseen),
-                guard=GuardState(references={ALL_DEVICES: Reference(last_good_version, 0, True)}),
-                requested_state="paused" if is_pausing else stored.requested_state,
-            )
-            puts = {key: records.encode_record(transitions.apply_requests(changed, 0))}
-            # A replica also writes the change log, from which the nodes read job records.
-            transaction = Transaction((), {key: content}, puts)
-            await StateReplica(store).run_transaction(transaction, Snapshot())
+
+    def add_regression(stored):
+        if stored.regression:
+            return stored
+        is_pausing = stored.config.regression_guard == "pause"
+        regression = Regression("loss", last_good_version, 1, stored.latest.version - 1, 9)
+        is_unseen = stored.requested_state == "paused" or UNSET
+        changed = structs.replace(
+            stored,
+            regression=structs.replace(regression, is_unseen=is_unseen),
+            guard=GuardState(references={ALL_DEVICES: Reference(last_good_version, 0, True)}),
+            requested_state="paused" if is_pausing else stored.requested_state,
+        )
+        return transitions.apply_requests(changed, 0)
+
+    await change_record(job, add_regression)
     return await job.operator.get_job(job.job_id)
 
 

@@ -13,18 +13,12 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.storage.state.records import decode_job
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, decode_values, encode_values, send_request
+from testkit.operations import delete_job
 from testkit.waiting import wait_until
 from tests.integration import test_privacy
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions, wait_for_blobs
 from tests.integration.test_retention import list_etcd_keys, run_command
 from tests.unit.test_stored_formats import FIXTURE_DIRECTORY, JOB_RECORD
-
-
-async def delete_job(job):
-    releases = (await job.operator.stop_job(job.job_id)).releases
-    while releases and releases[-1].model:
-        releases = (await job.operator.withdraw_release(job.job_id, releases[-1].number)).releases
-    await job.operator.delete_job(job.job_id)
 
 
 async def test_recreated_job_shares_nothing_with_the_deleted_one(create_cluster, transport):

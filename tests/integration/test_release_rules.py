@@ -14,14 +14,13 @@ from rookfl.cluster.backup.saving import back_up_job
 from rookfl.core.config import SourceConfig, TargetingConfig
 from rookfl.core.records.provenance import TrainedModel
 from rookfl.core.records.releases import Release, ReleasedModel
-from rookfl.core.rounds.transitions import flag_versions
+from rookfl.core.rounds.guard import flag_versions
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.jobs import Job, create_config, decode_values, send_request
-from tests.integration.test_isolation import connect_store, poll_until
-from tests.integration.test_job_deletion import delete_job
-from tests.integration.test_retention import run_command
+from testkit.operations import change_record, connect_store, delete_job, run_command
+from testkit.waiting import poll_until
 from tests.programs import require_program
 
 JAVASCRIPT_CLIENT = Path(__file__).parents[2] / "examples/javascript/client.mjs"
@@ -56,21 +55,6 @@ async def derive_job(parent, version, source_keys=None, **changes):
     await job.operator.create_job(job.job_id, create_config(1, 1, source=source, **changes))
     await job.operator.stop_job(job.job_id)
     return job
-
-
-async def change_record(job, change):
-    """Replace the record of `job` by the result of `change`, unless it changes meanwhile."""
-    key = records.JOB_PREFIX + job.job_id
-    async with connect_store(job.cluster) as store:
-        while True:
-            content = await store.read_value(key)
-            changed = change(records.decode_job(content))
-            # Nodes read the change log in place of the record.
-            keys = key, f"{records.CHANGE_PREFIX}keys/{key}"
-            puts = dict.fromkeys(keys, records.encode_record(changed))
-            await store.transact(Transaction(key, expected={key: content}, puts=puts))
-            if change(stored := records.decode_job(await store.read_value(key))) == stored:
-                return
 
 
 def create_client(job, **profile):

@@ -16,15 +16,10 @@ from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
-from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, decode_values, send_request
+from testkit.operations import run_command
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions, wait_for_blobs
-
-
-async def run_command(job, *arguments, expected_code=0):
-    cluster_option = f"--cluster={job.cluster.directory}"
-    return await run_rookfl(*arguments, cluster_option, expected_code=expected_code)
 
 
 async def list_etcd_keys(cluster, prefix):

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 
 from msgspec import UNSET, structs
@@ -33,7 +33,6 @@ from rookfl.core.records.releases import (
 )
 from rookfl.core.rounds.dependencies import is_release_flagged
 from rookfl.core.rounds.jobs import Job
-from rookfl.core.rounds.routed_evaluations import list_routed_jobs
 from rookfl.core.settings.targeting import TargetingConfig, get_conditions
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError, UnavailableError
 from rookfl.protocol.operator import NewRelease, Rollout, Withdrawal
@@ -95,9 +94,6 @@ class ReleaseCommands:
             if evaluation:
                 assert draft.model and draft.gate
                 _check_gate(current, draft.model, draft.gate, evaluation, recent)
-                if evaluation.underrepresented_groups is UNSET:
-                    snapshot.check_readable_jobs("a gate with an evaluation of 0.5.0")
-                _check_secure_routes(snapshot.jobs.values(), job_id, evaluation)
             elif request.skip_gate:
                 self._check_flag(release, "release it through a gate, or release another version")
             return releases.add_release(current.releases, release)
@@ -260,17 +256,6 @@ def _check_gate(
         _check_comparison(job, model, gate, comparison, release)
 
 
-def _check_secure_routes(jobs: Iterable[Job], job_id: str, evaluation: FleetEvaluation) -> None:
-    """An evaluation from before format 5 does not show how many devices it has omitted."""
-    for routed in list_routed_jobs(jobs, job_id):
-        if routed.is_secure and evaluation.underrepresented_groups is UNSET:
-            raise RefusalError(
-                ErrorCode.GATE_FAILED,
-                f"evaluation {evaluation.evaluation_id} may omit the devices of the secure job "
-                f"{routed.job_id!r}; repeat it once every node is upgraded",
-            )
-
-
 def _has_compared(
     job: Job, model: ReleasedModel, evaluation: FleetEvaluation, release: Release
 ) -> bool:
@@ -291,6 +276,8 @@ def _check_comparison(
         failures = [f"it did not compare {model.job_id}:{model.version} with {job_id}:{version}"]
     elif evaluation.state != "completed":
         failures = [f"it is {evaluation.state}", *filter(None, [evaluation.failure_reason])]
+    elif evaluation.underrepresented_groups is UNSET:
+        failures = ["release 0.5.0 or earlier ran it, and may have omitted devices; repeat it"]
     else:
         failures = list_gate_failures(gate, evaluation, job.config)
     if failures:

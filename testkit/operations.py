@@ -1,0 +1,44 @@
+"""Operator actions on a running cluster, and direct access to its etcd records."""
+
+import contextlib
+
+import aiohttp
+
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import Transaction
+from rookfl.storage.state import records
+from rookfl.storage.state.replica import StateReplica
+from rookfl.storage.state.snapshot import Snapshot
+from testkit.deployment import run_rookfl
+
+
+async def run_command(job, *arguments, expected_code=0):
+    cluster_option = f"--cluster={job.cluster.directory}"
+    return await run_rookfl(*arguments, cluster_option, expected_code=expected_code)
+
+
+async def delete_job(job):
+    releases = (await job.operator.stop_job(job.job_id)).releases
+    while releases and releases[-1].model:
+        releases = (await job.operator.withdraw_release(job.job_id, releases[-1].number)).releases
+    await job.operator.delete_job(job.job_id)
+
+
+@contextlib.asynccontextmanager
+async def connect_store(cluster, prefix=None):
+    config = cluster.read_node_config(cluster.coordinator_names[0])
+    async with aiohttp.ClientSession() as session:
+        yield EtcdStore(session, config.etcd_endpoints, prefix or config.etcd_prefix, 60)
+
+
+async def change_record(job, change):
+    """Apply `change` to the record of `job`, until that has no further effect."""
+    key = records.JOB_PREFIX + job.job_id
+    async with connect_store(job.cluster) as store:
+        while True:
+            content = await store.read_value(key)
+            if (changed := change(stored := records.decode_job(content))) == stored:
+                return
+            # A replica also writes the change log, from which the nodes read job records.
+            transaction = Transaction((), {key: content}, {key: records.encode_record(changed)})
+            await StateReplica(store).run_transaction(transaction, Snapshot())
