@@ -114,6 +114,19 @@ async def test_every_coordinator_is_replaced_or_moved_under_load(tmp_path):
         assert [node["name"] for node in nodes] == ["a0", "a1", "c1", "c2", "c3"]
 
 
+async def test_one_coordinator_grows_to_three(tmp_path):
+    async with Deployment(tmp_path, 1, 2) as deployment:
+        job = await deployment.create_job()
+        for name in ("c1", "c2"):
+            await set_coordinator_host(deployment, name, choose_loopback_address())
+            start_coordinator(deployment, name)
+            await wait_for_members(deployment)
+        await kill_node(deployment, "c0")
+        files = deployment.files
+        operator = OperatorClient(files.operator_urls, files.operator_token, job.transport)
+        assert (await operator.pause_job(job.job_id)).state == "paused"
+
+
 async def test_removed_coordinator_that_starts_again_stays_out_until_it_is_added(tmp_path):
     async with Deployment(tmp_path, aggregator_count=2) as deployment:
         job, host = await deployment.create_job(), choose_loopback_address()

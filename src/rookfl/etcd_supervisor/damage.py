@@ -19,6 +19,7 @@ from rookfl.system.addresses import resolve_bind_address
 _CONTROL_RUN_COUNT = 2
 # An exit after a longer run is unrelated to the previous one.
 _MAX_RUN_SECONDS = 600.0
+_CONTROL_TIMEOUT_SECONDS = 120.0
 _POLL_INTERVAL_SECONDS = 0.05
 
 _logger = logging.getLogger(__name__)
@@ -49,10 +50,10 @@ class DamageDetector:
             return
         try:
             await asyncio.to_thread(self._check_host)
-            await self._run_control(arguments)
+            await asyncio.wait_for(self._run_control(arguments), _CONTROL_TIMEOUT_SECONDS)
             self._exit_count = previous_count + 1
         except OSError as error:
-            _logger.error("etcd keeps exiting, and its data is not the cause: %s", error)
+            _logger.error("etcd keeps exiting, and its data is not the cause: %r", error)
 
     def _check_host(self) -> None:
         """Check what a control run does not use: the member's ports and its files' permissions."""
