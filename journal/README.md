@@ -176,7 +176,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
 - [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
-- [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
 
 ## Limits
 
@@ -543,6 +542,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [undone-rollback-raises-private-rate](bugs/undone-rollback-raises-private-rate.md): An undone rollback to version 0 gave an unfrozen pretrained tensor the full rate
 - [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreachable-initial-model-hides-flags](bugs/unreachable-initial-model-hides-flags.md): An unreachable version 0 hid the flags of its job
+- [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
 - [unrelated-lost-model-blocks-withdrawal](bugs/unrelated-lost-model-blocks-withdrawal.md): An unrelated job's lost model prevents a withdrawal while a coordinator is down
 - [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model
 - [untrained-job-stalls-after-rollback](bugs/untrained-job-stalls-after-rollback.md): A job that started untrained nearly stopped learning after an upgrade, a restore or a rollback

@@ -1,6 +1,6 @@
 # A job with an unreadable record loses its route, and the ID of its source
 
-Status: open
+Status: fixed
 
 A developer (a model) reproduced two cases that the fix of [the blocked job's guards](blocked-job-loses-its-guards.md) left:
 
@@ -16,6 +16,10 @@ A developer (a model) reproduced two cases that the fix of [the blocked job's gu
 - The undecodable bytes cannot be searched for the ID, because a node gets none if etcd's members dispute the record.
 - Refusing only an ID with a tombstone misses a restore into a new cluster, and blocks every unrelated job that reuses an ID.
 
-A fix needs a second stored copy of each route and dependency.
+**Fix.** No job is created while a record is unreadable. That was rejected above, but a creation must compare with every job, and running jobs are not affected.
+The entry job's record has a copy of the targeting of each unfinished job that it routes to, written in the routed job's transaction, as pins are. Only devices that match the copy
+get a retryable error, and one that names other jobs works for those. Storing only the IDs would have stopped the whole entry job. The leader adds the copies of earlier releases' routes,
+and removes that of a job that finishes by itself.
 
-**Test.** The two expected failures in `tests/integration/test_unreadable_jobs.py`.
+**Test.** `tests/integration/test_unreadable_jobs.py`, and `test_unreadable_job_keeps_only_its_own_devices_from_the_entry_job` in `tests/state_machine/test_targeting.py`.
+`test_undecodable_job_record_blocks_only_its_job` now creates its other job before the damage.

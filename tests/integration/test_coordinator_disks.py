@@ -172,14 +172,14 @@ async def test_damaged_progress_does_not_hide_a_missing_version(
 
 
 async def test_removal_waits_while_only_the_removed_disk_has_an_intact_model(tmp_path):
-    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+    async with Deployment(tmp_path, 4, 2) as deployment:
         job = await deployment.create_job()
         await job.open_round()
         await job.report_updates(*[(DELTA, 1)] * DEVICE_COUNT)
         record = await job.operator.wait_for_version(job.job_id, 1, WAIT_TIMEOUT_SECONDS)
         paths = [
             tmp_path / "data" / name / "blobs" / job.job_id / "1" / record.model_digest
-            for name in ("c0", "c1", "c2")
+            for name in ("c0", "c1", "c2", "c3")
         ]
         await wait_until(lambda: all(path.exists() for path in paths))
         await kill_node(deployment, "c0")
@@ -200,7 +200,7 @@ async def test_removal_waits_while_only_the_removed_disk_has_an_intact_model(tmp
 
         shutil.copy(paths[0], paths[1])
         assert (await send_request(*request)).status == 200
-        assert paths[2].read_bytes() == paths[0].read_bytes()
+        assert {path.read_bytes() for path in paths} == {paths[0].read_bytes()}
 
 
 async def test_leader_with_a_hung_disk_is_replaced_and_returns(create_cluster, transport, tmp_path):

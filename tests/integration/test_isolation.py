@@ -106,7 +106,7 @@ async def test_model_that_no_aggregator_can_load_blocks_only_its_job(create_job)
 
 
 async def test_undecodable_job_record_blocks_only_its_job(create_job, cluster):
-    job = await create_job(1, 1)
+    job, other_job = await create_job(1, 1), await create_job(1, 1)
     await job.operator.pause_job(job.job_id)
     key, process_ids = records.JOB_PREFIX + job.job_id, cluster.get_process_ids()
     async with connect_store(cluster) as store:
@@ -114,7 +114,7 @@ async def test_undecodable_job_record_blocks_only_its_job(create_job, cluster):
         fields = decode_fields(content) | {"requested_state": "hibernating"}
         await store.transact(Transaction(key, puts={key: msgspec.msgpack.encode(fields)}))
         await check_reason_is_reported(job, "hibernating")
-        await check_job_publishes(await create_job(1, 1))
+        await check_job_publishes(other_job)
         await store.transact(Transaction(key, puts={key: content}))
     await job.operator.resume_job(job.job_id)
     await check_job_publishes(job)

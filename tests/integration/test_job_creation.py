@@ -93,6 +93,11 @@ async def test_creation_is_idempotent_and_never_replaces_a_job(create_job):
         await job.create(create_config(1, 1), {"a": [0, 0], "b": [0]})
     assert await job.wait_for_values(1) == {"a": [2, 3], "b": [11]}
 
+    await job.operator.update_config(job.job_id, {"deadline_seconds": 20})
+    await job.operator.create_job(job.job_id, create_config(1, 1, deadline_seconds=20), content)
+    with pytest.raises(RefusalError, match="other settings"):
+        await job.operator.create_job(job.job_id, create_config(1, 1), content)
+
 
 async def test_no_job_is_added_until_every_node_is_upgraded(create_cluster, transport, tmp_path):
     cluster = create_cluster(coordinator_count=1, aggregator_count=2, domain_count=2)

@@ -11,7 +11,7 @@ from rookfl.client import TrainingResult
 from rookfl.cluster.backup.files import read_backup
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job, write_backup
-from rookfl.core.rounds.transitions import flag_versions
+from rookfl.core.rounds.guard import flag_versions
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.records import decode_job, encode_record

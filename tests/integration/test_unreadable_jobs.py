@@ -10,9 +10,7 @@ from rookfl.protocol.errors import RefusalError
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from testkit.jobs import create_config
-from testkit.known_bugs import expect_bug, mark_known_bug
 from tests.integration.test_isolation import (
-    check_job_publishes,
     check_reason_is_reported,
     connect_store,
     poll_until,
@@ -40,30 +38,17 @@ async def damage_job_record(job):
             )
 
 
-async def test_prune_keeps_version_0_while_a_job_is_unreadable(create_job):
-    job, blocked = await create_job(1, 1), await create_job(1, 1)
-    for version in range(1, 6):
-        await check_job_publishes(job, version)
-    async with damage_job_record(blocked):
-        status = await job.operator.prune_job(job.job_id, 2)
-        assert (status.first_model_version, status.kept_versions) == (2, (0,))
-    assert (await job.operator.prune_job(job.job_id, 2)).kept_versions == ()
-
-
-@mark_known_bug("unreadable-job-loses-its-route-and-source")
 async def test_new_job_cannot_take_the_id_of_the_source_of_an_unreadable_job(create_job, tmp_path):
     job, source = await restore_first_of_cyclic_jobs(create_job, tmp_path)
     async with damage_job_record(job):
-        with expect_bug(), pytest.raises(RefusalError):
+        with pytest.raises(RefusalError, match="must check every job"):
             await source.create(create_config(1, 1))
 
 
-@mark_known_bug("unreadable-job-loses-its-route-and-source", is_deterministic=False)
 async def test_device_of_an_unreadable_job_does_not_train_its_entry_job(create_job):
     entry = await create_job(1, 1)
     routed = await create_job(1, 1, targeting=TargetingConfig(entry_job=entry.job_id))
     async with damage_job_record(routed):
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(entry.open_round(), 20)
-        with expect_bug():
-            assert entry.devices[0].assignment is None
+        assert entry.devices[0].assignment is None

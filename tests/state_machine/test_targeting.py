@@ -4,11 +4,14 @@ import asyncio
 
 import msgspec
 import numpy as np
+import pytest
 
 from rookfl.core.config import JobConfig, TargetingConfig
 from rookfl.core.rounds.pipeline import SelectionPurpose
 from rookfl.node.peers import GetCandidates
 from rookfl.protocol.device import Assignment, CheckIn, Pending, Rejection
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.records import JOB_PREFIX
 from tests.state_machine.schedule import CONFIG
 from tests.state_machine.test_regressions import run_scenario
 
@@ -75,5 +78,43 @@ def test_device_that_waits_at_the_entry_job_does_not_train_it_after_an_arm_is_cr
         assert not task.done()
         assert isinstance(await check_ins.check_in("entry", "b", CheckIn("hi")), Assignment)
         assert await task == Pending()
+
+    run_scenario(check_cluster)
+
+
+@pytest.mark.parametrize("is_of_earlier_release", [False, True])
+def test_unreadable_job_keeps_only_its_own_devices_from_the_entry_job(is_of_earlier_release):
+    async def check_cluster(environment):
+        coordinator = environment.get_hosts("coordinator")[0]
+        commands, view = coordinator.service.commands, coordinator.view
+        aggregator = environment.get_hosts("aggregator")[0].service
+        model, config = {"weights": np.zeros(4, np.float32)}, JobConfig(2, quorum=2)
+        targeting = TargetingConfig(entry_job="entry", locales=("en",))
+        for job_id in ("entry", "other"):
+            await commands.create_job(job_id, config, model)
+        await commands.create_job(
+            "arm", msgspec.structs.replace(config, targeting=targeting), model
+        )
+        assert view.snapshot.jobs["entry"].routes == {"arm": targeting}
+        if is_of_earlier_release:
+            entry = msgspec.structs.replace(view.snapshot.jobs["entry"], routes=msgspec.UNSET)
+            await view.commit({}, {JOB_PREFIX + "entry": entry})
+            await asyncio.sleep(10)
+        arm = view.snapshot.jobs["arm"]
+        await view.commit({}, {JOB_PREFIX + "arm": "undecodable"})
+        await asyncio.sleep(1)
+
+        request = CheckIn("en", routed_round_ids={})
+        for check_in in (aggregator.check_ins.check_in, aggregator.multi_job.check_in):
+            with pytest.raises(UnavailableError, match="job 'arm' is blocked"):
+                await check_in("entry", "a", request)
+            assert await check_in("entry", "b", msgspec.structs.replace(request, locale="hi"))
+        request = msgspec.structs.replace(request, other_job_ids=("other",))
+        states = await aggregator.multi_job._list_states("entry", "a", request)
+        assert [state.job.job_id for state in states] == ["other"]
+
+        await view.commit({}, {JOB_PREFIX + "arm": arm})
+        await commands.set_state("arm", "key", "stopped")
+        assert view.snapshot.jobs["entry"].routes is msgspec.UNSET
 
     run_scenario(check_cluster)

@@ -9,6 +9,8 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_conditions
 from rookfl.core.settings.targeting import TargetingConfig, is_targeted
 from rookfl.protocol.device import MASKED_ENCODINGS, CheckIn
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.state.snapshot import Snapshot
 
 
 class _Route(NamedTuple):
@@ -64,6 +66,24 @@ class JobRouter:
                         request, highest_version=0, completed_round_id=round_id
                     )
         return entry_id, request
+
+
+def find_unreadable_route(
+    snapshot: Snapshot, entry_id: str, device_id: str, request: CheckIn
+) -> str | None:
+    """Return the ID of the device's job if `JobRouter` lacks it because it cannot be decoded."""
+    entry = snapshot.jobs.get(entry_id)
+    if snapshot.unreadable_jobs and entry and entry.routes and request.routed_round_ids is not None:
+        for job_id in entry.routes.keys() & snapshot.unreadable_jobs.keys():
+            if matches_check_in(entry.routes[job_id], device_id, request):
+                return job_id
+    return None
+
+
+def check_route(snapshot: Snapshot, entry_id: str, device_id: str, request: CheckIn) -> None:
+    """A device of an unreadable job must not train its entry job meanwhile."""
+    if job_id := find_unreadable_route(snapshot, entry_id, device_id, request):
+        raise UnavailableError(f"job {job_id!r} is blocked: {snapshot.unreadable_jobs[job_id]}")
 
 
 def matches_check_in(targeting: TargetingConfig, device_id: str, request: CheckIn) -> bool:

@@ -20,7 +20,7 @@ from rookfl.core.devices.readiness import MemberStatus
 from rookfl.core.devices.slots import Slots
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
-from rookfl.node.routing import JobRouter, is_outside_sample, matches_check_in
+from rookfl.node.routing import JobRouter, check_route, is_outside_sample, matches_check_in
 from rookfl.protocol.device import (
     MASKED_ENCODING,
     CheckIn,
@@ -74,6 +74,7 @@ class CheckInService:
 
     async def find_target(self, entry_id: str, device_id: str, request: CheckIn) -> Target:
         self.fleet_sampler.record_check_in(entry_id, device_id, request)
+        check_route(self._view.snapshot, entry_id, device_id, request)
         if not self._router.has_targeting(entry_id):
             return Target(entry_id, entry_id, device_id, request)
         job_id, routed_request = self._router.route_check_in(entry_id, device_id, request)

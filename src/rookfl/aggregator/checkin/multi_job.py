@@ -13,6 +13,7 @@ from rookfl.core.devices.job_priority import Selection, choose_job
 from rookfl.core.records.rounds import Phase, Round, is_accepting_updates
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots
+from rookfl.node.routing import check_route, find_unreadable_route
 from rookfl.protocol.device import (
     Assignment,
     CheckIn,
@@ -60,6 +61,9 @@ class MultiJobService:
                 await self._view.read()
                 states = await self._list_states(job_id, device_id, request)
             if not _has_rounds(states):
+                routable = structs.replace(request, routed_round_ids={})
+                for entry_id in (job_id, *request.other_job_ids):
+                    check_route(self._view.snapshot, entry_id, device_id, routable)
                 target = Target(job_id, job_id, device_id, request)
                 return await self._check_ins.wait_for_reply(target)
             chosen = self._choose_state(states)
@@ -106,6 +110,8 @@ class MultiJobService:
                     completed_round_id=round_ids.get(entry_id, 0),
                     routed_round_ids=round_ids,
                 )
+                if find_unreadable_route(snapshot, entry_id, device_id, entry_request):
+                    continue
                 # A job that is deleted meanwhile also replaces the snapshot.
                 with contextlib.suppress(RefusalError):
                     target = await self._check_ins.find_target(entry_id, device_id, entry_request)

@@ -7,6 +7,7 @@ from aiohttp import web
 
 from rookfl.core.rounds.nodes import get_node_name
 from rookfl.etcd_supervisor.admin import EtcdAdmin, MembershipError
+from rookfl.etcd_supervisor.member_state import TWO_COORDINATORS_ADVICE
 from rookfl.node.config import CoordinatorConfig
 from rookfl.node.http import create_json_response
 from rookfl.node.key_holders.certificates import fetch_holder_credentials
@@ -60,6 +61,9 @@ class AdministrationRoutes:
         return create_json_response({})
 
     async def _remove_coordinator(self, config: CoordinatorConfig, name: str) -> None:
+        if len(config.coordinators) == 2:
+            message = f"{name} cannot be removed: {TWO_COORDINATORS_ADVICE}"
+            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
         snapshot = self._view.snapshot
         ready_names = {node.name for node in snapshot.get_ready_nodes().values()}
         if unready_names := sorted(config.coordinators.keys() - ready_names):

@@ -102,7 +102,7 @@ class JobCommands:
         *,
         is_stopped: bool = False,
     ) -> None:
-        """Publish version 0. Repeating the call with the same arguments succeeds."""
+        """Publish version 0, or succeed if the job exists with this model and these settings."""
         snapshot = await self._view.read()
         _check_config(config, snapshot.privacy_floor)
         heartbeats = snapshot.heartbeats.values()
@@ -163,19 +163,14 @@ class JobCommands:
                 "a coordinator restarted, or a job's targeting changed, meanwhile"
             )
         job = snapshot.jobs[job_id]
-        record = await self._replicator.versions.read_version(job, 0)
-        if record.manifest_digest == publication.record.manifest_digest:
-            return
-        if job.first_manifest_version:
-            raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists")
-        # A manifest in an earlier format has another digest.
-        content = await self._replicator.read_blob(job.create_blob_id(0, record.manifest_digest))
-        stored_config, digest = decode_manifest(content).config, publication.record.model_digest
-        if not stored_config.rules.has_tensor_roles:
+        digest = publication.record.model_digest
+        if not job.config.initial_rules.has_tensor_roles:
             # Its model has no metadata.
             digest = compute_digest(encode_tensors(decode_tensors(publication.blobs[digest])))
-        if record.model_digest != digest or not have_equal_settings(stored_config, config):
-            message = f"job {job_id!r} exists with another model or configuration"
+        if (await self._replicator.versions.read_version(job, 0)).model_digest != digest:
+            raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists with another model")
+        if not have_equal_settings(job.next_config or job.config, config):
+            message = f"job {job_id!r} exists with other settings; `rookfl job update` changes them"
             raise RefusalError(ErrorCode.JOB_EXISTS, message)
 
     async def set_state(

@@ -47,6 +47,7 @@ async def prepare_job_write(
 ) -> RelatedWrites:
     """Check what `job` newly depends on. The caller has derived `job` from `view.snapshot`."""
     if not (before or is_restore or job.job_id in view.snapshot.jobs):
+        view.snapshot.check_readable_jobs("a new job")
         _check_job_id(view.snapshot.jobs.values(), job.job_id)
     initial_snapshot, added = view.snapshot, _list_required(job)
     if before:
@@ -60,10 +61,12 @@ async def prepare_job_write(
         sources = dependencies.list_changed_sources(initial_snapshot.jobs, job)
         return _write_jobs(initial_snapshot, sources)
     snapshot, fence = await read_fenced_snapshot(view)
-    if is_reserving or any(item.job_id in snapshot.unreadable_jobs for item in added):
-        snapshot.check_readable_jobs("a new arm, route or dependency")
-    if before is None and list_protections(job):
-        snapshot.check_readable_jobs("a new private or secure job")
+    if (
+        before is None
+        or is_reserving
+        or any(item.job_id in snapshot.unreadable_jobs for item in added)
+    ):
+        snapshot.check_readable_jobs("a new job, arm, route or dependency")
     for dependency in added:
         if dependency.job_id in later_job_ids:
             continue

@@ -142,9 +142,7 @@ class OperatorRoutes:
         if config.source is None:
             metadata = get_metadata(parts["model"])
             await self._commands.create_job(job_id, config, model, metadata, is_stopped=is_file)
-        elif not await is_created_with(
-            replicator, (await self._view.read()).jobs.get(job_id), config
-        ):
+        elif not is_created_with((await self._view.read()).jobs.get(job_id), config):
             arguments = await load_source_model(self._view, replicator, config, config.source)
             await self._commands.create_job(job_id, *arguments)
         return await self._get_job(request)

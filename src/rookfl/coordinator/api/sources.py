@@ -9,7 +9,7 @@ from rookfl.coordinator.releases.provenance import read_provenance
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.outliers import EARLY_STEP_COUNT
 from rookfl.core.config import JobConfig
-from rookfl.core.records.manifest import VersionRecord, decode_manifest
+from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import have_equal_settings
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.rounds.jobs import Job
@@ -21,18 +21,14 @@ from rookfl.tensors.control_variates import split_controls
 from rookfl.tensors.vocabulary import extend_vocabulary
 
 
-async def is_created_with(replicator: BlobReplicator, job: Job | None, config: JobConfig) -> bool:
+def is_created_with(job: Job | None, config: JobConfig) -> bool:
     """A repeated creation must succeed even if the source has since been pruned or deleted."""
     if job is None or job.config.source is None:
         return False
-    stored_config = job.config
-    if not job.first_manifest_version:
-        digest = (await replicator.versions.read_version(job, 0)).manifest_digest
-        stored_config = decode_manifest(
-            await replicator.read_blob(job.create_blob_id(0, digest))
-        ).config
     source = remove_provenance(job.config.source)
-    return have_equal_settings(structs.replace(stored_config, source=source), config)
+    return have_equal_settings(
+        structs.replace(job.next_config or job.config, source=source), config
+    )
 
 
 async def load_source_model(

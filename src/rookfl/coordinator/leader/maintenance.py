@@ -8,7 +8,7 @@ from contextlib import suppress
 from msgspec import structs
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.core.rounds.dependencies import update_pins
+from rookfl.core.rounds.dependencies import update_pins, update_route
 from rookfl.core.rounds.erasure import erase_sums
 from rookfl.core.rounds.gate_candidates import remove_expired_candidates
 from rookfl.core.rounds.jobs import Job
@@ -64,13 +64,15 @@ class JobMaintenance:
                 continue
             for job_id in list(self._job_ids):
                 job = view.snapshot.jobs.get(job_id)
-                if (job and _may_need_work(job)) or self._has_new_commands(job_id):
+                has_work = job and (_may_need_work(job) or self._update_entry_job(job_id))
+                if has_work or self._has_new_commands(job_id):
                     with isolate_errors(f"maintenance of job {job_id}"), suppress(ProtocolError):
                         if job:
                             await self._erase_private_sums(job)
                             await self._page_versions(job)
                             await self._expire_candidates(job_id)
                             await self._remove_unused_pins(job_id)
+                            await self._store_route(job_id)
                         await self._expire_command_keys(job_id)
                 else:
                     del self._job_ids[job_id]
@@ -116,6 +118,18 @@ class JobMaintenance:
         if (updated := update_pins(job, dependents)) is not job:
             keys = [records.JOB_PREFIX + item.job_id for item in (job, *dependents)]
             await self._view.commit(snapshot.get_expected(*keys), {keys[0]: updated})
+
+    async def _store_route(self, job_id: str) -> None:
+        """A job finishes, or comes from an earlier release, without a write to its entry job."""
+        if entry := self._update_entry_job(job_id):
+            keys = records.JOB_PREFIX + entry.job_id, records.JOB_PREFIX + job_id
+            await self._view.commit(self._view.snapshot.get_expected(*keys), {keys[0]: entry})
+
+    def _update_entry_job(self, job_id: str) -> Job | None:
+        """Return the job's entry job with the current route, unless that is stored already."""
+        job = self._view.snapshot.get_job(job_id)
+        entry = self._view.snapshot.jobs.get((job.targeting and job.targeting.entry_job) or "")
+        return updated if entry and (updated := update_route(entry, job)) is not entry else None
 
     async def _page_versions(self, job: Job) -> None:
         """Move each complete page of version records from etcd to every coordinator's disk."""

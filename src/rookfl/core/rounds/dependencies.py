@@ -3,10 +3,11 @@
 Retention, pruning, deletion and restoration all decide from `list_dependencies`.
 """
 
+import functools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
-from msgspec import structs
+from msgspec import UNSET, structs
 
 from rookfl.core.quality.checks import list_needed_versions
 from rookfl.core.records.releases import Release, list_pinned_models, list_served_releases
@@ -73,10 +74,11 @@ def get_protected_versions(job: Job) -> set[int]:
 
 
 def update_pins(source: Job, dependents: Iterable[Job]) -> Job:
-    """Return `source` with the current pins of `dependents`, or `source` itself if it has them.
+    """Return `source` with the current pins and routes of `dependents`, or itself if it has them.
 
-    The pins of other jobs stay, because an absent job may be restored next.
+    Those of other jobs stay, because an absent job may be restored next.
     """
+    source = functools.reduce(update_route, dependents := list(dependents), source)
     pins = source.release_pins | {
         job.job_id: tuple(sorted(_get_needed_versions(job, source.job_id)))
         for job in dependents
@@ -86,13 +88,25 @@ def update_pins(source: Job, dependents: Iterable[Job]) -> Job:
     return source if pins == source.release_pins else structs.replace(source, release_pins=pins)
 
 
+def update_route(entry: Job, job: Job) -> Job:
+    """Return `entry` with the current route of `job`, or `entry` itself if it has that."""
+    routes = dict(entry.routes or {})
+    routes.pop(job.job_id, None)
+    if job.targeting and job.targeting.entry_job == entry.job_id and not job.is_finished:
+        routes[job.job_id] = job.targeting
+    is_current = routes == (entry.routes or {})
+    return entry if is_current else structs.replace(entry, routes=routes or UNSET)
+
+
 def list_changed_sources(jobs: Mapping[str, Job], job: Job) -> list[Job]:
-    """Return the other jobs whose pins change when `job` is written."""
+    """Return the other jobs whose pins or routes change when `job` is written."""
     job_ids = {dependency.job_id for dependency in list_dependencies(job)}
     return [
         updated
         for source in jobs.values()
-        if (source.job_id in job_ids or job.job_id in source.release_pins)
+        if (
+            source.job_id in job_ids or job.job_id in {*source.release_pins, *(source.routes or ())}
+        )
         and (updated := update_pins(source, [job])) is not source
     ]
 
@@ -130,7 +144,7 @@ def find_deletion_conflict(jobs: Mapping[str, Job], job_id: str) -> str | None:
 
 
 def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
-    """Return the other jobs that lose pins or staged releases when `job_id` is deleted."""
+    """Return the other jobs that lose pins, routes or staged releases when `job_id` is deleted."""
     changed_jobs = []
     for job in jobs.values():
         pins = {key: versions for key, versions in job.release_pins.items() if key != job_id}
@@ -139,7 +153,8 @@ def remove_references(jobs: Mapping[str, Job], job_id: str) -> list[Job]:
             for release in job.releases
             if all(model.job_id != job_id for model in list_pinned_models([release]))
         )
-        changed = structs.replace(job, release_pins=pins, releases=history)
+        routes = {key: item for key, item in (job.routes or {}).items() if key != job_id} or UNSET
+        changed = structs.replace(job, release_pins=pins, releases=history, routes=routes)
         if job.job_id != job_id and changed != job:
             changed_jobs.append(changed)
     return changed_jobs
