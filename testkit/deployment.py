@@ -167,7 +167,7 @@ class Training:
         operator, job_id = self.job.operator, self.job.job_id
         status = await operator.get_job(job_id)
         unpublished_ids, blob_cache = set(self.update_ids), {}
-        for version in range(1, status.latest.version + 1):
+        for version in status.numbering.list_versions(1, status.latest.version + 1):
             await operator.verify_version(job_id, version, blob_cache)
             manifest = await operator.get_manifest(job_id, version)
             if manifest.updates and manifest.round_id in self.update_ids:

@@ -21,6 +21,7 @@ from rookfl.tensors import compute_digest, decode_tensors, encode_tensors
 from testkit.conformance import list_check_ins, list_reports
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, Job, create_config
+from testkit.restores import delete_and_restore_job
 
 DRIVER = Path(__file__).with_name("javascript_device.mjs")
 EXAMPLE = Path(__file__).parents[2] / "examples/javascript/device.mjs"
@@ -86,7 +87,7 @@ async def run_round(job, before_training=None, **changes):
             python_device.client.complete_assignment(python_device.assignment, train_model),
         )
     assert result.outcome == "accepted"
-    await job.wait_for_values(1)
+    await job.wait_for_values(python_device.assignment.model.version + 1)
     return report | json.loads(output)
 
 
@@ -187,6 +188,13 @@ async def test_upload_fails_over_from_a_killed_aggregator(create_cluster, transp
         cluster.stop_node(cluster.aggregator_names[index], signal.SIGKILL)
 
     await assert_equal_updates(job, await run_round(job, kill_owner))
+
+
+async def test_client_follows_the_numbers_of_a_restored_job(create_job, tmp_path):
+    job = await create_job(2, 2, encode_tensors(MODEL))
+    version = await delete_and_restore_job(job, tmp_path)
+    report = await run_round(job)
+    assert report["outcome"]["update_id"] in await job.get_update_ids(version + 1)
 
 
 async def test_abort_closes_the_round_before_its_deadline(create_job):

@@ -16,6 +16,7 @@ from testkit.conformance import MODEL, check_values, list_reports
 from testkit.device_process import read_events, start_device_process
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import encode_values
+from testkit.restores import delete_and_restore_job
 from testkit.waiting import WAIT_TIMEOUT_SECONDS, wait_until
 from tests.integration.test_blob_recovery import publish_versions
 from tests.integration.test_retention import run_command
@@ -302,6 +303,17 @@ async def test_release_is_downloaded_once_and_its_number_is_persisted(create_job
     queries = {exchange.request.query_string for exchange in proxy.list_exchanges(None)}
     profile = "locale=iw_IL&app_version=1.0&attribute.tier=low"
     assert {f"highest_release=1&{profile}", "highest_version=2"} <= queries
+
+
+async def test_device_follows_the_numbers_of_a_restored_job(create_job, run_device, tmp_path):
+    job = await create_job(1, 1, CONTENT, max_version=1)
+    version = await delete_and_restore_job(job, tmp_path / "backup")
+    await run_device(job)
+    await job.wait_for_values(version + 1)
+    status = await job.operator.release_version(job.job_id, version + 1, skip_gate=True)
+    [release] = await run_device(job, fetch="release")
+    [latest] = await run_device(job, fetch="latest")
+    assert (release["number"], latest["version"]) == (status.releases[-1].number, version + 1)
 
 
 async def test_withdrawal_arrives_during_a_round_and_at_the_byte_limit(

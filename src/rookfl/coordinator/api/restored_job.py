@@ -42,10 +42,9 @@ class RestorePlan:
     def input_digests(self) -> list[str]:
         """The blobs of the last saved version that `add_first_version` needs."""
         saved = self.job.latest
-        is_needed = {*saved.permanent_digests, saved.privacy_digest, saved.optimizer_digest}
-        if not self.job.is_private:
-            return saved.permanent_digests
-        return [digest for digest in self.job.get_retained_digests(saved) if digest in is_needed]
+        digests = self.job.get_retained_digests(saved)
+        states = (saved.privacy_digest, saved.optimizer_digest) if self.job.is_private else ()
+        return [*saved.permanent_digests, *(digest for digest in digests if digest in states)]
 
 
 def plan_restore(
