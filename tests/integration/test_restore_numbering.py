@@ -78,6 +78,10 @@ async def test_restored_job_keeps_its_remaining_rounds(create_job, tmp_path):
     for expected_state in ("running", "finished"):
         await publish_version(job)
         assert (await job.operator.get_job(job.job_id)).state == expected_state
+    with pytest.raises(RefusalError, match="max_version is 5, which a restore has skipped"):
+        await job.operator.update_config(job.job_id, {"max_version": 5})
+    changes = {"max_version": status.latest.version + 3}
+    assert (await job.operator.update_config(job.job_id, changes)).state == "running"
 
 
 async def test_lost_versions_do_not_displace_recent_models(create_job, tmp_path):

@@ -217,6 +217,12 @@ class JobCommands:
             for find_violation in (find_undeclared_start, find_precision_violation):
                 if (reason := find_violation(config)) and not find_violation(job.config):
                     raise RefusalError(ErrorCode.INVALID_CONFIG, reason)
+            if config.max_version and job.numbering.is_skipped(config.max_version):
+                message = (
+                    f"max_version is {config.max_version}, which a restore has skipped; "
+                    f"add the number of further rounds to the latest version, {job.latest.version}"
+                )
+                raise RefusalError(ErrorCode.INVALID_CONFIG, message)
             if config.source != job.config.source:
                 message = "source is fixed at creation, because it describes version 0"
                 raise RefusalError(ErrorCode.INVALID_CONFIG, message)
