@@ -121,7 +121,7 @@ def _group_reports(
     strata = defaultdict(list)
     completed = Counter((entry.stratum, entry.device_class) for entry in manifest.updates)
     factors = dict.fromkeys(completed, 1)
-    if config.rules.corrects_metrics_at_close and config.correct_dropout and completed:
+    if config.format_version >= 5 and config.correct_dropout and completed:
         factors = compute_metric_factors(Counter(manifest.plan.cell_counts), completed)
     for entry in manifest.updates:
         uploads = index.uploads_by_id.get(entry.update_id)
@@ -131,7 +131,7 @@ def _group_reports(
             minimum, maximum = config.metrics[name]
             if config.format_version < 3 or minimum <= value <= maximum:
                 weight = entry.weight
-                if config.rules.corrects_metrics_at_close:
+                if config.format_version >= 5:
                     weight = factors[entry.stratum, entry.device_class] * entry.example_count
                 elif manifest.plan.directions:
                     planned = manifest.plan.strata[entry.stratum].classes[entry.device_class]

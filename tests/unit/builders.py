@@ -5,13 +5,11 @@ import numpy as np
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import (
-    add_tensor_rules,
     count_sum_values,
     expand_tensor_scales,
 )
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.records.manifest import LearningState, decode_manifest
-from rookfl.core.tensor_roles import decode_model
 from rookfl.tensors import get_schema
 
 STRATUM = "en/0"
@@ -39,8 +37,8 @@ def publish_updates(parent, updates, config=None, evaluation=None):
     config = config or manifest.config
     arithmetic, cell_counts = select_arithmetic(config), {(STRATUM, 0): config.cohort_size}
     plan = arithmetic.derive_plan(config, manifest.learning_state, cell_counts, "none")
-    model, roles = decode_model(config, parent.blobs[parent.record.model_digest])
-    plan, schema = add_tensor_rules(plan, config, model, roles), get_schema(model)
+    model, roles = arithmetic.decode_model(config, parent.blobs[parent.record.model_digest])
+    plan, schema = arithmetic.add_tensor_rules(plan, config, model, roles), get_schema(model)
     is_summed = expand_tensor_scales(dict.fromkeys(plan.frozen_tensors or (), 0), schema) > 0
     accumulator = Accumulator(count_sum_values(plan, schema))
     factors = expand_tensor_scales(plan.tensor_scales, schema)

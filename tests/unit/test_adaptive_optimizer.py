@@ -6,8 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.config import AdaptiveConfig, JobConfig, WhitenedConfig
-from rookfl.core.formats import FORMAT_VERSION, get_format_rules
+from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.legacy.optimizers import adaptive as legacy_adaptive
+from rookfl.core.legacy.rules import get_rules
 from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import create_optimizer
 from rookfl.protocol.job_config import convert_job_config
@@ -82,7 +83,7 @@ def create_format_optimizer(format_version, encoding="float32"):
     if format_version == FORMAT_VERSION:
         return create_optimizer(AdaptiveConfig(), encoding, encoding)
     return legacy_adaptive.AdaptiveOptimizer(
-        AdaptiveConfig(), get_format_rules(format_version), encoding, encoding
+        AdaptiveConfig(), get_rules(JobConfig(format_version=format_version)), encoding, encoding
     )
 
 

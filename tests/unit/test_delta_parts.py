@@ -12,7 +12,6 @@ from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.records.manifest import decode_manifest
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
@@ -249,12 +248,12 @@ def test_secure_job_bounds_or_refuses_faulty_controls_and_gradients():
     assert np.linalg.norm(job.model[name]) < 2 * np.linalg.norm(gradients[0])
 
 
-def test_limits_of_format_4_reject_no_dense_update_after_the_upgrade():
-    job, generator = PlainJob(), np.random.default_rng(0)
-    config = job.config
-    for format_version in (4, 4, 5, 5):
-        job.config = downgrade_config(config, format_version)
-        gradients = np.float32(generator.normal(0.002, 0.01, (DEVICE_COUNT, *SHAPE)))
-        _, causes = job.publish_deltas([create_delta(job.model, item) for item in gradients])
-        assert not causes
-    assert job.manifest.plan.outlier_rule.limits
+def test_job_from_format_4_keeps_the_density_for_which_its_limits_were_stored():
+    gradients = np.float32(np.random.default_rng(0).normal(0.002, 0.01, (DEVICE_COUNT, *SHAPE)))
+    densities = []
+    for initial_format_version in (4, 5):
+        job = PlainJob()
+        job.config = structs.replace(job.config, initial_format_version=initial_format_version)
+        job.publish_deltas([create_delta(job.model, item) for item in gradients])
+        densities.append(job.manifest.updates[0].density)
+    assert densities[0] < 0.65 < densities[1]

@@ -13,7 +13,6 @@ from rookfl.core.config import FORMAT_VERSION, AdamConfig, JobConfig
 from rookfl.core.records import format_settings
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import (
-    downgrade_config,
     export_record,
     export_requested_config,
     have_equal_settings,
@@ -24,6 +23,7 @@ from rookfl.core.rounds import transitions
 from rookfl.core.settings.privacy import PrivacyAccount, PrivacyConfig
 from rookfl.protocol.job_config import change_job_config, convert_job_config
 from rookfl.storage.state.records import decode_job, encode_record
+from testkit.formats import downgrade_config
 from testkit.releases import RELEASE_COMMITS, create_release_prefix
 
 PRIVACY = PrivacyConfig(epsilon=5, delta=1e-8)
@@ -118,10 +118,10 @@ def test_open_round_of_an_earlier_format_is_abandoned_when_it_is_read(format_ver
 
 
 @pytest.mark.parametrize("config", CONFIGS)
-def test_request_with_default_settings_suits_a_coordinator_of_format_3(config):
+def test_request_with_default_settings_suits_a_coordinator_of_format_5(config):
     table = msgspec.json.decode(msgspec.json.encode(export_requested_config(config)))
-    expected_keys = {*format_settings.create_stored_defaults(3), "format_version"}
-    assert table.keys() == expected_keys - {"check_in_period_seconds"}
+    expected_keys = {*format_settings.create_stored_defaults(5), "format_version"}
+    assert table.keys() == expected_keys
     assert convert_job_config(table) == config
 
 

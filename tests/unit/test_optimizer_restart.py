@@ -4,8 +4,8 @@ import pytest
 from msgspec import structs
 
 from rookfl.core.config import FORMAT_VERSION, JobConfig
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.settings.optimizer import WhitenedConfig
+from testkit.formats import downgrade_config
 from tests.unit.test_private_optimizer import BigramJob, create_random_model, get_manifest
 
 

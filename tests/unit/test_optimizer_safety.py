@@ -8,10 +8,11 @@ from rookfl.core.optimizer_interface import StepInput
 from rookfl.core.optimizers.dispatch import compute_step, create_optimizer
 from rookfl.core.records.evaluation import MetricSummary
 from rookfl.core.records.manifest import decode_manifest
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.versions.publication import create_initial_version, derive_rollback
 from rookfl.core.versions.verification import verify_version
 from rookfl.tensors import decode_tensors, flatten_tensors
+from testkit.formats import downgrade_config
 from tests.unit.builders import publish_updates
 
 WORD_COUNT = 24

@@ -268,19 +268,19 @@ def test_integer_and_frozen_tensors_get_no_noise():
 def test_frozen_and_integer_tensors_take_no_share_of_the_clip_norm():
     config = create_config({"frozen_tensors": ["*running_var"]})
     model = {"count": np.arange(1), "running_var": np.ones(1, "f"), "weight": np.ones(2, "f")}
-    state = get_manifest(create_initial_version("job", config, model)).learning_state
-    plan = create_plan(config, state, {"en/0": 4})
+    initial = create_initial_version("job", config, model)
+    plan = create_plan(config, get_manifest(initial).learning_state, {"en/0": 4})
+    base, roles = decode_model(config, initial.blobs[initial.record.model_digest])
+    plan = add_tensor_rules(plan, config, base, roles)
     delta = {"count": [40], "running_var": [8000], "weight": [30, 40]}
     body = tensors.encode_tensors({name: np.float32(values) for name, values in delta.items()})
-    parser, accumulator = (
-        UpdateParser(tensors.get_schema(model), plan.tensor_scales),
-        Accumulator(4),
-    )
+    parser = UpdateParser(tensors.get_schema(model), plan.tensor_scales, plan.frozen_tensors)
+    accumulator = Accumulator(2)
     fields = {"pseudonym": "a", "update_id": "a", "stratum": "en/0", "example_count": 1}
     accumulator.queue_update(parser.parse_update(memoryview(body)), config, plan, **fields)
     accumulator.flush_updates()
     mean = accumulator.total / (accumulator.entries["a"].weight * plan.unit_scale)
-    assert mean.tolist() == pytest.approx([0, 0, 1.8, 2.4])
+    assert mean.tolist() == pytest.approx([1.8, 2.4])
 
 
 def test_plans_of_a_job_from_release_0_2_0_stay_verifiable():

@@ -11,12 +11,13 @@ from rookfl.core.config import JobConfig, WhitenedConfig
 from rookfl.core.optimizer_interface import ReleaseInfo, StepInput
 from rookfl.core.privacy.correlation import DECAY, compute_noise_moments, correlate_noise
 from rookfl.core.privacy.optimizer import PrivateOptimizer
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import derive_rollback
 from rookfl.core.versions.verification import verify_version
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.tensors import flatten_tensors, get_schema
+from testkit.formats import downgrade_config
 from testkit.reference.optimizers import compute_private_step
 from tests.unit.test_optimizer_safety import (
     BEST_ACCURACY,

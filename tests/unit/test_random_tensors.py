@@ -8,9 +8,10 @@ from hypothesis import Phase, example, given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.settings.optimizer import AdamConfig
 from rookfl.tensors import decode_tensors
+from testkit.formats import downgrade_config
 from testkit.reference.aggregation import ReferenceModel, SentUpdate
 from tests.robustness.update_checks import _derive_noises
 from tests.unit.test_optimizer_safety import create_random_model

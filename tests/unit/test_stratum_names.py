@@ -6,7 +6,6 @@ from hypothesis import strategies as st
 
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import format_stratum, split_stratum
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.weighting.target_shares import apply_known_shares
 from rookfl.protocol.job_config import change_job_config, convert_job_config
 from rookfl.system.serialization.config_files import ConfigError
@@ -72,10 +71,3 @@ def test_share_of_a_variant_is_refused():
         convert_job_config(changes)
     with pytest.raises(ConfigError, match="variant 'valencia'"):
         change_job_config(JobConfig(), changes)
-
-
-@pytest.mark.parametrize("shares", [{"locale": {"zh-Hans": 0.5}}, {"region": {"北京": 0.5}}])
-def test_format_4_refuses_keys_that_its_nodes_would_misread(shares):
-    config = JobConfig(stratum_attributes=("region",), population_shares=shares)
-    with pytest.raises(ValueError, match="until every node is upgraded"):
-        downgrade_config(config, 4)

@@ -9,12 +9,12 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 
 from rookfl.core.config import JobConfig, SourceConfig, TargetingConfig
-from rookfl.core.records.migrations import downgrade_config
 from rookfl.core.settings.targeting import compute_percentile, find_conflict, is_targeted
 from rookfl.protocol.job_config import convert_job_config
 from rookfl.system.serialization.config_files import ConfigError
 from rookfl.tensors import InvalidModelError
 from rookfl.tensors.vocabulary import extend_vocabulary
+from testkit.formats import downgrade_config
 
 LOCALE_SUBTAGS = st.tuples(
     st.sampled_from(["zh", "sr"]),
@@ -90,12 +90,6 @@ def test_number_without_a_dot_is_a_version_only_at_the_start():
     targeting, expected = TargetingConfig(min_app_version="3"), ["4", "v45", "45 (beta)"]
     versions = [*expected, "arm64", "nightly-45", "45abc0f", "2", "64-bit", "4_9_0", "4,10"]
     assert [v for v in versions if is_targeted(targeting, "device", "en", v, {})] == expected
-
-
-def test_format_3_refuses_a_script_that_its_release_would_drop():
-    assert downgrade_config(JobConfig(targeting=TargetingConfig(locales=("zh-Hant",))), 3)
-    with pytest.raises(ValueError, match="locales = 'zh-hans' cannot be set until"):
-        downgrade_config(JobConfig(targeting=TargetingConfig(locales=("zh-Hans",))), 3)
 
 
 def test_percentiles_are_uniform_and_independent_between_experiments():

@@ -10,7 +10,7 @@ from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.core.aggregation.kernels import compute_norm
 from rookfl.core.config import AdamConfig, AverageConfig, JobConfig
 from rookfl.core.records.manifest import decode_manifest, encode_manifest
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.tensor_roles import (
     list_role_warnings,
@@ -23,6 +23,7 @@ from rookfl.protocol.encodings import decode_quantized, encode_quantized
 from rookfl.simulator.devices.synthetic_deltas import SyntheticBodies, SyntheticDeltas
 from rookfl.tensors import InvalidModelError, compute_digest, decode_tensors, get_schema
 from rookfl.tensors.role_inference import ROLES_KEY, encode_roles
+from testkit.formats import downgrade_config
 from tests.unit.builders import publish_updates
 
 MASK = [[0, -np.inf], [-0.25, 0]]

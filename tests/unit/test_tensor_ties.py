@@ -7,7 +7,7 @@ from msgspec import structs
 from rookfl.core.config import AverageConfig, JobConfig, SecureAggregationConfig
 from rookfl.core.legacy.tensor_ties import find_tied_groups
 from rookfl.core.optimizer_interface import ReleaseInfo
-from rookfl.core.records.migrations import downgrade_config, upgrade_config
+from rookfl.core.records.migrations import upgrade_config
 from rookfl.core.settings.optimizer import WhitenedConfig
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.tensor_roles import check_roles, resolve_roles
@@ -17,6 +17,7 @@ from rookfl.core.versions.publication import create_initial_version
 from rookfl.core.versions.verification import verify_version
 from rookfl.tensors import InvalidModelError, get_schema
 from rookfl.tensors.role_inference import encode_roles
+from testkit.formats import downgrade_config
 from tests.unit.test_privacy import get_model, publish_round
 
 SECURE = JobConfig(

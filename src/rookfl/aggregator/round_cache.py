@@ -13,8 +13,9 @@ from rookfl.aggregator.uploads.parser import get_max_update_size
 from rookfl.core.aggregation.metric_weights import get_metric_factors
 from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
 from rookfl.core.aggregation.planning import compute_weight
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.aggregation.tensor_scales import count_sum_values
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
 from rookfl.core.records.quality import FleetEvaluation
@@ -178,7 +179,7 @@ def _create_context(
     model, roles = decode_model(job.config, content)
     # The delta of a narrow integer tensor is larger than the tensor.
     extra_size = sum(tensor.size * max(0, 4 - tensor.itemsize) for tensor in model.values())
-    plan = add_tensor_rules(planned.plan, job.config, model, roles)
+    plan = select_arithmetic(job.config).add_tensor_rules(planned.plan, job.config, model, roles)
     schema, max_update_size = tensors.get_schema(model), get_max_update_size(content) + extra_size
     descriptor = derive_descriptor(job, round_id, planned.attempt_keys, plan, schema)
     return RoundContext(

@@ -7,7 +7,6 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType, structs
 
 from rookfl.core.formats import FORMAT_VERSION as FORMAT_VERSION
-from rookfl.core.formats import FormatRules, get_format_rules
 from rookfl.core.settings.base import DERIVED, check_numbers
 from rookfl.core.settings.base import Fraction as Fraction
 from rookfl.core.settings.base import LearningRate as LearningRate
@@ -57,6 +56,9 @@ TrainingSettings = dict[str, bool | int | float | str]
 MetricName = Annotated[str, Meta(pattern=r"\A[a-z][a-z0-9_]{0,31}\Z")]
 MetricBound = Annotated[float, Meta(ge=-1e12, le=1e12)]
 
+# Devices receive these keys unless the job's `training` table sets them. Each local step keeps
+# 1 - rate * proximal_mu of the earlier ones, and weights assume all.
+_DEFAULT_TRAINING = {"proximal_mu": 0.01, "max_step_count": 4}
 _DEFAULT_METRIC_GOALS = {"accuracy": "max", "loss": "min"}
 _DEFAULT_QUORUM = 3000
 # A quorum of sampled updates holds at least the rows of this many whole ones (journal/sampling.md).
@@ -77,7 +79,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     quorum: PositiveInt = DERIVED
     deadline_seconds: Seconds = 150.0
     close_tail_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.2
-    # The short rounds of formats 2 and 3. In format 4 only 0 has an effect: it asks for full work.
+    # Only 0 has an effect: it asks for full work.
     short_round_count: Annotated[int, Meta(ge=0, le=2**31)] = 15
     # Closing at a fixed count shortens rounds, but excludes slow devices and biases the model
     # (journal/close-rule.md). Set it for load tests, or near the expected number of updates.
@@ -85,7 +87,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     max_version: Annotated[int, Meta(ge=1, le=2**53)] | None = None
     round_interval_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] = 0.0
 
-    # Unset, it is steered. The key is then omitted, since earlier releases read only a number.
+    # Unset, it is steered.
     check_in_period_seconds: Annotated[float, Meta(ge=0, le=7 * 86_400)] | UnsetType = UNSET
     selection_window_seconds: Seconds = 5.0
     selection_timeout_seconds: Seconds = 30.0
@@ -149,7 +151,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
     retention: RetentionConfig | None = None
     privacy_audit_seconds: Annotated[float, Meta(ge=0, le=365 * 86_400)] = 3600.0
 
-    # Below `FORMAT_VERSION`, rounds follow an earlier release's rules (`formats.py`).
+    # Below `FORMAT_VERSION` in an earlier release's manifests, and until a job is upgraded.
     format_version: int = FORMAT_VERSION
     # The format from which the job was upgraded. It still decides the roles of the tensors.
     initial_format_version: int | None = None
@@ -193,7 +195,6 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
         privacy = self.privacy
         defaults = {
             "quorum": compute_default_quorum(self.cohort_size),
-            "check_in_period_seconds": self.rules.default_check_in_period_seconds or UNSET,
             "clip_norm": _PRIVATE_CLIP_NORM if privacy else 100.0,
             "adaptive_clipping": privacy is None,
             # Devices see a pause, and the metrics that cause it have no noise.
@@ -239,14 +240,6 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
             )
 
     @property
-    def rules(self) -> FormatRules:
-        return get_format_rules(self.format_version)
-
-    @property
-    def initial_rules(self) -> FormatRules:
-        return get_format_rules(self.initial_format_version or self.format_version)
-
-    @property
     def is_steered(self) -> bool:
         """Whether the leader chooses the check-in period."""
         return self.check_in_period_seconds is UNSET
@@ -270,7 +263,7 @@ class JobConfig(ExtensibleRecord, frozen=True, forbid_unknown_fields=True):
 
     @property
     def assigned_training(self) -> TrainingSettings:
-        return {**self.rules.default_training, **self.training}
+        return {**_DEFAULT_TRAINING, **self.training}
 
     @property
     def assigned_upload_encoding(self) -> Encoding:

@@ -10,6 +10,7 @@ from fnmatch import fnmatchcase
 import numpy as np
 
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.upgraded_jobs import has_stored_default_patterns, select_role_inference
 from rookfl.core.tensor_ties import check_ties
 from rookfl.tensors import (
     InvalidModelError,
@@ -19,7 +20,6 @@ from rookfl.tensors import (
     get_metadata,
     is_float_tensor,
     matches_any_pattern,
-    role_inference_format_3,
 )
 from rookfl.tensors.control_variates import CONTROL_PREFIX, is_control
 from rookfl.tensors.role_inference import (
@@ -29,7 +29,6 @@ from rookfl.tensors.role_inference import (
     TensorRole,
     decode_roles,
     encode_roles,
-    infer_role,
 )
 
 ROLE_SETTINGS = ("trained_tensors", "averaged_tensors", "frozen_tensors")
@@ -40,8 +39,6 @@ _FROZEN_WARNING_SIZE = 2**22
 
 def resolve_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> Roles:
     """Return the roles in ascending order of name. A control is averaged or frozen."""
-    if not config.rules.has_tensor_roles:
-        return {name: _get_format_2_role(config, name, model) for name in sorted(model)}
     roles = _request_roles(config, model, metadata)
     for name, role in roles.items():
         # Noise would corrupt a counter or a statistic.
@@ -55,8 +52,6 @@ def resolve_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> Role
 
 def preserve_roles(config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles) -> Metadata:
     """Record each of `roles` that the new values of `model` would change, as a mask's fill does."""
-    if not config.rules.has_stable_roles:
-        return metadata
     inferred = resolve_roles(config, model, metadata)
     changed = {n: role for n, role in roles.items() if inferred[n] != role and not is_control(n)}
     return {**metadata, **encode_roles(decode_roles(metadata) | changed)} if changed else metadata
@@ -115,7 +110,7 @@ def check_changed_roles(config: JobConfig, model: Tensors, metadata: Metadata) -
     check_roles(config, model, metadata)
     patterns = config.averaged_tensors
     if (
-        config.initial_rules.has_tensor_roles
+        not has_stored_default_patterns(config)
         and patterns
         and not any(matches_any_pattern(name, patterns) for name in model)
     ):
@@ -168,21 +163,12 @@ def _format_names(names: list[str]) -> str:
     return f"{listed}, and {omitted_count} more" if omitted_count > 0 else listed
 
 
-def _infer_role(config: JobConfig, name: str, model: Tensors) -> Inference:
-    """Use the rules with which the job was created, so that no upgrade changes a role."""
-    if config.initial_rules.trains_unclear_tensors:
-        return infer_role(name, model)
-    if config.initial_rules.has_tensor_roles:
-        return Inference(role_inference_format_3.infer_role(name, model))
-    return Inference("trained" if is_float_tensor(model[name]) else "averaged")
-
-
 def _find_guessed_roles(
     config: JobConfig, model: Tensors, metadata: Metadata
 ) -> dict[str, Inference]:
     """Return the unclear tensors whose role neither the job nor the file sets."""
     names = sorted(model.keys() - decode_roles(metadata).keys())
-    inferences = {n: _infer_role(config, n, model) for n in names if not is_control(n)}
+    inferences = {n: select_role_inference(config)(n, model) for n in names if not is_control(n)}
     return {
         name: inference
         for name, inference in inferences.items()
@@ -194,7 +180,7 @@ def _request_roles(config: JobConfig, model: Tensors, metadata: Metadata) -> Rol
     """Apply the job's settings, else the file's record, else the inference. Omits the controls."""
     recorded, roles = decode_roles(metadata), Roles()
     for name in sorted(name for name in model if not is_control(name)):
-        inferred = _infer_role(config, name, model).role
+        inferred = select_role_inference(config)(name, model).role
         role = recorded.get(name, inferred)
         configured = _find_configured_role(config, name)
         if configured == "trained" and name not in config.trained_tensors:
@@ -229,11 +215,3 @@ def _find_unused_patterns(patterns: tuple[str, ...], model: Tensors) -> list[str
         for pattern in patterns
         if pattern not in model and not any(fnmatchcase(name, pattern) for name in model)
     ]
-
-
-def _get_format_2_role(config: JobConfig, name: str, model: Tensors) -> TensorRole:
-    is_float, privacy = is_float_tensor(model[name]), config.privacy
-    if privacy and (not is_float or matches_any_pattern(name, privacy.frozen_tensors)):
-        return "frozen"
-    is_averaged = is_control(name) or matches_any_pattern(name, config.averaged_tensors)
-    return "averaged" if is_averaged or not is_float else "trained"

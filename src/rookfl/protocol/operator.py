@@ -11,7 +11,6 @@ from rookfl.core.numbering import VersionGaps, VersionNumbering
 from rookfl.core.records.guard import UnconfirmedAlert
 from rookfl.core.records.identifiers import JobState, Role
 from rookfl.core.records.manifest import VersionRecord
-from rookfl.core.records.migrations import MIN_NODE_FORMAT_VERSION
 from rookfl.core.records.quality import FleetEvaluation, Regression
 from rookfl.core.records.releases import Gate, History
 from rookfl.core.records.rounds import Phase, Progress, Round
@@ -172,7 +171,7 @@ class NodeStatus(Struct, frozen=True):
     url: str
     is_alive: bool
     is_ready: bool
-    format_version: int = MIN_NODE_FORMAT_VERSION
+    format_version: int = 2
     # What a ready node has found about itself: "slow", "lossy" or "flapping".
     impairment: str | None = None
     # A ready aggregator's share of the devices, relative to the largest. 0 if it is set aside.

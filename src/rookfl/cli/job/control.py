@@ -190,8 +190,7 @@ def list_warnings(config: JobConfig, model_size: int) -> list[str]:
 
 
 def _list_optimizer_warnings(config: JobConfig) -> list[str]:
-    is_whitened = isinstance(config.optimizer, WhitenedConfig)
-    if config.privacy or not (is_whitened and config.initial_rules.replaces_whitened_optimizer):
+    if config.privacy or not isinstance(config.optimizer, WhitenedConfig):
         return []
     return [
         'without privacy, optimizer.kind = "whitened" runs "adaptive", which starts with smaller '

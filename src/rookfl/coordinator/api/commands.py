@@ -30,6 +30,7 @@ from rookfl.coordinator.rolling_upgrade import check_upgraded
 from rookfl.coordinator.shard_fence import ShardFence
 from rookfl.core.aggregation.precision import find_precision_violation
 from rookfl.core.config import JobConfig, PluginConfig
+from rookfl.core.legacy.upgraded_jobs import has_model_metadata
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.optimizers.plugins import check_plugin
 from rookfl.core.privacy.floor import PrivacyFloor, find_floor_violation
@@ -164,8 +165,7 @@ class JobCommands:
             )
         job = snapshot.jobs[job_id]
         digest = publication.record.model_digest
-        if not job.config.initial_rules.has_tensor_roles:
-            # Its model has no metadata.
+        if not has_model_metadata(job.config):
             digest = compute_digest(encode_tensors(decode_tensors(publication.blobs[digest])))
         if (await self._replicator.versions.read_version(job, 0)).model_digest != digest:
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists with another model")

@@ -21,7 +21,7 @@ from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.aggregation.secure_rounds import Unmasking
-from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.aggregation.tensor_scales import count_sum_values
 from rookfl.core.legacy.selection import select_arithmetic
 from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.privacy.mechanism import derive_noise_key
@@ -277,7 +277,9 @@ class VersionDeriver:
 
         def decode_inputs() -> _Inputs:
             base, roles = decode_model(job.config, blobs[parent.model_digest])
-            plan = add_tensor_rules(planned.plan, job.config, base, roles)
+            plan = select_arithmetic(job.config).add_tensor_rules(
+                planned.plan, job.config, base, roles
+            )
             schema, manifest = (
                 tensors.get_schema(base),
                 decode_manifest(blobs[parent.manifest_digest]),

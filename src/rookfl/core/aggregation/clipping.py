@@ -67,7 +67,7 @@ def select_ordinary_updates(
     if not nonzero:
         return []
     rule = plan.outlier_rule
-    if config.rules.isolates_changed_devices and rule and rule.relaxation == "limits":
+    if rule and rule.relaxation == "limits":
         unchanged = select_unchanged_updates(rule, nonzero)
         nonzero = unchanged if len(unchanged) >= MIN_GROUP_SHARE * len(nonzero) else nonzero
     max_norm = _compute_max_ordinary_norm(entry.norm for entry in nonzero)

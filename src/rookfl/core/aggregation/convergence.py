@@ -29,7 +29,7 @@ def advance_convergence(
     config: JobConfig, state: Convergence | UnsetType, evaluation: Evaluation
 ) -> Convergence | UnsetType:
     """Return `state` after a published round whose devices measured `evaluation`."""
-    if not config.rules.has_time_budget or config.privacy or "loss" not in evaluation:
+    if config.privacy or "loss" not in evaluation:
         return UNSET
     state = state or Convergence()
     losses = (*state.recent_losses, evaluation["loss"].mean)[-_LOSS_WINDOW_ROUND_COUNT:]

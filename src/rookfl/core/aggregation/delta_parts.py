@@ -14,6 +14,7 @@ from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.kernels import OMITTED_BITS, EncodedDelta, compute_norm
 from rookfl.core.aggregation.sampled_rows import Delta, SampledDelta
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.upgraded_jobs import measures_density_of_all_values
 from rookfl.core.optimizer_interface import Vector
 from rookfl.core.optimizers.whitening import compute_squared_norm
 from rookfl.core.outlier_verdicts import can_hide_noise
@@ -31,8 +32,7 @@ _MIN_POWER_RATIO = 2.0
 
 def has_separate_controls(config: JobConfig) -> bool:
     """In a secure job, installed apps measure and clip the whole delta."""
-    has_controls = config.control_variates and config.rules.separates_norms
-    return has_controls and not config.secure_aggregation
+    return config.control_variates and not config.secure_aggregation
 
 
 def plan_control_clip_norm(config: JobConfig, state: LearningState) -> float | UnsetType:
@@ -81,9 +81,8 @@ def omit_averaged_values(
     """Return the part of `delta` that sets its density and the omitted count, or None for all."""
     spans, size = plan.averaged_spans or (), delta.dense.size
     count = sum(stop - start for start, stop in spans)
-    # The limits that an upgraded job has stored are for the density of all values.
-    is_supported = config.initial_rules.separates_norms
-    if not (is_supported and can_hide_noise(count, size - count - control_count)):
+    is_needed = can_hide_noise(count, size - count - control_count)
+    if not is_needed or measures_density_of_all_values(config):
         return None
     bounds = [0, *(bound for span in spans for bound in span), size]
     dense = _select_values(delta.dense, list(zip(bounds[::2], bounds[1::2], strict=True)))

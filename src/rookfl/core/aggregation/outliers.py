@@ -48,6 +48,8 @@ from rookfl.tensors import FloatVector, Tensors, compute_digest, decode_tensors,
 
 # With fewer devices, quartiles do not tell an outlier from an honest minority.
 _MIN_INVITED_COUNT = 20
+# The least limit of a norm over the previous round's third quartile (journal/large-lstm.md).
+_MIN_NORM_RATIO = 50.0
 # Gaussian noise has a density of 0.80, and uniform noise of 0.87.
 _MIN_NOISE_DENSITY = 0.65
 _MIN_DENSITY_MARGIN = 0.15
@@ -127,7 +129,7 @@ def select_reference_updates(
     cause, so only the unchanged ones count.
     """
     limits = previous_limits
-    if not (config.rules.isolates_changed_devices and limits and entries):
+    if not (limits and entries):
         return entries, outliers
     if limits.training_digest != digest_training(config):
         return entries, outliers
@@ -150,13 +152,14 @@ def compute_outlier_limits(
     rule: OutlierRule | None,
     entries: Collection[UpdateEntry],
     outliers: Collection[OutlierEntry],
+    min_norm_ratio: float = _MIN_NORM_RATIO,
 ) -> OutlierLimits | None:
     """Return None if the round does not show what an ordinary update is."""
     # In a private job, limits would let one device's data decide whether another device counts.
     if config.privacy or not config.reject_outliers:
         return None
     nonzero = [entry for entry in entries if entry.norm > 0]
-    if rule and rule.relaxation == "all" and config.rules.tracks_model_age:
+    if rule and rule.relaxation == "all":
         # Otherwise the norm of uploaded weights becomes ordinary, and they pass from then on.
         strict_rule = structs.replace(rule, relaxation="limits")
         deltas = [entry for entry in nonzero if not find_outlier_cause(strict_rule, entry)]
@@ -169,13 +172,13 @@ def compute_outlier_limits(
     norm_spread = high_norm / low_norm
     density_margin = max(_MIN_DENSITY_MARGIN, _DENSITY_SPREAD_FACTOR * (high_density - low_density))
     # Unlike `**`, a product has the same bits on every machine.
-    norm_ratio = max(config.rules.max_norm_ratio, norm_spread * norm_spread * norm_spread)
+    norm_ratio = max(min_norm_ratio, norm_spread * norm_spread * norm_spread)
     return OutlierLimits(
         max_norm=high_norm * norm_ratio,
         max_density=max(_MIN_NOISE_DENSITY, high_density + density_margin),
         min_weights_norm=MIN_WEIGHTS_NORM_RATIO * high_norm,
         training_digest=digest_training(config),
-        app_versions=list_app_versions(nonzero) if config.rules.isolates_changed_devices else (),
+        app_versions=list_app_versions(nonzero),
     )
 
 
@@ -210,11 +213,9 @@ def get_early_age(manifest: Manifest) -> int | None:
 
 
 def advance_model_age(
-    config: JobConfig, parent: Manifest, plan: RoundPlan, base: Tensors, model: Tensors
-) -> int | UnsetType | None:
+    parent: Manifest, plan: RoundPlan, base: Tensors, model: Tensors
+) -> int | None:
     """Return `Manifest.model_age` for the step from `base` to `model`."""
-    if not config.rules.tracks_model_age:
-        return UNSET
     if (age := _get_model_age(parent)) != 0:
         return age and age + 1
     before, after = create_base_vector(plan, base), create_base_vector(plan, model)
@@ -224,12 +225,8 @@ def advance_model_age(
     return 1 if before.norm <= EARLY_STEP_COUNT * step_norm else None
 
 
-def restore_model_age(
-    config: JobConfig, parent: Manifest, model_age: int | UnsetType | None
-) -> int | UnsetType | None:
+def restore_model_age(parent: Manifest, model_age: int | UnsetType | None) -> int | None:
     """Return `Manifest.model_age` for a rollback: `model_age` if it is set, or the parent's."""
-    if not config.rules.tracks_model_age:
-        return UNSET
     return _get_model_age(parent) if model_age is UNSET else model_age
 
 

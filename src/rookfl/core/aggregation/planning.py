@@ -20,7 +20,7 @@ from rookfl.core.aggregation.outliers import (
 )
 from rookfl.core.aggregation.secure_scales import advance_encoding, plan_encoding
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
-from rookfl.core.aggregation.tensor_scales import compute_tensor_scales
+from rookfl.core.aggregation.tensor_scales import add_tensor_rules
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.privacy.plan import bound_plan
@@ -38,7 +38,8 @@ from rookfl.tensors import Tensors
 
 
 def create_learning_state(config: JobConfig, initial_model: Tensors) -> LearningState:
-    scales = compute_tensor_scales(config, initial_model, resolve_roles(config, initial_model, {}))
+    plan, roles = RoundPlan(config.clip_norm, 1.0, {}), resolve_roles(config, initial_model, {})
+    scales = add_tensor_rules(plan, config, initial_model, roles).tensor_scales
     return LearningState(config.clip_norm, tensor_scales=scales)
 
 
@@ -89,15 +90,14 @@ def derive_plan(
         clip_norm,
         unit_scale,
         strata,
-        tensor_scales=state.tensor_scales,
+        # A private job has no statistics or counters.
+        tensor_scales={} if config.privacy else state.tensor_scales,
         outlier_rule=rule,
         control_clip_norm=plan_control_clip_norm(config, state),
     )
     plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
-        # A private job of release 0.2.0 has stored other factors, which its plans do not use.
-        scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
-        plan = bound_plan(config, structs.replace(plan, tensor_scales=scales))
+        plan = bound_plan(plan)
     return structs.replace(plan, secure=plan_encoding(config, state, plan))
 
 

@@ -14,7 +14,6 @@ from msgspec import UNSET, UnsetType, structs
 from rookfl import tensors
 from rookfl.core.aggregation.kernels import LIMB_COUNT, compute_norm, wrap_vector
 from rookfl.core.config import JobConfig
-from rookfl.core.legacy.secure_rules import get_encoding_rules
 from rookfl.core.records.manifest import ExactValues, RoundPlan
 from rookfl.core.tensor_roles import select_tensors
 from rookfl.tensors import FloatVector, IntVector, Schema, Tensors
@@ -38,13 +37,12 @@ MAX_EXACT_VALUE_COUNT = 2**18
 
 def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: Roles) -> RoundPlan:
     """Complete the plan of an invitation, which has no room for a value per tensor."""
-    if not config.rules.has_tensor_roles:
-        return plan
     summed = {name: tensor for name, tensor in base.items() if roles[name] != "frozen"}
-    scales = compute_tensor_scales(config, summed, roles)
-    if config.secure_aggregation and (names := list(filter(is_control, scales))):
+    exact_names = _select_exact_tensors(summed, roles)
+    scales = compute_tensor_scales(config, summed, roles, exact_names)
+    if config.secure_aggregation and (names := list(filter(is_control, summed))):
         scales |= dict.fromkeys(names, _compute_secure_control_scale(plan, base, names))
-    if config.rules.separates_norms and not (config.privacy or config.secure_aggregation):
+    if not (config.privacy or config.secure_aggregation):
         controls = _list_spans(summed, set(filter(is_control, summed)))
         plan = structs.replace(
             plan,
@@ -53,9 +51,9 @@ def add_tensor_rules(plan: RoundPlan, config: JobConfig, base: Tensors, roles: R
         )
     return structs.replace(
         plan,
-        tensor_scales=scales,
+        tensor_scales=dict(sorted(scales.items())),
         frozen_tensors=select_tensors(roles, "frozen") or UNSET,
-        exact=_plan_exact_values(plan, config, summed, roles),
+        exact=_plan_exact_values(plan, config, _list_spans(summed, exact_names)),
     )
 
 
@@ -68,8 +66,6 @@ def _compute_secure_control_scale(plan: RoundPlan, base: Tensors, names: list[st
 
 def remove_tensor_rules(plan: RoundPlan, config: JobConfig) -> RoundPlan:
     """Return the plan that an invitation stores."""
-    if not config.rules.has_tensor_roles:
-        return plan
     names = "frozen_tensors", "exact", "averaged_spans", "control_span"
     return structs.replace(plan, tensor_scales={}, **dict.fromkeys(names, UNSET))
 
@@ -90,12 +86,8 @@ def list_exact_indices(exact: ExactValues) -> IntVector:
     return np.concatenate([np.arange(*span) for span in exact.spans])
 
 
-def _select_exact_tensors(
-    config: JobConfig, model: Tensors, roles: Roles, is_allowed: bool = False
-) -> set[str]:
+def _select_exact_tensors(model: Tensors, roles: Roles) -> set[str]:
     """Return the smallest averaged tensors that fit in `MAX_EXACT_VALUE_COUNT` values."""
-    if not (get_encoding_rules(config).has_exact_sums or is_allowed):
-        return set()
     names = [n for n in model if roles[n] == "averaged" and model[n].size and not is_control(n)]
     names.sort(key=lambda name: (model[name].size, name))
     counts = np.cumsum([model[name].size for name in names])
@@ -103,10 +95,8 @@ def _select_exact_tensors(
 
 
 def _plan_exact_values(
-    plan: RoundPlan, config: JobConfig, summed: Tensors, roles: Roles
+    plan: RoundPlan, config: JobConfig, spans: tuple[tuple[int, int], ...]
 ) -> ExactValues | UnsetType:
-    is_allowed = bool(plan.secure and plan.secure.allows_exact)
-    spans = _list_spans(summed, _select_exact_tensors(config, summed, roles, is_allowed))
     # The clip norm of a normalized round is only a unit, and may be far below the updates' norms.
     clip_norm = config.clip_norm if plan.is_normalized else plan.clip_norm
     return ExactValues(spans, clip_norm) if spans else UNSET
@@ -122,18 +112,14 @@ def _list_spans(summed: Tensors, names: Container[str]) -> tuple[tuple[int, int]
     return tuple(spans)
 
 
-def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> dict[str, float]:
-    """Return powers of two, so that scaling is exact. Other tensors have the factor 1.
-
-    In a private job, frozen tensors get 0 and take no share of the norm.
-    """
-    if config.privacy:
-        return {name: 0.0 for name in sorted(model) if roles[name] == "frozen"}
+def compute_tensor_scales(
+    config: JobConfig, model: Tensors, roles: Roles, exact_names: Container[str]
+) -> dict[str, float]:
+    """Return powers of two, so that scaling is exact. Other tensors have the factor 1."""
     # The fixed-point step must stay well below one count, whatever the clip norm.
     step = math.ldexp(config.clip_norm, -config.fixed_point_bits)
     integer_scale = max(_MIN_INTEGER_SCALE, _round_up_to_power_of_two(16 * step))
     scales = {name: integer_scale for name in model if not tensors.is_float_tensor(model[name])}
-    exact_names = _select_exact_tensors(config, model, roles)
     scales |= {name: _EXACT_INTEGER_SCALE for name in scales if name in exact_names}
     names = [
         name
@@ -146,8 +132,6 @@ def compute_tensor_scales(config: JobConfig, model: Tensors, roles: Roles) -> di
         bound = magnitude * math.sqrt(len(names) * max(1, model[name].size))
         min_scale = _MIN_EXACT_STATISTIC_SCALE if name in exact_names else _MIN_STATISTIC_SCALE
         scales[name] = max(min_scale, 1 / _round_up_to_power_of_two(bound))
-    if config.secure_aggregation and get_encoding_rules(config).separates_norms:
-        scales |= dict.fromkeys(filter(is_control, model), _SECURE_CONTROL_SCALE)
     return {name: scales[name] for name in sorted(scales) if scales[name] < 1}
 
 

@@ -1,11 +1,11 @@
 """The derivation of a version in formats 2 to 5."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET, UnsetType, structs
 
 from rookfl import tensors
 from rookfl.core.aggregation.accumulator import is_checksum_valid
@@ -38,7 +38,9 @@ from rookfl.core.legacy.optimizers.untrained_start import (
     restore_untrained_start,
 )
 from rookfl.core.legacy.planning import advance_learning_state
+from rookfl.core.legacy.rules import get_rules
 from rookfl.core.legacy.secure_sums import decode_sum, get_private_slice_count
+from rookfl.core.legacy.tensor_roles import preserve_roles, resolve_roles
 from rookfl.core.legacy.tensor_ties import find_tied_groups
 from rookfl.core.masking.descriptor import Attempt, MaskingError
 from rookfl.core.optimizer_interface import OptimizerError, ReleaseInfo, Vector
@@ -55,7 +57,6 @@ from rookfl.core.records.manifest import (
 )
 from rookfl.core.records.outliers import OutlierEntry
 from rookfl.core.records.secure import SecureRecord
-from rookfl.core.tensor_roles import preserve_roles, resolve_roles
 from rookfl.core.versions.publication import (
     MASK_TENSOR_NAMES,
     NOISE_KEY_TENSOR_NAME,
@@ -164,7 +165,7 @@ def derive_version(
     optimizer_state = parent_blobs.get(parent.optimizer_digest or "")
     random_tensors: tuple[str, ...] | UnsetType = UNSET
     initial_model_digest: str | UnsetType = UNSET
-    if config.rules.stores_random_tensors:
+    if get_rules(config).stores_random_tensors:
         random_tensors = advance_random_tensors(
             config, parent_manifest, parent_blobs[parent.model_digest], optimizer_state
         )
@@ -172,7 +173,7 @@ def derive_version(
     if account is None:
         weights = [entry.weight for entry in updates]
         measured = list_measured_updates(config, updates, secure)
-        divisor = sum(weights) * compute_unit_scale(config, plan, measured)
+        divisor = sum(weights) * _compute_unit_scale(config, plan, measured)
         if mean_norm:
             divisor /= compute_norm_correction(config, plan, weights, measured, mean_norm)
         mean_delta, norm = values / divisor, norm_total / divisor
@@ -185,7 +186,7 @@ def derive_version(
             mean_delta[list_exact_indices(plan.exact)] = exact_mean
         if plan.tensor_scales:
             mean_delta /= expand_tensor_scales(plan.tensor_scales, schema)
-        if secure and config.rules.separates_norms:
+        if secure and get_rules(config).separates_norms:
             norm = estimate_trained_norm(norm, plan, schema, base, mean_delta)
         count = dispatch.compute_effective_update_count(weights)
         count = max(min(1.0, count), update_fraction * count)
@@ -260,7 +261,9 @@ def derive_version(
         plan=plan,
         learning_state=summary.learning_state,
         optimizer_step_count=step_number,
-        model_age=advance_model_age(config, parent_manifest, plan, base, model),
+        model_age=advance_model_age(parent_manifest, plan, base, model)
+        if get_rules(config).tracks_model_age
+        else UNSET,
         starts_untrained=advance_untrained_start(
             config, parent_manifest, parent_blobs[parent.model_digest], state
         ),
@@ -275,3 +278,12 @@ def derive_version(
         outliers=rejected,
     )
     return create_publication(manifest, blobs | dict(encoded))
+
+
+def _compute_unit_scale(
+    config: JobConfig, plan: RoundPlan, entries: Collection[UpdateEntry]
+) -> float:
+    if plan.outlier_rule and not get_rules(config).isolates_changed_devices:
+        rule = structs.replace(plan.outlier_rule, relaxation="none")
+        plan = structs.replace(plan, outlier_rule=rule)
+    return compute_unit_scale(config, plan, entries)

@@ -7,9 +7,12 @@ import numpy as np
 
 from rookfl import tensors
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy import role_inference_format_3
 from rookfl.core.legacy.optimizers.adaptive import AdaptiveOptimizer
 from rookfl.core.legacy.optimizers.private import PrivateOptimizer
 from rookfl.core.legacy.optimizers.relative_step import RelativeStepOptimizer
+from rookfl.core.legacy.rules import get_initial_rules, get_rules
+from rookfl.core.legacy.tensor_roles import resolve_roles
 from rookfl.core.optimizer_interface import ServerOptimizer, Vector
 from rookfl.core.optimizers import dispatch
 from rookfl.core.optimizers.plugins import PluginOptimizer
@@ -21,9 +24,8 @@ from rookfl.core.settings.optimizer import (
     PluginConfig,
     WhitenedConfig,
 )
-from rookfl.core.tensor_roles import resolve_roles
 from rookfl.core.versions import model_step
-from rookfl.tensors import Schema, Tensors, role_inference_format_3
+from rookfl.tensors import Schema, Tensors
 from rookfl.tensors.control_variates import is_control
 from rookfl.tensors.role_inference import Roles
 
@@ -38,13 +40,13 @@ class _UncheckedPluginOptimizer(PluginOptimizer):
 
 
 def get_effective_optimizer(config: JobConfig) -> OptimizerConfig:
-    if config.initial_rules.replaces_whitened_optimizer:
+    if get_initial_rules(config).replaces_whitened_optimizer:
         return model_step.get_effective_optimizer(config)
     return config.optimizer
 
 
 def create_optimizer(config: JobConfig) -> ServerOptimizer:
-    optimizer, rules = get_effective_optimizer(config), config.rules
+    optimizer, rules = get_effective_optimizer(config), get_rules(config)
     if isinstance(optimizer, WhitenedConfig):
         is_private = config.privacy and rules.replaces_whitened_optimizer
         return PrivateOptimizer(optimizer) if is_private else RelativeStepOptimizer(optimizer)
@@ -67,7 +69,7 @@ def get_optimized_schema(config: JobConfig, model: Tensors, roles: Roles) -> Sch
     """Return the tensors that the optimizer receives. Only trained ones take its step."""
 
     def is_optimized(name: str) -> bool:
-        if config.rules.has_tensor_roles:
+        if get_rules(config).has_tensor_roles:
             return roles[name] == "trained"
         if is_control(name) or not tensors.is_float_tensor(model[name]):
             return False
@@ -85,13 +87,13 @@ def load_optimizer_state(
     if not dispatch.is_state_compatible(*map(get_effective_optimizer, (config, previous))):
         return None
     is_same_kind = type(config.optimizer) is type(previous.optimizer)
-    if config.rules.restarts_on_kind_change and not is_same_kind:
+    if get_rules(config).restarts_on_kind_change and not is_same_kind:
         return None
     digest = parent.optimizer_digest
     # Unlike `decode_tensors`, NumPy releases the GIL while it copies.
     views = tensors.view_tensors(blobs[digest]) if digest else {}
     state = {name: view.copy() for name, view in views.items()}
-    if not config.rules.has_tensor_roles or config == previous:
+    if not get_rules(config).has_tensor_roles or config == previous:
         return state if config.averaged_tensors == previous.averaged_tensors else None
     clip_ratio = config.clip_norm / previous.clip_norm
     if config.privacy and isinstance(config.optimizer, WhitenedConfig) and clip_ratio < 1:
@@ -119,7 +121,7 @@ def apply_mean_delta(
         if roles[name] != "frozen":
             step = _restrict_step(config, name, model, roles, steps[name])
             next_model[name] = model_step.add_step(name, tensor, step)
-        elif not config.rules.has_tensor_roles:
+        elif not get_rules(config).has_tensor_roles:
             # This turns -0.0 into 0.0.
             next_model[name] = model_step.add_step(name, tensor, np.zeros(tensor.shape))
     return next_model, state
@@ -129,12 +131,12 @@ def _restrict_step(
     config: JobConfig, name: str, model: Tensors, roles: Roles, step: Vector
 ) -> Vector:
     tensor = model[name]
-    if not config.rules.has_tensor_roles:
+    if not get_rules(config).has_tensor_roles:
         is_averaged = tensors.matches_any_pattern(name, config.averaged_tensors)
         is_variance = is_averaged and name.endswith(_FORMAT_2_VARIANCE_SUFFIXES)
         return np.where(tensor + step < 0, 0, step) if is_variance else step
     if (
-        config.rules.trains_unclear_tensors
+        get_rules(config).trains_unclear_tensors
         or is_control(name)
         or not tensors.is_float_tensor(tensor)
     ):

@@ -17,6 +17,7 @@ from rookfl.core.aggregation.outliers import (
 )
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.rules import get_initial_rules, get_rules
 from rookfl.core.legacy.secure_scales import (
     advance_encoding,
     derive_retry_norm,
@@ -37,6 +38,8 @@ from rookfl.core.weighting import direction_classes
 from rookfl.core.weighting.device_classes import OLD_CLIENT_CLASS
 from rookfl.core.weighting.measured_weights import Cell
 
+_FORMAT_3_NORM_RATIO = 20.0
+
 
 def derive_plan(
     config: JobConfig,
@@ -47,6 +50,7 @@ def derive_plan(
     retry_norm: float | UnsetType = UNSET,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
+    config = _omit_controls(config)
     if retry_norm:
         state = limit_expected_norms(config, state, retry_norm)
     clip_norm = config.clip_norm
@@ -64,7 +68,7 @@ def derive_plan(
         outlier_rule=rule,
         control_clip_norm=plan_control_clip_norm(config, state),
     )
-    match config.rules.weighting:
+    match get_rules(config).weighting:
         case "reports":
             plan = format_4.add_weights(config, state, plan, cell_counts)
         case "arrival_times":
@@ -74,15 +78,16 @@ def derive_plan(
     if config.privacy:
         # A private job of release 0.2.0 has stored other factors, which its plans do not use.
         scales = {name: scale for name, scale in state.tensor_scales.items() if scale == 0}
-        plan = bound_plan(config, structs.replace(plan, tensor_scales=scales))
+        plan = structs.replace(plan, tensor_scales=scales)
+        plan = bound_plan(plan, get_rules(config).private_weight_quantile)
     plan = structs.replace(plan, secure=plan_encoding(config, state.secure, plan, relaxation))
     plan = structs.replace(plan, clip_norm=limit_fixed_clip_norm(config, state, plan))
     secure = plan_encoding(config, state.secure, plan, relaxation)
     if secure:
         retry_norm = retry_norm or derive_retry_norm(config, state, plan.clip_norm)
         secure = structs.replace(secure, retry_norm=retry_norm)
-    if secure and supports_masked_exact and config.rules.has_exact_sums:
-        is_upgraded = not config.initial_rules.has_exact_sums
+    if secure and supports_masked_exact and get_rules(config).has_exact_sums:
+        is_upgraded = not get_initial_rules(config).has_exact_sums
         secure = structs.replace(
             secure,
             max_summed_norm=config.clip_norm if secure.is_normalized else UNSET,
@@ -128,17 +133,23 @@ def advance_learning_state(
     secure: SecureRecord | UnsetType = UNSET,
 ) -> LearningState:
     """Return `state` after a published round with `entries`."""
-    match config.rules.weighting:
+    config = _omit_controls(config)
+    match get_rules(config).weighting:
         case "arrival_times":
             state = format_3.advance_state(state, plan, entries, evaluation or {})
         case "strata":
             state = format_2.advance_state(state, plan, entries)
     measured = list_measured_updates(config, entries, secure)
-    references, outliers = select_reference_updates(
-        config, state.outlier_limits, measured, outliers
-    )
-    limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
-    if limits and secure and config.rules.lists_secure_app_versions:
+    if get_rules(config).isolates_changed_devices:
+        references, outliers = select_reference_updates(
+            config, state.outlier_limits, measured, outliers
+        )
+        limits = compute_outlier_limits(config, plan.outlier_rule, references, outliers)
+    else:
+        references = measured
+        limits = compute_outlier_limits(config, None, measured, outliers, _FORMAT_3_NORM_RATIO)
+        limits = limits and structs.replace(limits, app_versions=())
+    if limits and secure and get_rules(config).lists_secure_app_versions:
         # The norms are anonymous, so if some have changed, any new app version may be the cause.
         previous = state.outlier_limits if len(references) < len(measured) else None
         app_versions = previous.app_versions if previous else list_app_versions(entries)
@@ -149,8 +160,15 @@ def advance_learning_state(
         control_clip_norm=advance_control_clip_norm(plan, references),
         outlier_limits=limits,
         secure=advance_encoding(config, plan, measured, secure),
-        convergence=advance_convergence(config, state.convergence, evaluation or {}),
     )
-    if config.rules.weighting == "reports":
+    if get_rules(config).weighting == "reports":
+        convergence = advance_convergence(config, state.convergence, evaluation or {})
+        state = structs.replace(state, convergence=convergence)
         return format_4.advance_weights(config, state, plan, [*entries], sketch_sums)
     return structs.replace(state, directions=UNSET)
+
+
+def _omit_controls(config: JobConfig) -> JobConfig:
+    """Before format 5, controls were measured and clipped with the trained tensors."""
+    is_unchanged = get_rules(config).separates_norms or config.secure_aggregation
+    return config if is_unchanged else structs.replace(config, control_variates=False)

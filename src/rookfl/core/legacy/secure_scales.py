@@ -21,6 +21,7 @@ from rookfl.core.aggregation.secure_scales import (
     sum_invited_weights,
 )
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.rules import get_rules
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import Relaxation
 from rookfl.core.records.secure import SecurePlan, SecureRecord, SecureState
@@ -59,7 +60,7 @@ def plan_encoding(
     if (settings := config.secure_aggregation) is None:
         return UNSET
     state, is_private = state or SecureState(), config.privacy is not None
-    if config.rules.bounds_secure_sums:
+    if get_rules(config).bounds_secure_sums:
         return plan_bounded_encoding(config, plan, state.rotation_seed, plan.is_normalized)
     slice_count, bit_count = settings.get_slice_count(config.quorum, is_private), settings.bit_count
     worst_span = PLANNED_SPAN if is_private else MIN_SPAN
@@ -83,7 +84,7 @@ def plan_encoding(
 
 def _can_limit_fixed_clip_norm(config: JobConfig) -> bool:
     """Return True if plans need the previous sum's norm to choose a clip norm that resolves it."""
-    is_bounded = config.secure_aggregation is not None and config.rules.bounds_secure_sums
+    is_bounded = config.secure_aggregation is not None and get_rules(config).bounds_secure_sums
     return is_bounded and not (config.adaptive_clipping or config.privacy)
 
 

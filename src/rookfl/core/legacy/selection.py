@@ -8,6 +8,8 @@ from rookfl.core.aggregation import planning, tensor_scales
 from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.legacy import derivation as legacy_derivation
 from rookfl.core.legacy import planning as legacy_planning
+from rookfl.core.legacy import tensor_roles as legacy_roles
+from rookfl.core.legacy import tensor_scales as legacy_scales
 from rookfl.core.legacy.secure_scales import get_plan_inputs
 from rookfl.core.records.manifest import LearningState, RoundPlan
 from rookfl.core.versions import publication
@@ -31,6 +33,9 @@ class Arithmetic(NamedTuple):
 
 
 _LEGACY_ARITHMETIC = Arithmetic(
+    decode_model=legacy_roles.decode_model,
+    add_tensor_rules=legacy_scales.add_tensor_rules,
+    remove_tensor_rules=legacy_scales.remove_tensor_rules,
     derive_plan=legacy_planning.derive_plan,
     get_plan_inputs=get_plan_inputs,
     compute_weight=legacy_planning.compute_weight,

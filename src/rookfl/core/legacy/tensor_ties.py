@@ -6,6 +6,7 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.rules import get_rules
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.tensor_ties import TiedGroups, compute_fingerprint
 from rookfl.tensors import Metadata, Tensors
@@ -30,7 +31,7 @@ def convert_ties(
 def find_tied_groups(
     config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles
 ) -> TiedGroups:
-    return _infer_ties(config, model, metadata, roles) if config.rules.ties_embeddings else ()
+    return _infer_ties(config, model, metadata, roles) if get_rules(config).ties_embeddings else ()
 
 
 def _infer_ties(config: JobConfig, model: Tensors, metadata: Metadata, roles: Roles) -> TiedGroups:

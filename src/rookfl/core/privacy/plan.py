@@ -8,13 +8,15 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import ClassPlan, RoundPlan, StratumPlan
 
 _MAX_CORRECTION_WEIGHT = 256
+# journal/private-weights.md has the measurements.
+_CAP_QUANTILE = 0.9
 # The fixed-point norm of a clipped update. It leaves room for the noise in the int64 sum.
 _FIXED_POINT_NORM = 2**24
 # Covers the floating-point error of an update's norm and of its scaling.
 _NORM_TOLERANCE = 1 + 2**-16
 
 
-def bound_plan(config: JobConfig, plan: RoundPlan) -> RoundPlan:
+def bound_plan(plan: RoundPlan, quantile: float = _CAP_QUANTILE) -> RoundPlan:
     """Cap the correction weights at a quantile of the invited devices' weights.
 
     The noise is proportional to the largest weight. Without the cap, the few devices of the
@@ -26,7 +28,7 @@ def bound_plan(config: JobConfig, plan: RoundPlan) -> RoundPlan:
         for item in stratum.get_classes().values()
         for _ in range(item.invited_count)
     )
-    cap = weights[int(config.rules.private_weight_quantile * len(weights))]
+    cap = weights[int(quantile * len(weights))]
 
     def bound_weight(weight: int) -> int:
         return max(1, round(_MAX_CORRECTION_WEIGHT * min(1, weight / cap)))

@@ -124,11 +124,6 @@ def get_later_settings(format_version: int) -> Fields:
     return settings[format_version] | FORMAT_6_SETTINGS if format_version in settings else {}
 
 
-def get_later_optimizer_kinds(format_version: int) -> tuple[str, ...]:
-    kinds = {2: ("adaptive", *FORMAT_4_OPTIMIZER_KINDS), 3: FORMAT_4_OPTIMIZER_KINDS}
-    return kinds.get(format_version, ())
-
-
 def create_stored_defaults(format_version: int, privacy: PrivacyConfig | None = None) -> Fields:
     """Return the default of each setting of format 2 to 5. Format 5 changed none."""
     defaults = {2: _FORMAT_2_DEFAULTS, 3: _FORMAT_3_DEFAULTS}.get(

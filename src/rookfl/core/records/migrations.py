@@ -11,19 +11,14 @@ import msgspec
 from msgspec import Struct, structs
 
 from rookfl.core.config import FORMAT_VERSION, JobConfig
-from rookfl.core.devices.locales import normalize_locale
-from rookfl.core.devices.selection import format_ascii_value
+from rookfl.core.formats import MIN_LIVE_FORMAT_VERSION
 from rookfl.core.records.format_settings import (
     FORMAT_1_OPTIMIZER,
     create_stored_defaults,
-    get_later_optimizer_kinds,
     get_later_settings,
 )
 from rookfl.core.settings.optimizer import FORMAT_1_OPTIMIZER_VALUES, WhitenedConfig
 from rookfl.system.serialization.unknown_fields import Fields, Record, convert_fields, export_fields
-
-# The format of a node whose heartbeat names none.
-MIN_NODE_FORMAT_VERSION = 2
 
 # A conversion never replaces these settings, even if they equal a default.
 _FIXED_KEYS = {"cohort_size", "max_cohort_size", "quorum", "privacy"}
@@ -63,14 +58,6 @@ def _upgrade_settings(config: JobConfig) -> JobConfig:
     return _convert_config(config, FORMAT_VERSION, default_tables)
 
 
-def downgrade_config(config: JobConfig, format_version: int) -> JobConfig:
-    """The inverse of `upgrade_config`. Raises `ValueError` for a setting that the format lacks."""
-    defaults = _create_defaults(config, config.format_version)
-    downgraded = _convert_config(config, format_version, [defaults])
-    check_config_format(downgraded)
-    return downgraded
-
-
 def check_config_format(config: JobConfig) -> None:
     """Raise `ValueError` if `config` has a setting that its format cannot store."""
     fields = export_fields(config)
@@ -79,16 +66,6 @@ def check_config_format(config: JobConfig) -> None:
         for name, table, key, value in _iterate_later_settings(fields, config.format_version)
         if table.get(key, value) != value
     ]
-    if (kind := fields["optimizer"]["kind"]) in get_later_optimizer_kinds(config.format_version):
-        names.append(f"optimizer.kind = {kind!r}")
-    locales = config.targeting and config.targeting.locales
-    if config.format_version == 3 and locales:
-        # Release 0.4.0 drops a likely script when it reads the record.
-        names += [f"targeting.locales = {x!r}" for x in locales if normalize_locale(x) != x]
-    if not config.rules.has_distinct_strata:
-        for attribute, shares in config.population_shares.items():
-            convert_key = normalize_locale if attribute == "locale" else format_ascii_value
-            names += [f"population_shares.{attribute}.{x}" for x in shares if convert_key(x) != x]
     if names:
         raise ValueError(
             f"{', '.join(names)} cannot be set until every node is upgraded and the active round "
@@ -97,10 +74,10 @@ def check_config_format(config: JobConfig) -> None:
 
 
 def export_requested_config(config: JobConfig) -> Fields:
-    """Omit the defaults of the settings after format 3, since earlier coordinators refuse them."""
+    """Omit the defaults of the settings that a coordinator of the previous format would refuse."""
     fields = export_fields(config)
     defaults = _create_defaults(config, FORMAT_VERSION)
-    for key in get_later_settings(3).keys() & fields.keys():
+    for key in get_later_settings(MIN_LIVE_FORMAT_VERSION).keys() & fields.keys():
         if getattr(config, key) == defaults[key]:
             del fields[key]
     return fields

@@ -8,9 +8,6 @@ from msgspec import Struct
 
 from rookfl.core.records.health import NodeHealth
 from rookfl.core.records.identifiers import Role
-from rookfl.core.records.migrations import (
-    MIN_NODE_FORMAT_VERSION,
-)
 
 
 class Leader(Struct, frozen=True):
@@ -54,8 +51,8 @@ class Heartbeat(Struct, frozen=True):
     jobs_with_candidates: list[str]
     # Of an aggregator's `upload_listener`.
     upload_url: str | None = None
-    # The highest format that the node reads and writes.
-    format_version: int = MIN_NODE_FORMAT_VERSION
+    # The highest format that the node reads and writes. A stored heartbeat of format 2 has none.
+    format_version: int = 2
     # By job: why this aggregator takes none of its shards.
     job_failures: dict[str, str] = {}
     # The free space above `min_free_disk_bytes`.

@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from rookfl.core.formats import FormatRules
 from rookfl.core.legacy.optimizers import rounded_decay, small_initialization, step_bounds
+from rookfl.core.legacy.rules import FormatRules
 from rookfl.core.optimizer_interface import StepInput, Vector
 from rookfl.core.optimizers import rate_control, whitening
 from rookfl.core.optimizers.adaptive import (

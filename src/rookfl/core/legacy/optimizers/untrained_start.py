@@ -8,10 +8,12 @@ from msgspec import UNSET, UnsetType
 
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.model_step import get_effective_optimizer
+from rookfl.core.legacy.rules import get_initial_rules, get_rules
+from rookfl.core.legacy.tensor_roles import decode_model
 from rookfl.core.optimizers.rate_control import RateState, is_chance_level
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.settings.optimizer import AdaptiveConfig
-from rookfl.core.tensor_roles import decode_model, select_tensors
+from rookfl.core.tensor_roles import select_tensors
 from rookfl.tensors import Tensors
 
 
@@ -19,7 +21,7 @@ def advance_untrained_start(
     config: JobConfig, parent: Manifest, model: bytes, state: Tensors
 ) -> bool | UnsetType:
     """Return `Manifest.starts_untrained` for the child of `parent` with the optimizer `state`."""
-    if not config.rules.bounds_adaptive_steps:
+    if not get_rules(config).bounds_adaptive_steps:
         return UNSET
     is_detected = _has_step_bounds(config) and bool(np.any(state.get("is_untrained", 0)))
     return is_detected or _inherits_exemption(config, parent, model)
@@ -46,7 +48,7 @@ def _inherits_exemption(config: JobConfig, parent: Manifest, model: bytes) -> bo
         return False
     if parent.starts_untrained is UNSET:
         # Only a model whose first step was large beside it has an age, or a job before format 4.
-        return bool(parent.model_age) and config.initial_rules.tracks_model_age
+        return bool(parent.model_age) and get_initial_rules(config).tracks_model_age
     return parent.starts_untrained
 
 
@@ -57,4 +59,4 @@ def _list_trained_tensors(config: JobConfig, model: bytes) -> set[str]:
 
 def _has_step_bounds(config: JobConfig) -> bool:
     is_adaptive = isinstance(get_effective_optimizer(config), AdaptiveConfig)
-    return is_adaptive and config.rules.bounds_adaptive_steps
+    return is_adaptive and get_rules(config).bounds_adaptive_steps

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import UnsetType, structs
 
 from rookfl.core.config import JobConfig
+from rookfl.core.legacy.rules import get_rules
 from rookfl.core.legacy.weighting.format_3 import find_share_key
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
@@ -18,7 +19,7 @@ from rookfl.core.weighting.weight_limit import limit_weights
 def add_weights(
     config: JobConfig, state: LearningState, plan: RoundPlan, cell_counts: Mapping[Cell, int]
 ) -> RoundPlan:
-    cells, rules = sorted(cell_counts), config.rules
+    cells, rules = sorted(cell_counts), get_rules(config)
     weights = np.ones(len(cells))
     if config.correct_dropout and cells:
         rows = create_cell_rows(config, cells)
@@ -38,7 +39,7 @@ def advance_weights(
     entries: Sequence[UpdateEntry],
     sketch_sums: SketchSums | UnsetType,
 ) -> LearningState:
-    if config.rules.counts_small_groups:
+    if get_rules(config).counts_small_groups:
         example_counts = measured_weights.cap_example_counts(entries)
     else:
         example_counts = measured_weights.cap_values([1 << entry.text_class for entry in entries])
@@ -52,12 +53,12 @@ def advance_weights(
 
 def create_cell_rows(config: JobConfig, cells: Sequence[Cell]) -> completion.Rows:
     strata, device_classes = zip(*cells, strict=True)
-    has_interactions = config.rules.fits_completion_interactions
+    has_interactions = get_rules(config).fits_completion_interactions
     return completion.Rows(strata, device_classes, has_interactions=has_interactions)
 
 
 def _apply_known_shares(config: JobConfig, counts: Shares) -> Shares:
-    if config.rules.has_distinct_strata:
+    if get_rules(config).has_distinct_strata:
         return target_shares.apply_known_shares(config, counts)
     return target_shares.apply_known_shares(
         config, counts, lambda shares, index: partial(find_share_key, shares, attribute_index=index)
