@@ -7,11 +7,19 @@ from safetensors.numpy import load, save
 
 from rookfl.aggregator.uploads.parser import UpdateParser
 from rookfl.core.aggregation.accumulator import Accumulator, NonFiniteUpdateError
-from rookfl.core.aggregation.outliers import create_base_vector
+from rookfl.core.aggregation.delta_parts import omit_averaged_values
+from rookfl.core.aggregation.kernels import wrap_vector
+from rookfl.core.aggregation.outliers import (
+    create_base_vector,
+    create_outlier_rule,
+    digest_training,
+)
 from rookfl.core.aggregation.planning import create_plan
 from rookfl.core.aggregation.tensor_scales import add_tensor_rules, count_sum_values
+from rookfl.core.config import JobConfig
 from rookfl.core.legacy.selection import select_arithmetic
-from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.records.manifest import RoundPlan, decode_manifest
+from rookfl.core.records.outliers import OutlierLimits
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions import publication
 from rookfl.core.versions.verification import verify_version
@@ -248,12 +256,19 @@ def test_secure_job_bounds_or_refuses_faulty_controls_and_gradients():
     assert np.linalg.norm(job.model[name]) < 2 * np.linalg.norm(gradients[0])
 
 
-def test_job_from_format_4_keeps_the_density_for_which_its_limits_were_stored():
-    gradients = np.float32(np.random.default_rng(0).normal(0.002, 0.01, (DEVICE_COUNT, *SHAPE)))
-    densities = []
-    for initial_format_version in (4, 5):
-        job = PlainJob()
-        job.config = structs.replace(job.config, initial_format_version=initial_format_version)
-        job.publish_deltas([create_delta(job.model, item) for item in gradients])
-        densities.append(job.manifest.updates[0].density)
-    assert densities[0] < 0.65 < densities[1]
+def test_limits_that_include_the_controls_do_not_apply_after_an_upgrade():
+    """Format 4 stored the digest of a job without controls."""
+    config = PlainJob().config
+    limits = OutlierLimits(1.0, 0.1, 0.0, digest_training(config))
+    assert create_outlier_rule(config, limits, DEVICE_COUNT, "none").limits
+    digest = digest_training(structs.replace(config, control_variates=False))
+    limits = structs.replace(limits, training_digest=digest)
+    assert not create_outlier_rule(config, limits, DEVICE_COUNT, "none").limits
+
+
+@pytest.mark.parametrize(("initial_format_version", "is_omitted"), [(4, False), (5, True)])
+def test_upgraded_job_keeps_the_density_of_its_stored_limits(initial_format_version, is_omitted):
+    config = JobConfig(initial_format_version=initial_format_version)
+    plan = RoundPlan(1.0, 1.0, {}, averaged_spans=((0, 500),))
+    delta = wrap_vector(np.ones(1000, np.float32))
+    assert bool(omit_averaged_values(config, plan, delta, 0)) == is_omitted
