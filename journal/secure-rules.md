@@ -32,6 +32,7 @@ endorsement to the key request, because the holder now needs it before the first
 
 The tags keep their four bytes, so the old table migrates without device IDs. Among 3,600 stored and 3,600 new tags, one collides with a probability of 0.3%, and costs
 that one report. Without weights a device takes 5 bytes instead of 8, so holders keep 20,000 lists instead of 10,000. A rollback further back than that is not covered.
+Converting 400 lists of 3,600 devices that d4def0b had stored took 0.7 s, so a full database delays a holder's first start by about 17 s.
 
 **The cost** is that a small fleet cannot retrain a model, after a lost sum or a rollback. Publishing the base again no longer helps, so base repeats are deleted.
 The job is `blocked` with that cause once a larger cohort has failed too. The leader sees only aborts, so it takes the holders' count of listed devices as their upper bound.

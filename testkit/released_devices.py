@@ -1,4 +1,4 @@
-"""Devices that fit a matrix until they are killed, using only what release 0.3.0 documents.
+"""Devices that fit a matrix until they are killed, using only what earlier releases document.
 
 Usage: released_devices.py CLUSTER_DIRECTORY JOB_ID DEVICE_COUNT. Prints one line per receipt.
 """
@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from rookfl import client as sdk
+from rookfl.auth.enrollment import issue_enrolled_token
 from rookfl.cluster.local import LocalCluster
 
 TARGET = np.arange(32, dtype=np.float32).reshape(8, 4) / 32
@@ -22,10 +23,14 @@ def train(model, settings):
 
 
 async def run_device(cluster, job_id, index):
-    token = sdk.issue_device_token(cluster.device_key, f"device-{index}")
+    device_id, options = f"device-{index}", {"locale": ("en-US", "de-DE")[index % 2]}
+    token = sdk.issue_device_token(cluster.device_key, device_id)
+    if cluster.key_holder_names:
+        directory, keys = cluster.directory / "devices" / device_id, cluster.key_holder_public_keys
+        options["secure"] = secure = sdk.open_secure_device(directory, holder_keys=keys)
+        token = issue_enrolled_token(cluster.enrollment_key, device_id, secure.public_key)
     async with sdk.HttpTransport() as transport:
-        locale = ("en-US", "de-DE")[index % 2]
-        client = sdk.AsyncDeviceClient(cluster.device_urls, job_id, token, transport, locale=locale)
+        client = sdk.AsyncDeviceClient(cluster.device_urls, job_id, token, transport, **options)
         while True:
             with contextlib.suppress(sdk.RetryableError):
                 result = await client.run_round(train)

@@ -29,10 +29,10 @@ OPEN_ROUND_SETTINGS = SETTINGS | {
 }
 
 
-async def create_released_job(prefix, cluster, transport, settings):
+async def create_released_job(prefix, cluster, transport, settings, seed=0):
     job, directory = Job(cluster, transport), cluster.directory
     model_file, config_file = directory / "model.safetensors", directory / "job.toml"
-    weight = np.random.default_rng(0).normal(0, 0.3, TARGET.shape)
+    weight = np.random.default_rng(seed).normal(0, 0.3, TARGET.shape)
     model_file.write_bytes(encode_values({"weight": weight}))
     config_file.write_text(tomli_w.dumps(settings))
     options = f"--model={model_file}", f"--config={config_file}", f"--job-id={job.job_id}"
@@ -115,3 +115,32 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
         weight = (await job.wait_for_values(latest_version))["weight"]
         assert np.mean((weight - TARGET) ** 2) < 0.05
         assert cluster.get_process_ids().keys() == set(cluster.node_names)
+
+
+async def test_secure_job_keeps_its_apps_and_the_devices_of_its_earlier_sums(tmp_path, transport):
+    prefix = create_release_prefix(RELEASE_COMMITS[RELEASED_FORMAT])
+    options = "--coordinators=1", "--aggregators=2", "--key-holders"
+    await run_release(prefix, tmp_path / "cluster", "cluster", "init", *options)
+    cluster = LocalCluster(tmp_path / "cluster")
+    names = [*cluster.key_holder_names, *cluster.aggregator_names, *cluster.coordinator_names]
+    cluster.command_prefixes = dict.fromkeys(names, prefix)
+    # Each sum has nearly all devices, so no quorum of others is left after a rollback.
+    settings = SETTINGS | {"secure_aggregation": {}, "quorum": 20, "max_cohort_size": 24}
+    coarse_settings = settings | {"adaptive_clipping": False, "max_example_count": 1000}
+    with cluster:
+        job = await create_released_job(prefix, cluster, transport, settings)
+        coarse_job = await create_released_job(prefix, cluster, transport, coarse_settings, seed=1)
+        async with run_released_devices(prefix, job):
+            await wait_for_versions(job, 2)
+            for name in names:
+                await upgrade_node(cluster, name)
+                latest_version = await wait_for_versions(job, 2)
+            await job.operator.roll_back_job(job.job_id, 1)
+            await wait_until_blocked(job, "a device is in at most one sum of a model")
+        manifests = await verify_versions(job, latest_version)
+        assert {item.format_version for item in manifests} == {RELEASED_FORMAT, FORMAT_VERSION}
+
+        async with run_released_devices(prefix, coarse_job):
+            await wait_until_blocked(coarse_job, "set adaptive_clipping = true")
+            await coarse_job.operator.update_config(coarse_job.job_id, {"adaptive_clipping": True})
+            await wait_for_versions(coarse_job, 1)

@@ -188,7 +188,7 @@ async def test_round_publishes_every_update_once_despite_a_crash(tmp_path, trans
     cluster.command_prefixes.update(dict.fromkeys(cluster.process_names, prefix))
     with cluster:
         job = Job(cluster, transport)
-        await job.create(create_secure_config(6, 6), {"w": [0] * size})
+        await job.create(create_secure_config(6, 6, clip_norm=1000.0), {"w": [0] * size})
         for version, point in enumerate(points, start=1):
             trigger_file.write_text(point)
             receipts = await publish_round(job, version, size=size)
