@@ -93,12 +93,15 @@ async def test_shard_leaves_an_aggregator_that_cannot_use_the_holders(job):
     name = job.cluster.aggregator_names[0]
     for address in job.cluster.read_node_config(name).key_holders:
         address.token_file.write_text("0" * 64)
+    # The aggregator reloads its tokens only once per second.
+    log_file = job.cluster.directory / name / LOG_FILE
+    await wait_until(lambda: log_file.read_text().count("access.token, key IDs") >= 4)
     job = Job(job.cluster, job.transport)
     await job.create(create_secure_config(12, 12), MODEL)
     receipts = await publish_round(job, 1)
 
     assert {receipt.round_id for receipt in receipts} == {1}
-    assert "giving up shard" in (job.cluster.directory / name / LOG_FILE).read_text()
+    assert "giving up shard" in log_file.read_text()
 
 
 async def test_two_restarted_holders_cost_one_attempt(job):
