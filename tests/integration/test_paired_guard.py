@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import shutil
 import signal
 
 import numpy as np
@@ -162,6 +163,17 @@ async def test_check_continues_under_a_new_leader(create_cluster, transport):
         await device.client.complete_assignment(assignment, create_training_function(get_loss))
     job.cluster.stop_node((await job.operator.get_cluster()).leader, signal.SIGKILL)
     assert (await train_until(job, is_paused, get_loss)).regression.last_good_version == 2
+
+
+async def test_unreadable_reference_version_stops_no_round(create_cluster, transport):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    config = create_config(2, 2, min_metric_group_size=2, download_encoding="int8")
+    await job.create(config, {"b": [0], "w": np.random.default_rng(0).normal(size=4096)})
+    await train_until(job, lambda status: status.latest.version >= 5, lambda value: 1)
+    node = job.cluster.read_node_config(job.cluster.coordinator_names[0])
+    shutil.rmtree(node.data_directory / "blobs" / job.job_id / "0")
+    status = await train_until(job, lambda status: status.unconfirmed_alert, lambda value: 9)
+    assert status.state == "running"
 
 
 async def test_job_whose_apps_cannot_evaluate_alerts_and_continues(create_job):

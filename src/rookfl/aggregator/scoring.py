@@ -29,7 +29,7 @@ from rookfl.protocol.device import (
     RetryWindow,
     UpdateStatus,
 )
-from rookfl.protocol.errors import ErrorCode, RefusalError
+from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
 from rookfl.storage.state.view import ClusterView
 
 # Of the expected sample of a round. It bounds the traffic if far more devices check in than needed.
@@ -72,11 +72,14 @@ class ScoringService:
     async def create_assignment(
         self, job: Job, device_id: str, request: CheckIn, retry: RetryWindow, transaction_count: int
     ) -> Assignment | None:
-        """Call if `is_sampled`. Return None if that has changed meanwhile."""
-        models = await self._models.scored_models.load_models(job)
+        """Call if `is_sampled`. Return None if that has changed, or if a model is unreadable."""
+        try:
+            models = await self._models.scored_models.load_models(job)
+        except ProtocolError:
+            return None
         # The assignment names the latest version, so it needs a read after the check-in's arrival.
         current = (await self._view.read_since(transaction_count)).get_job(job.job_id)
-        if _identify_check(current) != _identify_check(job):
+        if not models or _identify_check(current) != _identify_check(job):
             return None
         job, check, config = current, _get_check(current), current.config
         if not (job.guard and check and self.is_sampled(job, device_id, request)):

@@ -227,7 +227,10 @@ class CheckInService:
             if self._is_scorer(job, job_key, device_id, request):
                 retry = self.pacer.get_assigned_retry_window(job, slots)
                 arguments = job, device_id, request, retry, transaction_count
-                return await self.scoring.create_assignment(*arguments) or Pending()
+                if assignment := await self.scoring.create_assignment(*arguments):
+                    return assignment
+                if job is not self._view.snapshot.jobs.get(job_id):
+                    continue
             if job.config.is_steered and not route:
                 self.candidates.record_slot(job, job_key, device_id, slots)
             round_id = membership.round.round_id if membership else 0

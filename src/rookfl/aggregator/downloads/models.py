@@ -110,10 +110,12 @@ class ModelService:
         for model in list_pinned_models(reversed(job.releases)):
             if model.served_file.digest == digest:
                 return await self._caches.load_released_model(model)
-        if content := await self.scored_models.find_file(job, digest):
+        scored = self.scored_models
+        if content := await scored.find_file(job, scored.get_loaded_models(job), digest):
             return content
         for record in models:
             quantized = await self._caches.load_quantized_model(job.job_id, record)
             if quantized and quantized.digest == digest:
                 return quantized.content
-        return None
+        # This comes last, so that an unreadable reference version fails no round's download.
+        return await scored.find_file(job, await scored.load_models(job), digest)

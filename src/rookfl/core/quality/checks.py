@@ -139,8 +139,11 @@ def conclude_check(
     state = structs.replace(state, check=None, references=_merge_references(state, references))
 
     def is_tested(rise: Rise | None) -> bool:
-        is_measured = rise and rise.group in measured and check.candidate_version >= rise.version
-        return bool(regression or is_measured)
+        if regression or rise is None or check.candidate_version < rise.version:
+            return regression is not None
+        # A group with a small share has been tested in its pool.
+        counts = sums.get(rise.group, {}).get(rise.metric, ScoreCounts())
+        return counts.scored_count >= config.min_metric_group_size
 
     if is_tested(state.alert):
         state = structs.replace(state, alert=None)
