@@ -33,6 +33,8 @@ One entry per design decision. An entry names modules and figures as they were w
 - [dropout-correction](dropout-correction.md): Dropout correction without informative declarations
 - [measured-weights](measured-weights.md): Weights from measurements
 - [heavy-writers](heavy-writers.md): Heavy writers and near ties
+- [weight-quorum](weight-quorum.md): A quorum of weight
+- [interruption-rates](interruption-rates.md): Devices report how often they are interrupted
 - [direction-classes](direction-classes.md): Groups by the direction of a delta
 - [target-mix](target-mix.md): The target mix: a bounded boost for small locales
 - [cold-start](cold-start.md): The first rounds of a job
@@ -166,8 +168,6 @@ One entry per design decision. An entry names modules and figures as they were w
 - [crafted-secure-round](bugs/crafted-secure-round.md): Servers that craft a secure round can isolate a device
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
-- [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
-- [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
@@ -298,6 +298,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [fault-test-checks-were-weakened](bugs/fault-test-checks-were-weakened.md): Checks of the fault test had become weaker than in 0.5.0
 - [fetch-changes-output-permissions](bugs/fetch-changes-output-permissions.md): A fetch changed the owner and mode of an existing file
 - [fetch-truncates-output-file](bugs/fetch-truncates-output-file.md): A failed `job fetch` or `backup fetch` destroyed the existing output file
+- [few-heavy-writers-count-too-little](bugs/few-heavy-writers-count-too-little.md): Few heavy writers with most of the text count too little
 - [first-progress-file-hides-lost-blobs](bugs/first-progress-file-hides-lost-blobs.md): A job's first progress file could cover blobs that were lost
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
 - [flagged-release-blocks-job-deletion](bugs/flagged-release-blocks-job-deletion.md): A flagged earlier release prevents the deletion of its model's job
@@ -410,6 +411,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [other-cluster-key-counts-device-twice](bugs/other-cluster-key-counts-device-twice.md): An aggregator with another `cluster.key` let a device count twice
 - [other-metadata-hides-flagged-copy](bugs/other-metadata-hides-flagged-copy.md): Other metadata hides a copy of a flagged model
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
+- [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
 - [partitioned-coordinator-retakes-leadership](bugs/partitioned-coordinator-retakes-leadership.md): A coordinator that reached no aggregator kept deposing a working leader
 - [pending-settings-are-ignored](bugs/pending-settings-are-ignored.md): A pending change of settings was ignored, or applied unchecked
 - [periodic-backup-makes-second-restore-stopped](bugs/periodic-backup-makes-second-restore-stopped.md): A periodic backup during a second restore left the job stopped

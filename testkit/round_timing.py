@@ -48,7 +48,7 @@ class _TraitPhone(VirtualPhone):
     def run_prefetch(self, *arguments):
         super().run_prefetch(*arguments)
         if report := self.report:
-            *speeds, example_count, _ = structs.astuple(report)
+            *speeds, example_count = structs.astuple(report)[:4]
             speeds = [self._trait.report_factor * speed for speed in speeds]
             self.report = type(report)(*speeds, example_count, self._trait.declares_plan)
 

@@ -35,6 +35,11 @@ from rookfl.core.versions.publication import (
     create_initial_version,
     derive_version,
 )
+from rookfl.core.weighting.weight_limit import (
+    find_weight_shortage,
+    should_allow_weight_quorum,
+    sum_correction_weights,
+)
 from rookfl.protocol.encodings import decode_quantized, find_exact_tensors
 from rookfl.simulator.population import Behavior, Phone
 from rookfl.tensors import FloatVector, Tensors
@@ -149,14 +154,18 @@ class VirtualJob:
 
     def _close_round(self, round_id, plan, round_, columns):
         """Return the close time and the reports. A rejected update does not fill the quorum."""
-        rejected = set()
+        rejected, min_close_time = set(), 0.0
         while True:
-            close_time = round_.find_close_time(plan, rejected)
+            close_time = max(min_close_time, round_.find_close_time(plan, rejected))
             counted = [index for index, time in round_.arrival_times.items() if time <= close_time]
             selected = [[values[index] for index in counted] for values in columns]
             accumulator = self.sum_updates(round_id, plan, *selected)
             outliers = {counted[int(key)] for key in accumulator.outliers}
-            if len(accumulator.entries) >= self.config.quorum or outliers <= rejected:
+            total_weight = sum_correction_weights(accumulator.entries.values())
+            if find_weight_shortage(plan.weight_quorum, total_weight) and not min_close_time:
+                # Weights are known only after training. A real round may close earlier.
+                min_close_time = self.config.deadline_seconds
+            elif len(accumulator.entries) >= self.config.quorum or outliers <= rejected:
                 return close_time, accumulator
             rejected |= outliers
 
@@ -170,7 +179,10 @@ class VirtualJob:
 
     def plan_round(self, members, budget):
         relaxation = choose_relaxation(self.config, self.manifest, self.last_round)
-        return plan_round(self.config, self.manifest.learning_state, members, budget, relaxation)
+        arguments = self.config, self.manifest.learning_state, members, budget, relaxation
+        return plan_round(
+            *arguments, allows_weight_quorum=should_allow_weight_quorum(self.last_round)
+        )
 
     def create_variants(self, parent, spacing):
         """Return the coarse copies of the latest model that phones train, if any."""

@@ -125,6 +125,8 @@ export class DeviceClient {
     // The app may change both at any time. The defaults come from the last round.
     this.exampleCount = profile.exampleCount;
     this.examplesPerSecond = profile.examplesPerSecond;
+    // Only the app sees its idle periods (docs/protocol.md, "The ready report").
+    this.interruptionRate = profile.interruptionRate;
     this.state = { highest_version: 0, highest_release: 0, completed_round_id: 0, ...state };
     this.state.routed_round_ids ??= {};
   }
@@ -296,6 +298,7 @@ export class DeviceClient {
       examples_per_second: speed,
       example_count: known.exampleCount ?? measured?.example_count,
       follows_plan: this.#followsPlan && speed != null,
+      interruption_rate: work.asksExampleCount ? this.interruptionRate : undefined,
     };
   }
 

@@ -1,6 +1,6 @@
 # Few heavy writers with most of the text count too little
 
-Status: open
+Status: fixed
 
 After format 5 had widened the direction factors to 4, an independent tester (a model) wrote a new population, in which 7.5% of the phones hold 63% of the text.
 They got 51% to 53% of the weight. An ideal server's worst gap is at most 1.62 points. A real cluster on busy cores had 3.65.
@@ -12,9 +12,9 @@ The classes separate these writers well. Three limits held their weight down, an
 2. Direction factors and the groups' text ratios were at most 4. They are now at most 8, so a crafted delta can also reach a higher factor if such writers exist.
    A first version also allowed 1/8. Another independent tester (a model) showed that a class of very light writers then halves the third limit, so the lowest factor stays 1/4.
 3. No weight may exceed 12 times the mean, whichever devices finish. The plan must therefore assume that no heavy writer does, and caps them at about 10 times a light one.
-   **This limit remains.** It is the promise that bounds one faulty device.
+   Format 6 bounds one faulty device by [a quorum of weight](../weight-quorum.md) instead.
 
-One run per seed, on the virtual clock:
+Format 5, one run per seed, on the virtual clock:
 
 | Change | Worst gap of the last 10 versions, three seeds | Their weight |
 |---|---|---|
@@ -26,4 +26,4 @@ One run per seed, on the virtual clock:
 
 With these writers in a locale of their own, the first seed has 3.48, and had 3.53. The populations with 15% heavy writers and with a slow minority pass all their seeds, with at most 1.3.
 
-`test_few_heavy_writers_count_nearly_as_their_text` in `tests/unit/test_direction_classes.py` shows the missing weight. `tests/unit/test_minority_weights.py` tests the first two limits.
+`test_few_heavy_writers_count_nearly_as_their_text` in `tests/unit/test_direction_classes.py` shows that they now have their weight. `tests/unit/test_minority_weights.py` tests the first two limits.

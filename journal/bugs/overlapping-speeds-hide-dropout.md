@@ -1,13 +1,13 @@
 # Dropout that locale and speed predict together is corrected only in part
 
-Status: open
+Status: fixed
 
 An independent tester (a model) made fast phones drop out in one locale and slow ones in another, and a real cluster ended 5.9 points behind.
 The completion model had no interactions. Format 5 fits pairs of a declared and a measured feature, which `tests/unit/test_minority_weights.py` checks.
 
 On three seeds of the virtual clock the mean gaps are now 2.02, 1.59 and 2.09, but the worst versions have 4.42, 2.47 and 3.39. The groups that drop out get 54% of the weight for 60% of the text.
 
-Weights cannot do better, because the groups' speeds overlap. In a simulation of 2 million such phones, the exact completion rates of 64 speed classes and the text classes gave those groups 54.2%.
+Weights by speed cannot do better, because the groups' speeds overlap. In a simulation of 2 million such phones, the exact completion rates of 64 speed classes and the text classes gave those groups 54.2%.
 The labels that they contest are then nearly tied, and the optimizer's late steps flip them from version to version. These attempts to damp that, before [the wider text ratios](few-heavy-writers-count-too-little.md), were not kept:
 
 | Change | Worst version of each seed that was run | `tiers-0-lstm` of seed 8821, at round 180 |
@@ -19,4 +19,6 @@ The labels that they contest are then nearly tied, and the optimizer's late step
 
 So a default that damps the tie slows a deep model that already misses its limit of 3 points.
 
-`test_groups_with_overlapping_speeds_regain_their_shares` in `tests/unit/test_open_learning_bugs.py` shows it.
+Devices now [report their interruption rate](../interruption-rates.md). Apps that report none, and private jobs, keep this limit.
+
+Test: `test_groups_with_overlapping_speeds_regain_their_shares` in `tests/unit/test_measured_weights.py`, with its limit unchanged. Its devices now report the interruptions of 8 earlier periods.

@@ -5,6 +5,7 @@ An update's weight is its capped example count times the `correction_weight` of
 expected total per level, such as `upload=3`. A level's factor is their ratio, after adding 5 to
 both for `missing` and 50 otherwise. The level with an empty name has the overall odds.
 From format 5 on, `missing` also has pairs of levels, such as `&=locale=de/upload=3`.
+From format 6 on, it has the class of the interruption rate, the eleventh hexadecimal digit.
 """
 
 import math
@@ -22,7 +23,9 @@ def check_weights(manifest: Manifest, parent_groups: GroupStatistics) -> list[st
     if not manifest.config.correct_dropout or not all(item.classes for item in strata.values()):
         return errors
     listed = [compute_class_weight(manifest.plan, entry) for entry in manifest.updates]
-    if max(listed) > _MAX_RELATIVE_WEIGHT * (sum(listed) / len(listed) + 1):
+    # With a weight quorum, the limit is that of a round with exactly `quorum` updates.
+    count = manifest.config.quorum if manifest.plan.weight_quorum else len(listed)
+    if max(listed) > _MAX_RELATIVE_WEIGHT * (sum(listed) / count + 1):
         errors.append(f"a weight of {max(listed)} exceeds {_MAX_RELATIVE_WEIGHT} times the mean")
     planned = [item.correction_weight for s in strata.values() for item in s.classes.values()]
     min_weight, max_weight = min(planned), max(planned)
@@ -55,7 +58,8 @@ def compute_represented_count(groups: GroupStatistics, stratum: str, device_clas
     singles = _list_levels(stratum, device_class)
     missing_count, completed_count = groups.missing.get("", (0, 1))
     pairs = [f"&={declared}/{measured}" for declared in singles[4:-1] for measured in singles[:4]]
-    odds = _multiply_factors(groups.missing, singles + pairs, _PRIOR_MISSING_COUNT)
+    interruptions = [f"interruptions={device_class >> 40}"]
+    odds = _multiply_factors(groups.missing, singles + pairs + interruptions, _PRIOR_MISSING_COUNT)
     return 1 + min(odds * missing_count / completed_count, _MAX_ODDS)
 
 

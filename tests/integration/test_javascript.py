@@ -233,9 +233,12 @@ async def test_client_reports_its_speeds_and_fits_its_steps(create_job):
     job = await create_job(2, 2, encode_tensors(MODEL), close_tail_fraction=0.02)
     state = {"last_training": {"examples_per_second": 0.01, "example_count": 100}}
     async with FaultProxy(job.cluster) as proxy:
-        report = await run_round(job, entryUrls=proxy.urls, state=state, followsPlan=True)
+        report = await run_round(
+            job, entryUrls=proxy.urls, state=state, followsPlan=True, interruptionRate=0.25
+        )
 
     ready = list_reports(proxy)[-1]
+    assert ready.pop("interruption_rate") == 0.25
     assert ready.pop("download_bytes_per_second") > 0
     assert ready.pop("upload_bytes_per_second") > 0
     assert ready == {"examples_per_second": 0.01, "example_count": 96, "follows_plan": True}

@@ -267,6 +267,24 @@ async def test_device_reports_its_speeds_and_fits_its_steps(create_job, run_devi
     assert (training["settings"]["max_step_count"], training["settings"]["batch_size"]) == (1, 4)
 
 
+async def test_device_reports_the_share_of_its_calls_that_were_cut_short(
+    create_job, start_device, run_device
+):
+    job = await create_job(1, 1, CONTENT, max_version=2)
+    async with FaultProxy(job.cluster, [("check_in", "stall")] * 3) as proxy:
+        for is_killed in (True, True, False):
+            proxy.stalled.clear()
+            async with start_device(job, proxy) as process:
+                await wait_until(proxy.stalled.is_set)
+                if not is_killed:
+                    process.stdin.write(b"\n")
+                    await read_events(process)
+        await run_device(job, proxy, max_rounds=1)
+        assert "interruption_rate" not in list_reports(proxy)[-1]
+        await run_device(job, proxy)
+    assert list_reports(proxy)[-1]["interruption_rate"] == 3 / 4
+
+
 async def test_restarted_device_reports_the_training_of_its_last_round(create_job, run_device):
     job = await create_job(1, 1, CONTENT, max_version=2)
     await run_device(job, max_rounds=1)

@@ -213,6 +213,24 @@ async def test_device_continues_after_a_byte_limit_and_an_exception(create_job, 
     assert outcomes == ["declined", "accepted"]
 
 
+async def test_device_reports_the_share_of_its_calls_that_were_cancelled(create_job, create_device):
+    job = await create_job(1, 1, CONTENT, max_version=2)
+    async with FaultProxy(job.cluster, [("check_in", "stall")] * 3) as proxy:
+        device = create_device(job, proxy.urls)
+        for _ in range(3):
+            proxy.stalled.clear()
+            task = asyncio.create_task(device.run_round(train_model))
+            await wait_until(proxy.stalled.is_set)
+            task.cancel()
+            await asyncio.wait([task])
+        await device.run_round(train_model)
+        assert "interruption_rate" not in list_reports(proxy)[-1]
+        # This call returns at once, and does not count.
+        assert not (await replace(device, max_rounds_per_day=1).run_round(train_model)).round_result
+        await device.run_round(train_model)
+    assert list_reports(proxy)[-1]["interruption_rate"] == 3 / 4
+
+
 async def test_device_completes_an_evaluation_round(create_job, create_device):
     job = await create_job(1, 1, {"a": [3]}, min_metric_group_size=1)
     await job.operator.start_evaluation(job.job_id, encode_values({"a": [2]}), 0)

@@ -12,6 +12,7 @@ from rookfl.coordinator.leader import classification, opening
 from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.rounds import close_rule, pipeline
 from rookfl.core.rounds.nodes import get_node_name
+from rookfl.core.weighting import round_weights
 from rookfl.protocol.device import Assignment, CheckIn, Invitation
 from rookfl.protocol.errors import RefusalError, RetryableError
 from rookfl.storage.state import records
@@ -281,3 +282,27 @@ def test_old_clients_are_counted_from_the_first_round_without_waiting_for_the_de
         assert fleet.assignments[4][0].budget_seconds is None
 
     run_fleet(check_fleet, can_prefetch=False)
+
+
+@pytest.mark.parametrize("is_reached", [True, False])
+def test_round_waits_for_its_weight_quorum_and_its_retry_has_none(monkeypatch, is_reached):
+    add_weights = round_weights.add_weights
+
+    def add_weight_quorum(config, state, plan, cell_counts, allows_weight_quorum):
+        plan = add_weights(config, state, plan, cell_counts, False)
+        weight = max(item.correction_weight for item in plan.strata.values())
+        weight_quorum = (FINISHER_COUNT + (not is_reached)) * weight
+        is_first = allows_weight_quorum and not state.groups
+        return structs.replace(plan, weight_quorum=weight_quorum) if is_first else plan
+
+    async def check_fleet(fleet):
+        fleet.get_work_seconds = lambda round_id, index: 30 if index == 0 else WORK_SECONDS
+        first, second = (await fleet.wait_for_rounds(2))[:2]
+
+        assert (first.update_count, second.abandon_reason) == (FINISHER_COUNT, None)
+        assert ("weight_quorum is" in (first.abandon_reason or "")) != is_reached
+        [open_seconds] = list_open_seconds([first])
+        assert open_seconds == pytest.approx(30 if is_reached else 60, abs=2)
+
+    monkeypatch.setattr(round_weights, "add_weights", add_weight_quorum)
+    run_fleet(check_fleet)

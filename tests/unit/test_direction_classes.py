@@ -17,7 +17,6 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions.publication import create_initial_version, derive_version
 from rookfl.core.versions.verification import VerificationError, verify_version
 from rookfl.protocol.encodings import encode_quantized
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.reference.directions import check_direction_class
 from testkit.reference.samples import read_probabilities
 from testkit.reference.weights import check_weights
@@ -139,9 +138,12 @@ def test_metrics_do_not_depend_on_the_classes(fleet):
     assert fleet.manifest.evaluation["accuracy"].mean == pytest.approx(0.25)
 
 
-def test_limit_holds_whichever_classes_arrive(fleet):
+def test_limit_without_a_weight_quorum_holds_whichever_classes_arrive(fleet):
     config = structs.replace(CONFIG, population_shares={"locale": {"en": 0.1, "de": 0.9}})
-    plan = planning.create_plan(config, fleet.state, {"en/0": 995, "de/0": 5})
+    cell_counts = {("en/0", 0): 995, ("de/0", 0): 5}
+    plan = planning.derive_plan(
+        config, fleet.state, cell_counts, "none", allows_weight_quorum=False
+    )
     light, heavy = (
         [planning.compute_weight(config, plan, name, 1, 0, 0, index) for index in range(8)]
         for name in ("en/0", "de/0")
@@ -231,7 +233,6 @@ def test_classes_start_only_in_a_large_plain_job_that_converges(fleet, config, l
     assert bool(planning.create_plan(config, state, {"en/0": DEVICE_COUNT}).directions) == expected
 
 
-@mark_known_bug("few-heavy-writers-count-too-little")
 def test_few_heavy_writers_count_nearly_as_their_text():
     fleet = Fleet()
     fleet.is_heavy = np.arange(DEVICE_COUNT) % 13 == 0
@@ -239,5 +240,7 @@ def test_few_heavy_writers_count_nearly_as_their_text():
     fleet.counts = counts.tolist()
     share = fleet.run_rounds().get_share(fleet.is_heavy)
     assert share > 2 * fleet.is_heavy.mean()
-    with expect_bug():
-        assert share > 0.9 * counts[fleet.is_heavy].sum() / counts.sum()
+    assert share > 0.9 * counts[fleet.is_heavy].sum() / counts.sum()
+    assert fleet.plan.weight_quorum
+    assert not check_weights(fleet.manifest, fleet.state.groups)
+    assert fleet.verify_manifest(fleet.manifest).is_rederived

@@ -37,6 +37,8 @@ class Group(Struct, frozen=True):
     is_old: bool = False
     # The share of the missing devices, and of the others, whose report does not arrive.
     unreported_rates: tuple[float, float] = (0, 0)
+    # The number of earlier idle periods whose interruptions each device reports.
+    period_count: int = 0
 
 
 class Fleet:
@@ -70,6 +72,9 @@ class Fleet:
             ):
                 completes = bool(a < group.completion_rate)
                 report = ReadyReport(*row, group.example_count, follows_plan=True)
+                if count := group.period_count:
+                    rate = self._generator.binomial(count, 1 - group.completion_rate) / count
+                    report = msgspec.structs.replace(report, interruption_rate=rate)
                 if group.is_old or b < group.unreported_rates[completes]:
                     report = None
                 yield index, Member(group.stratum, not group.is_old, report), completes
@@ -90,6 +95,19 @@ class Fleet:
 def test_group_that_drops_out_regains_its_share_whatever_reveals_it(difference):
     shares = Fleet(Group(), Group(completion_rate=0.3, **difference)).run_rounds()
     assert shares[1] == pytest.approx(0.5, abs=0.035)
+
+
+def test_groups_with_overlapping_speeds_regain_their_shares():
+    groups = Group(period_count=8), Group(completion_rate=0.35, training=55, period_count=8)
+    assert Fleet(*groups).run_rounds()[1] == pytest.approx(0.5, abs=0.035)
+
+
+def test_devices_without_an_interruption_rate_keep_their_share():
+    groups = [
+        Group(count, rate, period_count=period_count)
+        for count, rate, period_count in ((500, 0.9, 8), (500, 0.3, 8), (1000, 0.6, 0))
+    ]
+    assert Fleet(*groups).run_rounds() == pytest.approx([0.25, 0.25, 0.5], abs=0.035)
 
 
 def test_speed_and_declared_class_both_correct_dropout():
@@ -178,6 +196,12 @@ def test_private_plan_does_not_depend_on_text_or_training_speed():
     for fleet in fleets:
         fleet.run_rounds(3)
     assert (fleets[0].plan, fleets[0].state) == (fleets[1].plan, fleets[1].state)
+
+
+def test_private_plan_does_not_depend_on_the_interruption_rate():
+    config, reports = JobConfig(**PRIVATE), [ReadyReport(1e6, interruption_rate=x) for x in (0, 1)]
+    members = [Member("en/0", True, report) for report in reports]
+    assert len(set(planning.plan_round(config, LearningState(1.0), members)[1])) == 1
 
 
 def test_pooled_and_undeclared_strata_keep_their_share_under_population_shares():

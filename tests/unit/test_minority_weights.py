@@ -41,11 +41,14 @@ def test_small_direction_class_of_heavy_writers_nears_the_weight_limit():
     assert fleet.verify_manifest(fleet.manifest).is_rederived
 
 
-def test_small_stratum_of_heavy_writers_reaches_the_weight_limit():
+@pytest.mark.parametrize(("quorum", "expected_ratio"), [(3000, 19.4), (999, 12)])
+def test_small_stratum_of_heavy_writers_counts_as_its_text_up_to_the_limit(quorum, expected_ratio):
     groups = Group(5520), Group(480, stratum="en/1", example_count=1024)
-    shares = Fleet(*groups).run_rounds()
-    # The counts differ by a factor of 16, and the weight limit is 12.
-    assert shares[1] == pytest.approx(480 * 12 / (480 * 12 + 5520), abs=0.02)
+    shares = Fleet(*groups, quorum=quorum).run_rounds()
+    # The counts differ by a factor of 16, which the exponent 9/8 and the bound of 8 turn into 19.4.
+    # Without a weight quorum, the limit is 12 light weights.
+    expected = 480 * expected_ratio / (480 * expected_ratio + 5520)
+    assert shares[1] == pytest.approx(expected, abs=0.02)
 
 
 @pytest.mark.parametrize(

@@ -107,6 +107,8 @@ class AsyncDeviceClient:
         self._retry_timeout_seconds = retry_timeout_seconds
         self._can_prefetch = can_prefetch
         self.profile = profile or TrainingProfile()
+        # `ReadyReport.interruption_rate`, for an application that measures it.
+        self.interruption_rate: float | None = None
         # None unless the device is invited.
         self.prefetch_state: PrefetchState | None = None
         self._prefetcher = Prefetcher(self._client)
@@ -279,6 +281,9 @@ class AsyncDeviceClient:
         `can_prefetch` may the reply be an `Invitation`.
         """
         state = self.prefetch_state if can_prefetch else None
+        report = None
+        if state:
+            report = state.create_report(self._get_profile(state), self.interruption_rate)
         body = msgspec.json.encode(
             CheckIn(
                 self.locale,
@@ -291,7 +296,7 @@ class AsyncDeviceClient:
                 app_version=self._app_version or "",
                 routed_round_ids=self.routed_round_ids,
                 can_prefetch=can_prefetch,
-                ready=state.create_report(self._get_profile(state)) if state else None,
+                ready=report,
                 prefetched_digest=state.digest if state else None,
                 other_job_ids=tuple(self.other_jobs.functions),
             )

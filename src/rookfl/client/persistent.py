@@ -84,7 +84,7 @@ class PersistentDevice:
         async with open_state(directory) as state:
             session = _Session(self, directory, state)
             session.other_jobs.set_functions(other_jobs or {})
-            return await session.advance_round(train)
+            return await session.run_call(train)
 
 
 class _Session(AsyncDeviceClient):
@@ -107,6 +107,7 @@ class _Session(AsyncDeviceClient):
             secure=device.secure,
         )
         self.prefetch_state = state.prefetch_state
+        self.interruption_rate = state.interruption_rate
         self.completed_round_id = state.completed_round_id
         self.routed_round_ids = state.routed_round_ids
         self.other_jobs.entry_job_ids = state.entry_job_ids
@@ -119,9 +120,16 @@ class _Session(AsyncDeviceClient):
         self.files = StoredFiles(directory, state, self._check_byte_limit)
         self._is_token_refused = self._is_limit_reached = False
 
-    async def advance_round(self, train: TrainingFunction) -> CallResult:
-        state = self._state
+    async def run_call(self, train: TrainingFunction) -> CallResult:
         self._delete_unused_update()
+        if not self._state.assignment and (delay_seconds := self._compute_call_delay()):
+            return CallResult(None, delay_seconds)
+        with self._state.record_call():
+            self._save_state()
+            return await self._advance_round(train)
+
+    async def _advance_round(self, train: TrainingFunction) -> CallResult:
+        state = self._state
         if state.assignment:
             result = await self._resume_assignment(state.assignment, train)
         else:

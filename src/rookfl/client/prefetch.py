@@ -55,12 +55,17 @@ class PrefetchState(msgspec.Struct):
     # The shortest time from a request to its response headers.
     latency_seconds: float = math.inf
 
-    def create_report(self, profile: TrainingProfile) -> ReadyReport | None:
+    def create_report(
+        self, profile: TrainingProfile, interruption_rate: float | None = None
+    ) -> ReadyReport | None:
         if self.download_bytes_per_second is None:
             return None
-        return profile.create_report(
+        report = profile.create_report(
             self.download_bytes_per_second, self.upload_bytes_per_second, self.asks_example_count
         )
+        if interruption_rate is None or not self.asks_example_count:
+            return report
+        return msgspec.structs.replace(report, interruption_rate=float(interruption_rate))
 
 
 class Prefetcher:

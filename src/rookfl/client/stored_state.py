@@ -5,7 +5,7 @@ import contextlib
 import fcntl
 import os
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import msgspec
@@ -20,6 +20,8 @@ DAY_SECONDS = 86_400
 
 _STATE_FILE = "state.msgpack"
 _LOCK_POLL_SECONDS = 0.05
+# The interruption rate is that of this many calls.
+_MIN_CALL_COUNT, _MAX_CALL_COUNT = 4, 16
 
 # By process ID and lock file. A forked child inherits this dictionary, but no record lock.
 _lock_owners: dict[tuple[int, Path], object] = {}
@@ -65,6 +67,24 @@ class StoredState(msgspec.Struct):
     examples_per_second: float | None = None
     has_read_plan: bool = False
     other_profiles: dict[str, TrainingProfile] = {}
+    # Per recent call that waited or worked, oldest first: whether it was cancelled or killed.
+    interruptions: list[bool] = []
+
+    @property
+    def interruption_rate(self) -> float | None:
+        count = len(self.interruptions)
+        return sum(self.interruptions) / count if count >= _MIN_CALL_COUNT else None
+
+    @contextlib.contextmanager
+    def record_call(self) -> Iterator[None]:
+        """The call counts as interrupted until it returns or raises an `Exception`."""
+        self.interruptions = [*self.interruptions, True][-_MAX_CALL_COUNT:]
+        try:
+            yield
+        except Exception:
+            self.interruptions[-1] = False
+            raise
+        self.interruptions[-1] = False
 
     def read_time(self) -> float:
         """Return the Unix time without its backward steps, which would delay the next check-in."""

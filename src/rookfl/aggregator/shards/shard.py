@@ -26,6 +26,7 @@ from rookfl.core.records.rounds import Phase, is_accepting_updates
 from rookfl.core.rounds.blocking import get_retry_seconds
 from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
 from rookfl.core.rounds.jobs import ShardHead
+from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers import ClosedShard, PutCheckpoint
 from rookfl.protocol.device import SCORES_UPDATE_ID
 from rookfl.protocol.errors import UnavailableError
@@ -409,14 +410,15 @@ class Shard:
                 return self._encoded[1:]
             report_count = accumulator.report_count
             with accumulator.freeze_checkpoint() as parts:
-                entries = accumulator.entries.values()
+                plan, entries = self.context.plan, accumulator.entries.values()
                 head = structs.replace(
                     self.head,
                     update_count=len(entries),
                     stratum_update_counts=dict(Counter(entry.stratum for entry in entries)),
                     abort_count=len(accumulator.aborted),
                     outlier_counts=count_outliers(accumulator.outliers.values()),
-                    slice_totals=sum_slice_weights(self.context.plan, entries),
+                    slice_totals=sum_slice_weights(plan, entries),
+                    total_weight=plan.weight_quorum and sum_correction_weights(entries),
                 )
                 content = await self._checkpoints.copy_checkpoint(parts)
             head = structs.replace(head, digest=await asyncio.to_thread(compute_digest, content))

@@ -38,6 +38,7 @@ from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.nodes import count_domains
 from rookfl.core.rounds.secure_rounds import select_attempt_keys
 from rookfl.core.weighting.device_classes import classify_members
+from rookfl.core.weighting.weight_limit import should_allow_weight_quorum
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.records import format_head_key
@@ -202,6 +203,7 @@ class RoundOpener:
         plan, device_classes, budget = early_plan or await self._plan_round(
             job, cohort, is_evaluation
         )
+        budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
         created = await self._attempts.take_keys(job)
         keys, holder_policy, listed_counts = created or ((), None, {})
         attempt_keys, base_counts = select_attempt_keys(job, keys, listed_counts)
@@ -250,9 +252,10 @@ class RoundOpener:
         latest = await asyncio.to_thread(decode_manifest, manifest)
         state, members = latest.learning_state, cohort.list_members()
         relaxation = choose_relaxation(config, latest, job.last_training_round)
+        options = relaxation, should_allow_weight_quorum(job.last_training_round)
         if early := await self.classifier.get_result(job, latest, cohort):
             cells = count_cells(members, early.device_classes)
-            plan = await asyncio.to_thread(derive_plan, config, state, cells, relaxation)
+            plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)
             return _check_plan(config, state, plan), early.device_classes, early.budget
         budget = await self._budgets.choose_budget(
             job, latest, cohort.list_timed_members(), is_evaluation
@@ -262,7 +265,7 @@ class RoundOpener:
             device_classes = classify_members(config, members)
         else:
             plan, device_classes = await asyncio.to_thread(
-                plan_round, config, state, members, budget, relaxation
+                plan_round, config, state, members, budget, *options
             )
         return _check_plan(config, state, plan), device_classes, budget
 

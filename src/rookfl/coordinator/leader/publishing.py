@@ -25,12 +25,14 @@ from rookfl.core.aggregation.evaluation_rounds import (
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.quality.fleet_sample import decode_fleet_groups
 from rookfl.core.records import rounds
+from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, ShardHead, select_summed_heads
 from rookfl.core.rounds.secure_rounds import find_exhausted_base
 from rookfl.core.versions.publication import InvalidRoundError
+from rookfl.core.weighting.weight_limit import find_weight_shortage
 from rookfl.node.key_holders.client import AttemptLostError
 from rookfl.storage.state.rounds import read_cohort, read_planned_round
 from rookfl.storage.state.snapshot import Snapshot
@@ -81,7 +83,11 @@ class RoundPublisher:
                 return await self._writer.fail_round(snapshot, job, active, reason)
             reason = rounds.format_update_shortage(job.config, progress)
             return await self._writer.abandon_round(snapshot, job, active, reason)
-        if shortage := await self._attempts.find_shortage(snapshot, job, active):
+        weight_quorum = (active.budget or RoundBudget()).weight_quorum
+        if shortage := (
+            find_weight_shortage(weight_quorum, progress.total_weight)
+            or await self._attempts.find_shortage(snapshot, job, active)
+        ):
             return await self._writer.abandon_round(snapshot, job, active, shortage)
         if not self._deriver.has_version(job, heads):
             if lost_reason := self._closer.find_lost_shard(snapshot, heads):

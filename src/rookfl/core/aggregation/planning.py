@@ -49,11 +49,12 @@ def plan_round(
     members: Sequence[Member],
     budget: RoundBudget | None = None,
     relaxation: Relaxation = "none",
+    allows_weight_quorum: bool = True,
 ) -> tuple[RoundPlan, list[int]]:
     """Return the plan and each member's device class."""
     device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
-    plan = derive_plan(config, state, cell_counts, relaxation)
+    plan = derive_plan(config, state, cell_counts, relaxation, allows_weight_quorum)
     return plan, device_classes
 
 
@@ -77,6 +78,7 @@ def derive_plan(
     state: LearningState,
     cell_counts: Mapping[Cell, int],
     relaxation: Relaxation,
+    allows_weight_quorum: bool = True,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
     clip_norm = config.clip_norm
@@ -95,7 +97,7 @@ def derive_plan(
         outlier_rule=rule,
         control_clip_norm=plan_control_clip_norm(config, state),
     )
-    plan = round_weights.add_weights(config, state, plan, cell_counts)
+    plan = round_weights.add_weights(config, state, plan, cell_counts, allows_weight_quorum)
     if config.privacy:
         plan = bound_plan(plan)
     return structs.replace(plan, secure=plan_encoding(config, state, plan))

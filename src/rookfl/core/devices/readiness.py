@@ -17,6 +17,8 @@ class ReadyReport(Struct, frozen=True, omit_defaults=True):
     example_count: Annotated[int, Meta(ge=0, le=2**53)] | None = None
     # The app is known to limit its training to the work plan. Rounds wait longer for other apps.
     follows_plan: bool = False
+    # The share of the device's recent idle periods that were cut short. A private job ignores it.
+    interruption_rate: Annotated[float, Meta(ge=0, le=1)] | None = None
 
 
 class MemberStatus(Struct, frozen=True, array_like=True):

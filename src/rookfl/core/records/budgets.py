@@ -60,6 +60,8 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     row_fractions: RowFractions = ALL_ROWS
     # An evaluation stays open for up to this long after `deadline_seconds`, while reports arrive.
     extension_seconds: float = 0.0
+    # That of the round's plan.
+    weight_quorum: int | msgspec.UnsetType = msgspec.UNSET
 
     def assign_training(self, config: JobConfig, report: ReadyReport | None) -> TrainingSettings:
         """Return the assignment's `training`, with more steps if the device has time for them."""

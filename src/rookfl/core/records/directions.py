@@ -1,6 +1,6 @@
 """The records of `weighting/direction_classes.py`. Each vector has one value per sketch index."""
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 # A mean text class is stored as this multiple.
 TEXT_CLASS_UNIT = 16
@@ -27,6 +27,8 @@ class DirectionState(Struct, frozen=True):
     bounds: tuple[int, ...] = ()
     # A model of `weighting/main_effects.py`: each level's text over its weighted steps.
     statistics: dict[str, tuple[float, float]] = {}
+    # By stratum and class: the updates of the last round.
+    class_counts: dict[str, tuple[int, ...]] | UnsetType = UNSET
 
 
 class DirectionPlan(Struct, frozen=True):

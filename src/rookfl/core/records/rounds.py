@@ -100,6 +100,8 @@ class Progress(Struct, frozen=True):
     update_count: int = 0
     abort_count: int = 0
     outlier_counts: tuple[OutlierCount, ...] = ()
+    # The sum of the updates' correction weights, if the plan has a `weight_quorum`.
+    total_weight: int = 0
 
     @property
     def report_count(self) -> int:

@@ -95,6 +95,8 @@ def decide_without_arrivals(
         return True
     if age_seconds >= config.deadline_seconds:
         return None
+    if progress.total_weight < (budget.weight_quorum or 0):
+        return False
     if config.goal_count is not None and not budget.extension_seconds:
         return progress.update_count >= config.goal_count
     if progress.update_count < config.quorum or config.close_tail_fraction == 0:

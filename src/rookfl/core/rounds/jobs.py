@@ -327,6 +327,8 @@ class ShardHead(ExtensibleRecord, frozen=True, kw_only=True):
     slice_totals: dict[int, SliceTotals] | UnsetType = UNSET
     # The hash buckets of the tickets that got status 409 or 422 and stayed valid.
     refusal_buckets: bytes | UnsetType = UNSET
+    # See `Progress`.
+    total_weight: int | UnsetType = UNSET
 
 
 def select_summed_heads(heads: Sequence[ShardHead]) -> list[ShardHead]:
@@ -338,4 +340,5 @@ def sum_progress(heads: Sequence[ShardHead]) -> Progress:
         update_count=sum(head.update_count for head in heads),
         abort_count=sum(head.abort_count for head in heads),
         outlier_counts=merge_outlier_counts(c for head in heads for c in head.outlier_counts),
+        total_weight=sum(head.total_weight or 0 for head in heads),
     )

@@ -34,7 +34,7 @@ class Rows:
         extra_columns: Iterable[Sequence[Hashable]] = (),
         has_interactions: bool = False,
     ) -> None:
-        download, upload, training, text = zip(
+        download, upload, training, text, interruptions = zip(
             *map(split_device_class, device_classes), strict=True
         )
         locales, link_classes, *attributes = zip_longest(*map(split_stratum, strata))
@@ -63,6 +63,9 @@ class Rows:
             (locale, link_class, *others), measured = declared, [*speeds, self.features[0]]
             pairs = [*product([locale, *others], measured), *product([link_class], measured[2:])]
             self.features += [main_effects.create_interaction(*pair) for pair in pairs]
+        # Where no device reports a rate, the fit is that of format 5.
+        if any(interruptions):
+            self.features.insert(0, Feature("interruptions", interruptions))
         self.is_unreported = np.array(device_classes) == UNREPORTED_CLASS
 
 

@@ -7,7 +7,7 @@ the device's own example count does not enter its weight.
 """
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 
 import numpy as np
@@ -31,9 +31,11 @@ _MIN_QUORUM = 1000
 _STANDARD_BOUNDS = (-1.15, -0.67, -0.32, 0.0, 0.32, 0.67, 1.15)
 _CLASS_COUNT = len(_STANDARD_BOUNDS) + 1
 _MAX_RATIO = 8
+# A class needs this many devices to move its factor halfway from 1. The top one may be small.
+_PRIOR_DEVICE_COUNT = 10.0
 # The stored factor of a class with the highest ratio.
 _FACTOR_UNIT = 256
-# The weight limit is a multiple of the lowest factor, so a lower one would cap the highest.
+# Without a weight quorum the cap is a multiple of the lowest factor, so that must not be too low.
 _MIN_RATIO = 0.25
 _MAX_DIRECTION_VALUE = 127
 # This fraction of the sketches' mean square is added to each index's, so that noise is not raised.
@@ -45,14 +47,13 @@ def plan_directions(
     state: LearningState,
     strata: Mapping[str, StratumPlan],
     max_ratio: int = _MAX_RATIO,
+    prior_count: float = _PRIOR_DEVICE_COUNT,
 ) -> DirectionPlan | UnsetType:
-    if not (state.directions and strata and _has_direction_classes(config)):
+    if not (state.directions and strata and has_direction_classes(config)):
         return UNSET
     directions, names = state.directions, sorted(strata)
     rows = [(name, index) for name in names for index in range(_CLASS_COUNT)]
-    ratios = main_effects.predict_ratios(
-        directions.statistics, _create_features(rows), measured_weights.PRIOR_DEVICE_COUNT
-    )
+    ratios = main_effects.predict_ratios(directions.statistics, _create_features(rows), prior_count)
     ratios = np.clip(ratios, max(1 / max_ratio, _MIN_RATIO), max_ratio) / max_ratio
     table = np.rint(_FACTOR_UNIT * ratios).astype(np.int64).reshape(-1, _CLASS_COUNT).tolist()
     factors = dict(zip(names, map(tuple, table), strict=True))
@@ -72,6 +73,31 @@ def plan_directions(
     )
 
 
+def expand_cells(
+    state: LearningState,
+    plan: DirectionPlan,
+    cells: Sequence[measured_weights.Cell],
+    weights: Values,
+    update_counts: Values,
+) -> tuple[Values, Values]:
+    """Return the uncapped weight and the expected update count of every cell and class."""
+    assert state.directions
+    earlier = state.directions.class_counts or {}
+    # A stratum without updates in the last round is expected in the first class.
+    counts = np.array([earlier.get(name, [1] + [0] * (_CLASS_COUNT - 1)) for name, _ in cells])
+    factors = np.array([plan.factors[name] for name, _ in cells])
+    return (
+        np.ceil(weights[:, None] * factors / _FACTOR_UNIT).ravel(),
+        (update_counts[:, None] * counts / counts.sum(1, keepdims=True)).ravel(),
+    )
+
+
+def count_classes(entries: Sequence[UpdateEntry]) -> dict[str, tuple[int, ...]]:
+    counts = Counter((entry.stratum, entry.direction_class) for entry in entries)
+    names = sorted({name for name, _ in counts})
+    return {name: tuple(counts[name, index] for index in range(_CLASS_COUNT)) for name in names}
+
+
 def apply_factor(plan: DirectionPlan, weight: int, stratum: str, direction_class: int) -> int:
     """Return the correction `weight` of a device's group, times the factor of its class."""
     factor = plan.factors[stratum][direction_class]
@@ -86,11 +112,12 @@ def advance_directions(
     sums: SketchSums | UnsetType,
     rows: completion.Rows,
     example_counts: Values,
+    prior_count: float = _PRIOR_DEVICE_COUNT,
 ) -> DirectionState | UnsetType:
     """`state` is the result of `measured_weights.advance_state` for the same arguments."""
     # Later rounds erase the bias of those in which the model still improves quickly.
     has_started = state.directions or not state.convergence or state.convergence.level > 0
-    if not (has_started and _has_direction_classes(config)):
+    if not (has_started and has_direction_classes(config)):
         return UNSET
     text_classes = defaultdict(list)
     for entry in entries:
@@ -100,7 +127,9 @@ def advance_directions(
         return DirectionState(means)
     earlier, statistics = state.directions, {}
     if earlier.bounds:
-        statistics = _update_statistics(earlier, state, plan, entries, rows, example_counts)
+        statistics = _update_statistics(
+            earlier, state, plan, entries, rows, example_counts, prior_count
+        )
     return DirectionState(
         means,
         _add_decayed(earlier.products, sums.products),
@@ -110,7 +139,7 @@ def advance_directions(
     )
 
 
-def _has_direction_classes(config: JobConfig) -> bool:
+def has_direction_classes(config: JobConfig) -> bool:
     """In a private job, one device's data must not change the weights of others.
 
     In a secure job, no server has an update to classify.
@@ -159,6 +188,7 @@ def _update_statistics(
     entries: Sequence[UpdateEntry],
     rows: completion.Rows,
     example_counts: Values,
+    prior_count: float,
 ) -> dict[str, tuple[float, float]]:
     """Fit factors that give each class its share of the text, and leave each stratum's share."""
     assert state.groups
@@ -180,6 +210,6 @@ def _update_statistics(
     stratum = features[-1]
     text *= (stratum.sum_by_level(steps) / stratum.sum_by_level(text))[stratum.indices]
     statistics = main_effects.update_statistics(
-        earlier.statistics, features, text, steps, measured_weights.PRIOR_DEVICE_COUNT
+        earlier.statistics, features, text, steps, prior_count
     )
     return measured_weights.remove_small_levels(statistics, features, range(len(entries)))

@@ -41,7 +41,7 @@ _MAX_SHARED_VALUE_RATIO = 64
 # A level with fewer updates has no text or step factor, because a few devices would control it.
 _MIN_LEVEL_SIZE = 30
 # A level needs this many devices to move its text or step factor halfway from 1.
-PRIOR_DEVICE_COUNT = 50.0
+_PRIOR_DEVICE_COUNT = 50.0
 
 
 def create_strata(
@@ -68,7 +68,7 @@ def compute_weights(
     counts = np.array([cell_counts[cell] for cell in cells])
     groups = state.groups or GroupStatistics()
     text_ratios, step_ratios = (
-        main_effects.predict_ratios(statistics, rows.group_features, PRIOR_DEVICE_COUNT)
+        main_effects.predict_ratios(statistics, rows.group_features, _PRIOR_DEVICE_COUNT)
         for statistics in (groups.text, groups.steps)
     )
     # The exponent 9/8 offsets that heavy writers within a group count only as their steps.
@@ -141,7 +141,7 @@ def _update_ratios(
     )
     totals *= math.fsum(exposures) / math.fsum(totals)
     result = main_effects.update_statistics(
-        statistics, rows.group_features, totals, exposures, PRIOR_DEVICE_COUNT
+        statistics, rows.group_features, totals, exposures, _PRIOR_DEVICE_COUNT
     )
     return remove_small_levels(result, rows.group_features, entry_indices)
 

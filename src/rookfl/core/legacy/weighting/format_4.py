@@ -13,7 +13,14 @@ from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.weighting import completion, direction_classes, measured_weights, target_shares
 from rookfl.core.weighting.measured_weights import Cell, Shares
-from rookfl.core.weighting.weight_limit import limit_weights
+from rookfl.core.weighting.weight_limit import (
+    find_weight_range,
+    normalize_weights,
+    quantize_weights,
+)
+
+# Of a direction class.
+_PRIOR_DEVICE_COUNT = 50.0
 
 
 def add_weights(
@@ -26,9 +33,12 @@ def add_weights(
         weights = measured_weights.compute_weights(
             config, state, cell_counts, rows, rules.max_text_ratio, _apply_known_shares
         )
-        weights = limit_weights(weights, np.array([cell_counts[c] for c in cells]), config.quorum)
+        weights, counts = normalize_weights(weights), np.array([cell_counts[c] for c in cells])
+        weights = quantize_weights(weights, *find_weight_range(weights, counts, config.quorum))
     strata = measured_weights.create_strata(cell_counts, weights.tolist())
-    directions = direction_classes.plan_directions(config, state, strata, rules.max_direction_ratio)
+    directions = direction_classes.plan_directions(
+        config, state, strata, rules.max_direction_ratio, _PRIOR_DEVICE_COUNT
+    )
     return structs.replace(plan, strata=strata, directions=directions)
 
 
@@ -46,13 +56,15 @@ def advance_weights(
     inputs = create_cell_rows(config, sorted(plan.cell_counts)), example_counts
     state = measured_weights.advance_state(config, state, plan, entries, *inputs)
     directions = direction_classes.advance_directions(
-        config, state, plan, entries, sketch_sums, *inputs
+        config, state, plan, entries, sketch_sums, *inputs, _PRIOR_DEVICE_COUNT
     )
     return structs.replace(state, directions=directions)
 
 
 def create_cell_rows(config: JobConfig, cells: Sequence[Cell]) -> completion.Rows:
     strata, device_classes = zip(*cells, strict=True)
+    # The digits above the fourth held only the step count.
+    device_classes = tuple(device_class & 0xFFFF for device_class in device_classes)
     has_interactions = get_rules(config).fits_completion_interactions
     return completion.Rows(strata, device_classes, has_interactions=has_interactions)
 

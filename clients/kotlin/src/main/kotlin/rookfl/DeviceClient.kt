@@ -61,7 +61,8 @@ constructor(
     fun runRound(cancellation: Cancellation = Cancellation(), trainer: Trainer): RoundResult =
         try {
             runSession(cancellation) {
-                val result = advanceRound(trainer)
+                val result =
+                    findIdleResult() ?: state.recordCall(cancellation) { advanceRound(trainer) }
                 // A time slot lasts seconds and schedulers start late, so the call starts early.
                 val callTime =
                     when (result.outcome) {
@@ -135,9 +136,18 @@ constructor(
             }
         }
 
+    /** Returns the result of a call that neither waits nor works, or null. */
+    private fun Session.findIdleResult(): RoundResult? =
+        when {
+            state.assignment != null -> null
+            !state.canStartRound -> RoundResult(Outcome.LIMIT_REACHED, null)
+            state.checkInTime > state.readTime() + options.maxWaitMillis ->
+                RoundResult(Outcome.WAITING, null)
+            else -> null
+        }
+
     private fun Session.advanceRound(trainer: Trainer): RoundResult {
         val isResumed = state.assignment != null
-        if (!isResumed && !state.canStartRound) return RoundResult(Outcome.LIMIT_REACHED, null)
         var endTime = state.readTime() + options.maxWaitMillis
         var isSelected = false
         val prefetcher = Prefetcher(this, options)

@@ -15,6 +15,9 @@ internal const val DAILY_LIMIT = "daily_limit"
 private const val UPDATE_ABORTED = "update_aborted"
 // A killed process loses the count of at most this many transferred bytes.
 private const val MAX_UNSAVED_BYTE_COUNT = 262_144
+// The interruption rate is that of this many calls.
+private const val MIN_CALL_COUNT = 4L
+private const val MAX_CALL_COUNT = 16L
 private const val LOCK_POLL_MILLIS = 50L
 private val lockedFiles = CopyOnWriteArraySet<File>()
 
@@ -68,6 +71,12 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
     val updateFile = File(directory, "update.safetensors")
     /** Of [updateHeaders] and [updateFile]. Release 0.5.0 stored none. */
     private var updateDigests by ObjectField("update_digests")
+    /** One bit per recent call that waited or worked, set if it was cancelled or killed. */
+    private var interruptionBits by LongField("interruption_bits")
+    private var callCount by LongField("call_count")
+    /** Of the calls before the present one. */
+    val interruptionRate: Double? =
+        if (callCount < MIN_CALL_COUNT) null else interruptionBits.countOneBits().toDouble() / callCount
 
     init {
         val now = readTime()
@@ -103,6 +112,21 @@ internal class DeviceState(private val file: File, private val options: DeviceOp
             .putOpt(UPLOAD_SPEED, measurements?.opt(UPLOAD_SPEED))
             .putOpt(TRAINING_SPEED, known?.examplesPerSecond ?: lastTraining?.opt(TRAINING_SPEED))
             .putOpt(EXAMPLE_COUNT, known?.exampleCount ?: lastTraining?.getLong(EXAMPLE_COUNT))
+    }
+
+    /** The call counts as interrupted until [action] ends without a cancellation. */
+    fun <T> recordCall(cancellation: Cancellation, action: () -> T): T {
+        callCount = minOf(callCount + 1, MAX_CALL_COUNT)
+        interruptionBits = (2 * interruptionBits + 1) % (1L shl callCount.toInt())
+        saveFields()
+        try {
+            return action()
+        } finally {
+            if (!cancellation.isCancelled) {
+                interruptionBits--
+                saveFields()
+            }
+        }
     }
 
     fun isNamed(entryJobId: String) = entryJobId == jobId || entryJobId in options.otherJobIds

@@ -42,6 +42,7 @@ internal class Prefetcher(private val session: Session, private val options: Dev
         val count = report.remove(EXAMPLE_COUNT) as Long?
         if (invitation.optBoolean("asks_example_count")) {
             report.putOpt(EXAMPLE_COUNT, count?.let(::roundExampleCount))
+            report.putOpt("interruption_rate", state.interruptionRate)
         }
         message.put("ready", report)
     }
