@@ -1,10 +1,8 @@
 """A failing job beside a healthy one, and the loss of one of two failure domains."""
 
 import asyncio
-import contextlib
 import signal
 
-import aiohttp
 import msgspec
 import pytest
 
@@ -14,30 +12,16 @@ from rookfl.coordinator.dashboard.routes import CONTENT_PATH
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.protocol.errors import RefusalError
-from rookfl.storage.etcd.gateway import EtcdStore
 from rookfl.storage.etcd.transactions import Transaction
 from rookfl.storage.state import records
 from rookfl.storage.state.checksums import decode_fields
 from testkit.deployment import run_rookfl
 from testkit.jobs import Job, create_config, list_update_ids, send_request
-from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from testkit.operations import connect_store
+from testkit.waiting import poll_until
 from tests.integration.test_monitoring import scrape_samples, sum_samples
 
 UPDATE = {"a": [1, 1], "b": [1]}, 1
-
-
-@contextlib.asynccontextmanager
-async def connect_store(cluster, prefix=None):
-    config = cluster.read_node_config(cluster.coordinator_names[0])
-    async with aiohttp.ClientSession() as session:
-        yield EtcdStore(session, config.etcd_endpoints, prefix or config.etcd_prefix, 60)
-
-
-async def poll_until(read, condition):
-    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-        while not condition(result := await read()):  # noqa: ASYNC110 (remote state)
-            await asyncio.sleep(0.1)
-    return result
 
 
 async def wait_for_state(job, state):
