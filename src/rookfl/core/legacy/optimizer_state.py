@@ -1,17 +1,23 @@
 """Converts the optimizer's state of formats 2 to 5, which the first round of format 6 continues."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from rookfl.core.config import JobConfig
+from rookfl.core.config import FORMAT_VERSION, JobConfig
 from rookfl.core.legacy import model_step
 from rookfl.core.legacy.optimizers.untrained_start import restore_untrained_start
 from rookfl.core.records.manifest import Manifest
 from rookfl.core.settings.optimizer import WhitenedConfig
+from rookfl.core.versions.model_step import load_optimizer_state
 from rookfl.tensors import Tensors
 from rookfl.tensors.role_inference import Roles
+
+
+def select_state_loader(parent: Manifest) -> Callable[..., Tensors | None]:
+    is_current = parent.format_version == FORMAT_VERSION
+    return load_optimizer_state if is_current else convert_optimizer_state
 
 
 def convert_optimizer_state(

@@ -6,10 +6,10 @@ from typing import NamedTuple
 from rookfl.core import tensor_roles
 from rookfl.core.aggregation import planning, tensor_scales
 from rookfl.core.config import FORMAT_VERSION, JobConfig
-from rookfl.core.legacy import derivation as legacy_derivation
 from rookfl.core.legacy import planning as legacy_planning
 from rookfl.core.legacy import tensor_roles as legacy_roles
 from rookfl.core.legacy import tensor_scales as legacy_scales
+from rookfl.core.legacy.derivation import LegacyDerivation
 from rookfl.core.legacy.secure_scales import get_plan_inputs
 from rookfl.core.records.manifest import LearningState, RoundPlan
 from rookfl.core.versions import publication
@@ -30,7 +30,9 @@ class Arithmetic(NamedTuple):
     )
     compute_weight: Callable[..., int] = planning.compute_weight
     advance_learning_state: Callable[..., LearningState] = planning.advance_learning_state
-    summarize_updates: Callable[..., publication.RoundSummary] = publication.summarize_updates
+    summarize_updates: Callable[..., publication.RoundSummary] = (
+        publication.Derivation.summarize_updates
+    )
     derive_version: Callable[..., publication.Publication] = publication.derive_version
 
 
@@ -42,8 +44,8 @@ _LEGACY_ARITHMETIC = Arithmetic(
     get_plan_inputs=get_plan_inputs,
     compute_weight=legacy_planning.compute_weight,
     advance_learning_state=legacy_planning.advance_learning_state,
-    summarize_updates=legacy_derivation.summarize_updates,
-    derive_version=legacy_derivation.derive_version,
+    summarize_updates=LegacyDerivation.summarize_updates,
+    derive_version=LegacyDerivation.derive_version,
 )
 
 
