@@ -92,6 +92,17 @@ def revert_disk_in_place(group, index):
     shutil.copytree(source, directory, copy_function=copy_changed_file, dirs_exist_ok=True)
 
 
+async def create_upgraded_group(create_group, member_count):
+    """No founder has proposed its cluster ID, so it may have disks without an identity."""
+    group = await create_group(member_count, should_start=False)
+    group.spawn_members(*range(member_count))
+    for member in group.members.values():
+        member._witness.propose_cluster_id = lambda: "upgraded"
+    await group.wait_for_voters(*range(member_count))
+    await group.write_key(0)
+    return group
+
+
 def convert_to_release_0_5(directory, **changes):
     state = directory.read_state()
     fields = {"counter": state.counter, "witnessed": state.witnessed} | changes
@@ -131,12 +142,7 @@ async def test_copied_disks_start_once_the_lost_coordinator_is_replaced(create_g
 
 async def test_disks_without_an_identity_start_after_a_full_stop(create_group):
     """The fifth starts after the others have recorded a cluster ID."""
-    group = await create_group(5, should_start=False)
-    group.spawn_members(*range(5))
-    for member in group.members.values():
-        member._witness.propose_cluster_id = lambda: "upgraded"
-    await group.wait_for_voters(*range(5))
-    await group.write_key(0)
+    group = await create_upgraded_group(create_group, 5)
     member_ids = [await group.get_member_id(index) for index in range(5)]
     await group.kill_members(*range(5))
     for index in range(5):
@@ -357,7 +363,7 @@ async def revert_volume(group, *, is_witness_down):
 
 
 async def test_disk_without_an_identity_waits_for_its_only_witness(create_group):
-    group = await create_group()
+    group = await create_upgraded_group(create_group, 3)
     await revert_volume(group, is_witness_down=True)
     for index in range(3):
         convert_to_release_0_5(group.get_directory(index))

@@ -162,8 +162,9 @@ async def test_job_starts_from_a_version_with_a_larger_vocabulary(create_job, tm
     values = await source.wait_for_values(1)
     job, config_file = Job(source.cluster, source.transport), tmp_path / "job.toml"
 
-    async def run_create(version=1, old_size=2, expected_code=0):
+    async def run_create(version=1, old_size=2, expected_code=0, settings=""):
         config_file.write_text(
+            f"{settings}\n"
             "cohort_size = 1\ncheck_in_period_seconds = 0\nselection_window_seconds = 0.1\n"
             f'[optimizer]\nkind = "average"\n[targeting]\nentry_job = "{source.job_id}"\n'
             f'[source]\njob_id = "{source.job_id}"\nversion = {version}\n'
@@ -196,7 +197,8 @@ async def test_job_starts_from_a_version_with_a_larger_vocabulary(create_job, tm
     await job.operator.update_config(job.job_id, {"deadline_seconds": 77})
     await job.operator.stop_job(job.job_id)
     await delete_job(source)
-    assert description in await run_create()
+    assert "other settings" in await run_create(expected_code=1)
+    assert description in await run_create(settings="deadline_seconds = 77")
 
 
 async def test_private_source_passes_on_its_spent_budget(create_job):

@@ -22,6 +22,7 @@ from rookfl.coordinator.api.model_age import (
     read_model_age,
     read_random_tensors,
 )
+from rookfl.coordinator.api.sources import check_live_settings
 from rookfl.coordinator.evaluations.queue import list_cancellations
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.releases.outbox import enqueue_events
@@ -42,7 +43,6 @@ from rookfl.core.records.evaluation import find_unresolved_range
 from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.migrations import (
     check_config_format,
-    have_equal_settings,
 )
 from rookfl.core.records.provenance import Provenance
 from rookfl.core.records.releases import skip_release_numbers
@@ -169,9 +169,7 @@ class JobCommands:
             digest = compute_digest(encode_tensors(decode_tensors(publication.blobs[digest])))
         if (await self._replicator.versions.read_version(job, 0)).model_digest != digest:
             raise RefusalError(ErrorCode.JOB_EXISTS, f"job {job_id!r} exists with another model")
-        if not have_equal_settings(job.next_config or job.config, config):
-            message = f"job {job_id!r} exists with other settings; `rookfl job update` changes them"
-            raise RefusalError(ErrorCode.JOB_EXISTS, message)
+        check_live_settings(job, config)
 
     async def set_state(
         self, job_id: str, key: str, state: Literal["running", "paused", "stopped"]

@@ -11,7 +11,7 @@ import aiohttp
 from aiohttp import web
 
 from rookfl.coordinator.api.commands import MAX_CONFIG_SIZE
-from rookfl.coordinator.api.sources import is_created_with, load_source_model
+from rookfl.coordinator.api.sources import check_live_settings, load_source_model
 from rookfl.coordinator.dashboard.routes import OPERATOR_KEY, ROLE_KEY
 from rookfl.coordinator.releases.restoration import read_blob_unless_lost
 from rookfl.coordinator.service import Coordinator
@@ -142,7 +142,9 @@ class OperatorRoutes:
         if config.source is None:
             metadata = get_metadata(parts["model"])
             await self._commands.create_job(job_id, config, model, metadata, is_stopped=is_file)
-        elif not is_created_with((await self._view.read()).jobs.get(job_id), config):
+        elif job := (await self._view.read()).jobs.get(job_id):
+            check_live_settings(job, config)
+        else:
             arguments = await load_source_model(self._view, replicator, config, config.source)
             await self._commands.create_job(job_id, *arguments)
         return await self._get_job(request)

@@ -21,14 +21,21 @@ from rookfl.tensors.control_variates import split_controls
 from rookfl.tensors.vocabulary import extend_vocabulary
 
 
-def is_created_with(job: Job | None, config: JobConfig) -> bool:
-    """A repeated creation must succeed even if the source has since been pruned or deleted."""
-    if job is None or job.config.source is None:
-        return False
-    source = remove_provenance(job.config.source)
-    return have_equal_settings(
-        structs.replace(job.next_config or job.config, source=source), config
-    )
+def check_live_settings(job: Job, config: JobConfig) -> None:
+    """Refuse to create the existing `job` with `config`. Its source may be pruned or deleted."""
+    live = job.next_config or job.config
+    if (
+        config.source
+        and live.source
+        and config.source.model_digest in (None, live.source.model_digest)
+    ):
+        live, config = (
+            structs.replace(item, source=item.source and remove_provenance(item.source))
+            for item in (live, config)
+        )
+    if not have_equal_settings(live, config):
+        message = f"job {job.job_id!r} exists with other settings; `rookfl job update` changes them"
+        raise RefusalError(ErrorCode.JOB_EXISTS, message)
 
 
 async def load_source_model(
