@@ -1,5 +1,6 @@
 import asyncio
 import socket
+from unittest import mock
 
 import aiohttp
 import msgspec
@@ -11,7 +12,7 @@ from hypothesis import strategies as st
 from rookfl.auth.key_rings import KeyRing
 from rookfl.core.records.identifiers import BlobId
 from rookfl.node import peers, send_progress
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import RefusalError, UnavailableError
 
 
 @given(st.binary(max_size=300), st.integers(0, 2**40))
@@ -108,3 +109,12 @@ async def test_every_request_without_a_body_ends():
     for _ in range(3):
         with pytest.raises(msgspec.DecodeError):
             await peers.receive_request(aiohttp.EMPTY_PAYLOAD, memoryview(b""))
+
+
+async def test_request_of_another_release_is_refused():
+    content = msgspec.msgpack.encode({"type": "GetCensusRanks", "job_id": "job"})
+    stream = aiohttp.StreamReader(mock.Mock(), 2**16)
+    stream.feed_data(content)
+    stream.feed_eof()
+    with pytest.raises(RefusalError, match="GetCensusRanks"):
+        await peers.receive_request(stream, memoryview(bytearray(len(content))))

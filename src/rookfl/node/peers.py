@@ -17,7 +17,7 @@ from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.pipeline import SelectionPurpose
 from rookfl.node.send_progress import MonitoredBody
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.storage.hedging import call_hedged
 from rookfl.system.serialization.messagepack import encode_parts
 from rookfl.tensors import Buffer, IntVector, compute_digest
@@ -353,7 +353,12 @@ async def receive_request(stream: aiohttp.StreamReader, body: memoryview) -> Pee
         chunk, _ = await stream.readchunk()
         body[offset : offset + len(chunk)] = chunk
         offset += len(chunk)
-    request: PeerRequest = msgspec.msgpack.decode(body[:offset], type=PeerRequest)
+    try:
+        request: PeerRequest = msgspec.msgpack.decode(body[:offset], type=PeerRequest)
+    except msgspec.ValidationError as error:
+        # During an upgrade, the sender may run another release.
+        message = f"this release does not serve the request: {error}"
+        raise RefusalError(ErrorCode.INVALID_REQUEST, message) from error
     return request
 
 

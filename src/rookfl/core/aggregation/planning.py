@@ -81,6 +81,16 @@ def derive_plan(
     allows_weight_quorum: bool = True,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
+    plan = create_unweighted_plan(config, state, cell_counts, relaxation)
+    plan = round_weights.add_weights(config, state, plan, cell_counts, allows_weight_quorum)
+    if config.privacy:
+        plan = bound_plan(plan)
+    return structs.replace(plan, secure=plan_encoding(config, state, plan))
+
+
+def create_unweighted_plan(
+    config: JobConfig, state: LearningState, cell_counts: Mapping[Cell, int], relaxation: Relaxation
+) -> RoundPlan:
     clip_norm = config.clip_norm
     if config.adaptive_clipping:
         clip_norm = min(clip_norm, state.clip_norm)
@@ -88,7 +98,7 @@ def derive_plan(
     unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
     rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
     strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
-    plan = RoundPlan(
+    return RoundPlan(
         clip_norm,
         unit_scale,
         strata,
@@ -97,10 +107,6 @@ def derive_plan(
         outlier_rule=rule,
         control_clip_norm=plan_control_clip_norm(config, state),
     )
-    plan = round_weights.add_weights(config, state, plan, cell_counts, allows_weight_quorum)
-    if config.privacy:
-        plan = bound_plan(plan)
-    return structs.replace(plan, secure=plan_encoding(config, state, plan))
 
 
 def compute_weight(

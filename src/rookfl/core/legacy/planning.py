@@ -1,20 +1,19 @@
 """The plans, weights and learning states of formats 2 to 5."""
 
-import math
 from collections.abc import Collection, Mapping
 
 from msgspec import UNSET, UnsetType, structs
 
 from rookfl.core.aggregation.clipping import compute_next_clip_norm
 from rookfl.core.aggregation.convergence import advance_convergence
-from rookfl.core.aggregation.delta_parts import advance_control_clip_norm, plan_control_clip_norm
+from rookfl.core.aggregation.delta_parts import advance_control_clip_norm
 from rookfl.core.aggregation.metric_weights import plan_metric_factors
 from rookfl.core.aggregation.outliers import (
     compute_outlier_limits,
-    create_outlier_rule,
     list_app_versions,
     select_reference_updates,
 )
+from rookfl.core.aggregation.planning import create_unweighted_plan
 from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.config import JobConfig
 from rookfl.core.legacy.rules import get_initial_rules, get_rules
@@ -30,7 +29,7 @@ from rookfl.core.legacy.weighting import format_2, format_3, format_4
 from rookfl.core.privacy.plan import bound_plan
 from rookfl.core.records.directions import SketchSums
 from rookfl.core.records.evaluation import Evaluation
-from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan, UpdateEntry
+from rookfl.core.records.manifest import LearningState, RoundPlan, UpdateEntry
 from rookfl.core.records.outliers import OutlierEntry, Relaxation
 from rookfl.core.records.secure import SecureRecord
 from rookfl.core.secure.encoding import MAX_EXACT_WEIGHT
@@ -53,21 +52,7 @@ def derive_plan(
     config = _omit_controls(config)
     if retry_norm:
         state = limit_expected_norms(config, state, retry_norm)
-    clip_norm = config.clip_norm
-    if config.adaptive_clipping:
-        clip_norm = min(clip_norm, state.clip_norm)
-    # The scale is a power of two with clip_norm * unit_scale < 2**fixed_point_bits.
-    unit_scale = math.ldexp(1.0, config.fixed_point_bits - math.frexp(clip_norm)[1])
-    rule = create_outlier_rule(config, state.outlier_limits, sum(cell_counts.values()), relaxation)
-    strata = {name: StratumPlan(count, 1) for (name, _), count in sorted(cell_counts.items())}
-    plan = RoundPlan(
-        clip_norm,
-        unit_scale,
-        strata,
-        tensor_scales=state.tensor_scales,
-        outlier_rule=rule,
-        control_clip_norm=plan_control_clip_norm(config, state),
-    )
+    plan = create_unweighted_plan(config, state, cell_counts, relaxation)
     match get_rules(config).weighting:
         case "reports":
             plan = format_4.add_weights(config, state, plan, cell_counts)
