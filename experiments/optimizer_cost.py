@@ -7,7 +7,7 @@ import time
 
 import numpy as np
 
-from rookfl.core.config import AdaptiveConfig, WhitenedConfig
+from rookfl.core.config import AdaptiveConfig
 from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.simulator.model import create_model
 from rookfl.simulator.text.models import ARCHITECTURES
@@ -27,5 +27,4 @@ def measure_steps(config, model):
 if __name__ == "__main__":
     models = {n: ARCHITECTURES[n].create_model(0) for n in ("lstm-large", "transformer-large")}
     for name, model in (models | {"large": create_model("large", 0)}).items():
-        for config in (AdaptiveConfig(), WhitenedConfig()):
-            print(name, type(config).__name__, *(f"{s:.3f}" for s in measure_steps(config, model)))
+        print(name, *(f"{seconds:.3f}" for seconds in measure_steps(AdaptiveConfig(), model)))

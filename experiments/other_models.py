@@ -9,7 +9,7 @@ import itertools
 
 import numpy as np
 
-from rookfl.core.config import AdamConfig, AdaptiveConfig, WhitenedConfig
+from rookfl.core.config import AdamConfig, AdaptiveConfig
 from rookfl.core.optimizers.dispatch import compute_step
 from rookfl.tensors import flatten_tensors, get_schema, split_vector
 
@@ -90,8 +90,6 @@ def run_experiment():
     }
     optimizers = {
         "default": AdaptiveConfig(),
-        "whitened": WhitenedConfig(),
-        "whitened 0.03": WhitenedConfig(learning_rate=0.03),
         "adam 0.03": AdamConfig(),
         "adam 0.2": AdamConfig(learning_rate=0.2),
     }

@@ -20,7 +20,7 @@ FAMILIES = ("default", "rows only", "shampoo", "soap", "muon")
 MAX_SIDE = 400
 
 
-class Computation(adaptive._StepComputation):
+class Computation(adaptive.StepComputation):
     family = "default"
 
     def _whiten_delta(self, name, powers):
@@ -63,7 +63,7 @@ def run_family(family):
     job = InProcessJob(
         CASES["default"].replace_seed(101), create_default_recipe(2000), "validation"
     )
-    with mock.patch.object(adaptive, "_StepComputation", Computation):
+    with mock.patch.object(adaptive, "StepComputation", Computation):
         return [np.mean(attempt.accuracies or np.nan) for attempt in job.run_attempts(40)]
 
 

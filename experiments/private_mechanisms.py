@@ -25,7 +25,9 @@ from rookfl import tensors
 from rookfl.core.aggregation import planning
 from rookfl.core.config import AdamConfig, AverageConfig, WhitenedConfig
 from rookfl.core.devices.selection import format_stratum
-from rookfl.core.optimizers.dispatch import compute_step
+from rookfl.core.legacy.optimizers.relative_step import RelativeStepOptimizer
+from rookfl.core.optimizer_interface import StepInput
+from rookfl.core.optimizers import dispatch
 from rookfl.core.records.manifest import LearningState, UpdateEntry
 from rookfl.simulator import model as next_word
 from testkit.codecs import Codec
@@ -95,13 +97,17 @@ def create_strategy(arm):
 
 def create_optimizer(arm):
     if arm.optimizer == "average":
-        return AverageConfig(arm.learning_rate / arm.clip_norm, arm.beta1)
+        return dispatch.AverageOptimizer(
+            AverageConfig(arm.learning_rate / arm.clip_norm, arm.beta1)
+        )
     common = {name: getattr(arm, name) for name in ("learning_rate", "beta1", "beta2")}
     common["decay_rounds"] = arm.decay_rounds
     if arm.optimizer == "adam":
-        return AdamConfig(**common, epsilon=1e-20, min_rate_fraction=arm.tail_rate_fraction)
+        return dispatch.AdamOptimizer(
+            AdamConfig(**common, epsilon=1e-20, min_rate_fraction=arm.tail_rate_fraction)
+        )
     common |= {"damping": arm.damping, "tail_rate_fraction": arm.tail_rate_fraction}
-    return WhitenedConfig(**common, adaptive_rate=False)
+    return RelativeStepOptimizer(WhitenedConfig(**common, adaptive_rate=False))
 
 
 def run_arm(text):
@@ -146,9 +152,8 @@ def run_arm(text):
             entries.append(UpdateEntry("", "", stratum, 1, 1, 1.0, 1.0, 0))
         learning_state = planning.advance_learning_state(config, learning_state, plan, entries)
         mean_delta = total.astype(float) / config.quorum
-        step, optimizer_state = compute_step(
-            create_optimizer(arm), optimizer_state, job.model, mean_delta, round_id
-        )
+        inputs = StepInput(job.model, mean_delta, optimizer_state, round_id, np.inf)
+        step, optimizer_state = create_optimizer(arm).compute_step(inputs)
         parameters = (tensors.flatten_tensors(job.model) + step).astype("f")
         job.model = tensors.split_vector(parameters, schema)
         accuracies.append(next_word.compute_accuracies(job.model, job._held_out_set))

@@ -82,6 +82,18 @@ async def test_role_change_is_checked_against_the_model(create_job):
             await job.operator.update_config(job.job_id, {key: [name]})
 
 
+async def test_unfreezing_an_equal_tensor_of_a_private_job_needs_a_declaration(create_job):
+    content = encode_tensors(dict.fromkeys(["first", "second"], np.arange(4, dtype=np.float32)))
+    settings = {"privacy": PrivacyConfig(5, 1e-8, 10, 1), "clip_norm": 9}
+    job = await create_job(1, 1, content, frozen_tensors=("second",), **settings)
+    ties = {"tied_tensors": [["first", "second"]]}
+    with pytest.raises(RefusalError, match=r"invalid_config.*distinct_tensors"):
+        await job.operator.update_config(job.job_id, {"frozen_tensors": []})
+    await job.operator.update_config(job.job_id, {"frozen_tensors": []} | ties)
+    with pytest.raises(RefusalError, match=r"invalid_config.*distinct_tensors"):
+        await job.operator.update_config(job.job_id, {"tied_tensors": []})
+
+
 async def test_statistics_whose_names_exceed_an_etcd_request_are_averaged(create_job):
     names = [f"{'block.' * 40}{index}.running_var" for index in range(8000)]
     assert sum(map(len, names)) > 1.5 * 2**20

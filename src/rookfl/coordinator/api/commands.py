@@ -50,6 +50,7 @@ from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.initial_spacing import set_initial_spacing
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS, check_changed_roles
+from rookfl.core.tensor_ties import TIE_SETTINGS
 from rookfl.core.versions.publication import Publication, create_initial_version, derive_rollback
 from rookfl.protocol.errors import ErrorCode, RefusalError, UnavailableError
 from rookfl.protocol.job_config import change_job_config
@@ -76,6 +77,8 @@ MAX_CONFIG_SIZE = 16 * 1024
 
 _IDEMPOTENCY_KEY_COUNT = 8
 _MAX_ATTEMPT_COUNT = 10
+
+_TENSOR_SETTINGS = (*ROLE_SETTINGS, *TIE_SETTINGS)
 
 
 class _OutdatedParentError(Exception):
@@ -232,11 +235,11 @@ class JobCommands:
         job, command = await self._view.read_job(job_id), identify_command(key, "update", changes)
         if not await self.is_applied(job, command):
             await self._check_plugin(change(job).next_config or job.config)
-            if changes.keys() & ROLE_SETTINGS:
+            if changes.keys() & _TENSOR_SETTINGS:
                 await self._check_roles(change(job))
 
         def apply_checked_change(current: Job) -> Job:
-            if changes.keys() & ROLE_SETTINGS and _get_role_inputs(current) != _get_role_inputs(
+            if changes.keys() & _TENSOR_SETTINGS and _get_role_inputs(current) != _get_role_inputs(
                 job
             ):
                 raise UnavailableError("another command has changed the tensor roles meanwhile")
@@ -391,7 +394,7 @@ def _check_new_job(config: JobConfig) -> None:
 
 
 def _get_role_inputs(job: Job) -> list[object]:
-    return [job.salt, *(getattr(job.next_config or job.config, key) for key in ROLE_SETTINGS)]
+    return [job.salt, *(getattr(job.next_config or job.config, key) for key in _TENSOR_SETTINGS)]
 
 
 def _refuse_stopped_job(job: Job) -> None:
