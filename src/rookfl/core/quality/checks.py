@@ -17,9 +17,10 @@ from rookfl.core.records.quality import ALL_DEVICES, LOCALE_DIMENSION, Regressio
 _CHECK_INTERVAL_ROUND_COUNT = 20
 # It bounds the cost of a mean that is noisy.
 _MIN_RISE_INTERVAL_ROUND_COUNT = 10
-# A check samples this many devices, or this many cohorts, in at most this many rounds.
-_SAMPLE_SIZE, _MAX_SAMPLED_COHORT_COUNT, _MAX_SAMPLING_ROUND_COUNT = 1000, 3, 10
-_MAX_ROUND_SAMPLE_SIZE = 500
+# A check samples this many devices, or this many cohorts, in at most this many rounds. Pace
+# steering supplies about 1.4 candidates per invitation, which enlarges a sample by as much.
+_SAMPLE_SIZE, _MAX_SAMPLED_COHORT_COUNT, _MAX_SAMPLING_ROUND_COUNT = 700, 3, 10
+_MAX_ROUND_SAMPLE_SIZE = 350
 # Of the candidates, in a periodic check. Pace steering supplies this many spare ones.
 _PERIODIC_FRACTION = 0.2
 # Every transition of a round writes the references, and retention keeps their models.
