@@ -17,7 +17,6 @@ def test_aborts_of_a_cohort_that_is_disjoint_from_the_lost_sum_are_no_declines(
     invited_at, is_inherited, is_exhausted
 ):
     job = SimpleNamespace(
-        generation=0,
         next_config=None,
         config=SimpleNamespace(max_version=None, quorum=20, invitation_limit=30),
         latest=SimpleNamespace(version=3),
@@ -49,7 +48,6 @@ def test_base_is_exhausted_only_by_a_cohort_that_was_selected_after_a_shortage(
     update_counts, invited_at, is_exhausted, invited_count
 ):
     job = SimpleNamespace(
-        generation=0,
         next_config=None,
         config=SimpleNamespace(max_version=None, quorum=20, invitation_limit=80),
         latest=SimpleNamespace(version=0),

@@ -49,8 +49,7 @@ class BaseCounts(Struct, frozen=True):
     counts: tuple[int | None, ...]
     # Whether the last attempt has another count, so that the devices of earlier ones decline it.
     has_changed: bool = False
-    # The job was restored or created again, and no round has published since. Devices may then have
-    # reports that it has no record of.
+    # The job has the ID of a deleted one, whose reports devices remember, and is at version 0.
     is_inherited: bool = False
     # The most devices that one of the last attempt's key holders has in lists of the same model.
     listed_device_count: int | UnsetType = UNSET

@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
 from rookfl.core.masking.policy import SliceTotals
 from rookfl.core.records.manifest import RoundPlan
-from rookfl.core.records.rounds import Phase, Progress, Round
+from rookfl.core.records.rounds import Progress, Round
 from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.secure.parameters import create_descriptor, create_encoding_parameters
@@ -51,7 +51,7 @@ def select_attempt_keys(
 
 
 def _is_base_inherited(job: Job) -> bool:
-    if not job.ended_rounds or job.ended_rounds[-1].phase is Phase.PUBLISHED:
+    if job.latest.version or not job.ended_rounds:
         return False
     # Only the marker of `skip_round_ids` has no invitations.
     is_first_attempt = job.ended_rounds[-1].invited_count == 0
@@ -94,7 +94,7 @@ def find_exhausted_base(job: Job, progress: Progress) -> str | None:
         f"too many devices decline version {version}, because the key holders cannot show that "
         f"it has had no sum; `rookfl job rollback --to {version}` lets them train it again"
     )
-    if counts.is_inherited and job.generation:
+    if counts.is_inherited:
         reason += ", unless they trained a later version of a deleted job with this ID"
     # The rollback would otherwise finish the job.
     is_last = (job.next_config or job.config).max_version == version + 1
