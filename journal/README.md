@@ -43,6 +43,10 @@ One entry per design decision. An entry names modules and figures as they were w
 - [server-optimizer](server-optimizer.md): Server optimizer: whitened steps, relative to each tensor
 - [adaptive-rate](adaptive-rate.md): A rate that is safe from 3 to 6,000 updates
 - [step-size-control](step-size-control.md): Step sizes from the devices' updates
+- [measured-step-bounds](measured-step-bounds.md): A step exceeds the devices' own only where it was measured to be too short
+- [device-penalties](device-penalties.md): One fit for every penalty on the devices
+- [declared-ties](declared-ties.md): A private job declares its ties
+- [private-averaging](private-averaging.md): A private job at the full rate publishes an average of its iterates
 - [preconditioner-choice](preconditioner-choice.md): Shampoo, SOAP, Muon and averaging
 - [two-sided-preconditioner](two-sided-preconditioner.md): Why deep models stayed behind, and a two-sided preconditioner
 - [fewer-rounds](fewer-rounds.md): Fewer rounds: steps for wide layers, a fast start, and more local steps
@@ -169,12 +173,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
-- [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
-- [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
-- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
-- [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
-- [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 
 ## Limits
@@ -351,6 +350,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [kotlin-loses-release](bugs/kotlin-loses-release.md): Kotlin threw or returned release 0 while a release changed
 - [kotlin-trains-damaged-file](bugs/kotlin-trains-damaged-file.md): Kotlin used a stored file without checking its digest
 - [kotlin-upgrade-forgets-release-number](bugs/kotlin-upgrade-forgets-release-number.md): Kotlin returned release 0 for a damaged release of 0.5.0
+- [l1-penalty-is-amplified](bugs/l1-penalty-is-amplified.md): The default optimizer amplified the devices' L1 penalty in large rounds
 - [large-device-fails-every-round-after-retry](bugs/large-device-fails-every-round-after-retry.md): After a retry, one device with large norms failed every other sum of a secure job
 - [large-model-stalls-event-loops](bugs/large-model-stalls-event-loops.md): A 256 MiB model stalled the event loops
 - [large-norm-prevents-secure-retry](bugs/large-norm-prevents-secure-retry.md): One large norm disabled the retry of a secure job's clip norm
@@ -418,6 +418,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's nodes read the TLS keys of their whole role
+- [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base
 - [private-secure-slices-shorten-mean](bugs/private-secure-slices-shorten-mean.md): A private secure job published a fraction of the mean delta
@@ -479,6 +480,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejected every honest update
 - [rollback-inherits-full-rate](bugs/rollback-inherits-full-rate.md): A rollback gave a pretrained tensor the full rate of a discarded round
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
+- [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
 - [routed-gate-ignores-lost-entry-census](bugs/routed-gate-ignores-lost-entry-census.md): A new routed job's gate ignores that its entry job's census is lost
 - [routed-gate-undercounts-offline-devices](bugs/routed-gate-undercounts-offline-devices.md): A narrow route's gate undercounted the devices that had not returned
 - [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop
@@ -505,6 +507,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [secure-sum-scale](bugs/secure-sum-scale.md): A secure sum wrapped around its modulus, or was mostly rounding noise
 - [serve-release-names-flagged-copy](bugs/serve-release-names-flagged-copy.md): `--serve-release` returns to a copy of a flagged model
 - [shard-roles](bugs/shard-roles.md): Only the last shard's recorded roles applied
+- [shared-layers-diverge](bugs/shared-layers-diverge.md): Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 - [shared-outages-count-as-flapping](bugs/shared-outages-count-as-flapping.md): Healthy coordinators reported `flapping` after outages of etcd
 - [shift-within-pool-pauses-job](bugs/shift-within-pool-pauses-job.md): A shift between pooled small locales pauses a healthy job
 - [signing-refusal-is-outvoted](bugs/signing-refusal-is-outvoted.md): A key holder's refusal after the dry run was outvoted
@@ -515,6 +518,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [slow-minority-is-never-counted](bugs/slow-minority-is-never-counted.md): A slow group of under 5% of the phones was never counted
 - [slow-uploads-crash-aggregators](bugs/slow-uploads-crash-aggregators.md): An aggregator without a free descriptor exited when it read the network counters
 - [small-equal-tensors-are-merged](bugs/small-equal-tensors-are-merged.md): A secure job tied two layers that started equal and had small deltas
+- [small-random-weights-never-learn](bugs/small-random-weights-never-learn.md): A deep model of small random weights never learns
 - [sole-key-holder-path-retakes-leadership](bugs/sole-key-holder-path-retakes-leadership.md): The only coordinator with three key holders kept leading without aggregators
 - [source-job-fails-after-archive](bugs/source-job-fails-after-archive.md): No job could start from a version whose manifest was archived
 - [source-job-rejects-honest-updates](bugs/source-job-rejects-honest-updates.md): A job that started from a model of a few steps rejected every honest update
@@ -523,6 +527,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [stable-locales-hide-shift](bugs/stable-locales-hide-shift.md): Constant locales hide a shift, which then pauses a healthy secure job
 - [stale-key-holder-refuses-new-tokens](bugs/stale-key-holder-refuses-new-tokens.md): One key holder without a new enrollment key stopped a secure job, and showed as ready
 - [start-of-old-release-makes-disk-foreign](bugs/start-of-old-release-makes-disk-foreign.md): After one start with release 0.5.0, a coordinator's own disk was refused as another cluster's
+- [step-bounds-slow-fine-tuning](bugs/step-bounds-slow-fine-tuning.md): A pretrained model learns too slowly with a low rate on the devices
 - [stopped-aggregator-blocks-gate-of-recreated-job](bugs/stopped-aggregator-blocks-gate-of-recreated-job.md): An aggregator that misses a job's deletion and recreation makes the new job's gate refuse
 - [stopped-peer-fails-multi-job-check-in](bugs/stopped-peer-fails-multi-job-check-in.md): A check-in with many jobs times out while the other aggregator is stopped
 - [storage-wait-loses-private-round](bugs/storage-wait-loses-private-round.md): A sealed round that waited for storage was lost when its aggregators restarted in turn

@@ -1,6 +1,10 @@
 # Copies of a shared weight diverge in a private job if none or all of its names are those of embeddings
 
-Status: open
+Status: fixed
+
+**Fix.** A private job [refuses equal tensors until they are declared](../declared-ties.md). `test_copies_of_a_shared_layer_stay_equal_despite_noise` in `tests/unit/test_tensor_ties.py` shows it.
+
+The rest describes format 5.
 
 A developer (a model) left this part of [the divergence of tied embeddings](tied-embeddings-diverge.md).
 If a file has a shared layer under two names, such as `layers.0.weight` and `layers.1.weight`, noise makes the published copies differ.
@@ -15,5 +19,3 @@ In a private job, no inference can fix it. The file equals that of a model with 
 and a comparison before the noise would publish whether one device changed them differently. The app would have to declare its ties, which was not built:
 a file that can be given a declaration can as well store one name, as `save_module` does, and a declaration by devices needs a new protocol field.
 The PyTorch adapter trains one copy consistently. Other clients still upload the copies' difference.
-
-`test_copies_of_a_shared_layer_stay_equal_despite_noise` in `tests/unit/test_tensor_ties.py` shows it.

@@ -1,6 +1,10 @@
 # A deep model of small random weights never learns
 
-Status: open
+Status: fixed
+
+**Fix.** Format 6 [measures whether steps are too short](../measured-step-bounds.md), and classifies no model. `test_small_random_weights_learn_without_softmax_loss` in `tests/unit/test_step_bounds.py` passes with unchanged limits.
+
+The rest describes format 5.
 
 The generality benchmark found this regression of [the step bounds](optimizer-damages-pretrained-model.md). With seed 8821, `scale-1-lstm` stayed at 6.2% for 180 rounds,
 and `scale-0-perceptron` stalled for 30. Paired runs of the former without the bounds, and with 0.5.0, left that plateau in round 11.
@@ -8,9 +12,9 @@ and `scale-0-perceptron` stalled for 30. Paired runs of the former without the b
 **Cause.** With weights near 0.006, the matrices' mean deltas were a million times smaller than the output bias's, and the bounds allowed a factor of 400.
 An untrained start is exempt, but only an accuracy under 2% revealed one. This model guessed 2.9%. A model of few classes, or a job without metrics, never qualified.
 
-**Partial fix.** Two or more small, uncorrelated, [stalled](../../docs/optimizers.md#the-adaptive-optimizer) matrices are exempt, if the reported loss is that of a uniform guess. The other matrices keep their bounds.
+**Partial fix.** Two or more small, uncorrelated, stalled matrices are exempt, if the reported loss is that of a uniform guess. The other matrices keep their bounds.
 
-**Still open.** A job stalls if it reports no softmax cross-entropy as `loss`, or has a nonzero output bias and reports no `accuracy`. Using a lasting plateau as evidence has not been tried.
+**What remained.** A job stalls if it reports no softmax cross-entropy as `loss`, or has a nonzero output bias and reports no `accuracy`. Using a lasting plateau as evidence has not been tried.
 
 | Accuracy, one run each | Before | After | Centralized |
 |---|---|---|---|
@@ -23,8 +27,5 @@ An untrained start is exempt, but only an accuracy under 2% revealed one. This m
 
 **Cost.** Under a new output layer that guesses uniformly, a pretrained matrix that is small, stalled and uncorrelated is taken for a random one, and has no bounds, as in 0.5.0.
 Beside a pretrained layer, the test's model needs 13 to 26 rounds, where format 4 needs 7 to 12. A model without a trained vector is not detected.
-
-**Tests.** `tests/unit/test_small_initialization.py`, and in `tests/unit/test_step_bounds.py`, `test_deep_model_of_small_random_weights_learns`, the expected failure `test_small_random_weights_learn_without_softmax_loss`,
-and `test_trained_small_matrices_keep_their_bounds_at_a_low_rate`, which fails with 3d11467.
 
 The benchmark figures are of an earlier draft of the rule. With the final rule, a model with PyTorch's default output bias reached only 36% in 40 rounds, although it reported both metrics.
