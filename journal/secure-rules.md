@@ -74,3 +74,13 @@ with a retry, a lowered clip norm, a repeated base, old apps and an upgrade.
 S2 now counts a phone's released lists by model and not by version, which replaces the check of differences between lists. S4 requires an earlier endorsed list for each refusal. S5 requires a cause
 for each blocked job, and a stated cause if all phones of the largest cohort were excluded. C3 no longer excuses a version that no operator asked for. A phone aborts after the new refusal, as the SDK
 does, and is replaced after one or two such rounds. An attempt that lacks its quorum only for listed phones does not count as lost to a fault.
+
+Two runs of `python -m tests.robustness --secure-job first --job-count 1`, each on three cores of a machine with a load average of about 65:
+
+| Options | Faults | Versions | Refused as repeated | Violations | Attempts lost within the failure model |
+|---|---|---|---|---|---|
+| `--seed 4401 --duration 150` | 8 | 4 | 40 | 0 | 1 |
+| `--seed 4402` with `scripts/key_holders.toml` | 8 | 7 | 157 | 0 | 0 |
+
+The lost attempt had 28 updates during a fault, and no excluded phone. In each run, one more attempt lacked its quorum for the phones that were refused after a rollback,
+because that fleet has only 2.1 cohorts. Neither run blocked the job or lost a released sum, so only the integration tests cover those.
