@@ -66,7 +66,8 @@ async def get_missing_seconds(fleet, job_id=ENTRY_ID):
 async def crash_aggregators(fleet, count, is_restarted=True):
     for host in fleet.environment.get_hosts("aggregator")[:count]:
         host.process.kill()
-    await restart_aggregators(fleet, count * is_restarted)
+    if is_restarted:
+        await restart_aggregators(fleet, count)
 
 
 @pytest.mark.parametrize("crash_count", [1, 3])
@@ -133,6 +134,38 @@ def test_new_route_waits_for_the_named_time_after_its_entry_job_lost_check_ins(i
         assert await get_missing_seconds(fleet, OTHER_ID) == pytest.approx(45, abs=2)
         await asyncio.sleep(31)
         assert await get_missing_seconds(fleet, OTHER_ID) == 0
+
+    run_scoring_fleet(check_fleet)
+
+
+def test_gate_passes_after_the_named_time_although_covered_time_expires_meanwhile():
+    async def check_fleet(fleet):
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        await check_in_spanish_devices(fleet)
+        await asyncio.sleep(2 * WINDOW_SECONDS)
+        await crash_aggregators(fleet, None, is_restarted=False)
+        await asyncio.sleep(1.1 * WINDOW_SECONDS)
+        await restart_aggregators(fleet)
+        seconds = await get_missing_seconds(fleet)
+        assert 0 < seconds <= WINDOW_SECONDS
+        await asyncio.sleep(seconds)
+        assert await get_missing_seconds(fleet) == 0
+
+    run_scoring_fleet(check_fleet)
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_aggregator_that_joins_between_collections_leaves_a_gap_only_if_it_crashes(has_crashed):
+    async def check_fleet(fleet):
+        await crash_aggregators(fleet, 1, is_restarted=False)
+        await asyncio.sleep(10)
+        await create_paused_entry(fleet, check_in_period_seconds=10)
+        await restart_aggregators(fleet, 1)
+        await check_in_spanish_devices(fleet)
+        if has_crashed:
+            await crash_aggregators(fleet, 1)
+        expected = UNKNOWN_FAILURE if has_crashed else SPANISH_FAILURE
+        assert expected in await get_gate_failures(fleet)
 
     run_scoring_fleet(check_fleet)
 

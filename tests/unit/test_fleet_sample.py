@@ -118,7 +118,8 @@ def test_summary_is_complete_if_it_covers_its_job_or_one_of_the_last_two_windows
     for minute in range(1, 100):
         minutes.append(rng.random() > loss_rate)
         summary = advance_summary(summary, 60.0 * minute, ["a"], minutes[-1])
-        expected = 0 if is_new_job and all(minutes) else max(0, 20 - sum(minutes[-40:]))
+        wait_minutes = next(n for n in range(21) if sum([*minutes, *[True] * n][-40:]) >= 20)
+        expected = 0 if is_new_job and all(minutes) else wait_minutes
         assert summary.compute_missing_seconds(60.0 * minute) == 60 * expected
 
 

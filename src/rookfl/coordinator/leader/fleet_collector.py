@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 
 import msgspec
 
@@ -61,7 +62,7 @@ class FleetCollector:
         summary = fleet_summaries.add_check_ins(summary, samples, now - 2 * seconds)
         # An aggregator that is alive still has its check-ins, so a later call can cover this time.
         if has_all_replies and now > summary.collected_at:
-            is_covered = replies.keys() >= _list_recent_instances(view.snapshot, summary)
+            is_covered = _has_all_check_ins(view.snapshot, summary, replies)
             summary = fleet_summaries.advance_summary(summary, now, replies, is_covered)
         await self._store_summary(job, summary)
         return summary
@@ -77,15 +78,17 @@ class FleetCollector:
                 await self._view.commit(snapshot.get_expected(*keys), puts)
 
 
-def _list_recent_instances(snapshot: Snapshot, summary: FleetSummary) -> set[str]:
-    """Return the aggregators that may have answered a check-in since `summary.collected_at`."""
-    return set(summary.instances) | {
-        heartbeat.instance
+def _has_all_check_ins(
+    snapshot: Snapshot, summary: FleetSummary, instances: Collection[str]
+) -> bool:
+    """Return whether `instances` has every aggregator that ran since `summary.collected_at`."""
+    return set(summary.instances).issubset(instances) and all(
+        heartbeat.instance in instances and heartbeat.predecessor_time <= summary.collected_at
         for name, heartbeat in snapshot.heartbeats.items()
         if heartbeat.cluster_time > summary.collected_at
         and (node := snapshot.nodes.get(name))
         and node.role == "aggregator"
-    }
+    )
 
 
 def _list_attribute_names(jobs: list[Job]) -> list[str]:

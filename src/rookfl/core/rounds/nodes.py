@@ -80,6 +80,8 @@ class Heartbeat(Struct, frozen=True):
     coordinator_urls: dict[str, str] | None = None
     # By job ID. The empty ID has a bound for all jobs that are not listed.
     return_times: dict[str, ReturnTimes] = {}
+    # The `cluster_time` of the last heartbeat of this node's previous instance.
+    predecessor_time: float = 0.0
 
     def get_return_times(self, job_id: str) -> ReturnTimes:
         return self.return_times.get(job_id, self.return_times.get("", ReturnTimes()))

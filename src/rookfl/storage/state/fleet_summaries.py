@@ -45,11 +45,14 @@ class FleetSummary(Struct, frozen=True):
         if self.is_gapless and now <= self.collected_at:
             return 0.0
         window_seconds = fleet_sample.WINDOW_SECONDS
-        start_time = now - 2 * window_seconds
-        seconds = sum(
-            max(0.0, end - max(start, start_time)) for start, end in self.covered_intervals
-        )
-        return max(0.0, round(window_seconds - seconds, 3))
+        # The last two windows must have one covered window. Covered time expires during the wait,
+        # so their start must reach a time after which the uncovered time is at most one window.
+        uncovered_seconds, end_time = window_seconds, now
+        for start, end in reversed(self.covered_intervals):
+            if (gap_seconds := max(0.0, round(end_time - end, 3))) > uncovered_seconds:
+                break
+            uncovered_seconds, end_time = uncovered_seconds - gap_seconds, start
+        return max(0.0, round(end_time - uncovered_seconds - (now - 2 * window_seconds), 3))
 
 
 def add_check_ins(

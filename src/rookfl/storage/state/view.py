@@ -12,6 +12,8 @@ import logging
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 
+from msgspec import structs
+
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import Node
@@ -243,6 +245,10 @@ class ClusterView:
         heartbeat = self.status.create_heartbeat(
             node.instance, self.clock.get_heartbeat_time(), self.is_ready
         )
+        if stored := self.snapshot.heartbeats.get(node.name):
+            is_own = stored.instance == node.instance
+            predecessor_time = stored.predecessor_time if is_own else stored.cluster_time
+            heartbeat = structs.replace(heartbeat, predecessor_time=predecessor_time)
         puts: dict[str, object] = {records.HEARTBEAT_PREFIX + node.name: heartbeat}
         if self.snapshot.nodes.get(node.name) != node:
             puts[records.NODE_PREFIX + node.name] = node
