@@ -257,6 +257,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-schema-leaves-key-holder-ready](bugs/damaged-schema-leaves-key-holder-ready.md): A key holder with a damaged SQLite schema showed as ready
 - [damaged-stored-update-is-published](bugs/damaged-stored-update-is-published.md): A damaged stored update was uploaded and published
 - [damaged-sum-makes-backup-unrestorable](bugs/damaged-sum-makes-backup-unrestorable.md): One damaged sum made a whole backup unrestorable
+- [dashboard-cuts-off-restored-version](bugs/dashboard-cuts-off-restored-version.md): The dashboard cuts off a restored job's version
 - [dashboard-misleading-states](bugs/dashboard-misleading-states.md): The dashboard misstates five things
 - [dashboard-shows-one-figure-as-another](bugs/dashboard-shows-one-figure-as-another.md): The dashboard shows one figure as another
 - [dashboard-shows-private-strata](bugs/dashboard-shows-private-strata.md): The dashboard showed a private job's strata to viewers
@@ -301,6 +302,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [first-progress-file-hides-lost-blobs](bugs/first-progress-file-hides-lost-blobs.md): A job's first progress file could cover blobs that were lost
 - [flagged-model-is-released-without-gate](bugs/flagged-model-is-released-without-gate.md): A flagged model is released without a gate
 - [flagged-release-blocks-job-deletion](bugs/flagged-release-blocks-job-deletion.md): A flagged earlier release prevents the deletion of its model's job
+- [fleet-sample-misjudges-its-coverage](bugs/fleet-sample-misjudges-its-coverage.md): The fleet sample misses a short run of an aggregator, and names too short a wait
 - [flipped-bit-deletes-model](bugs/flipped-bit-deletes-model.md): One flipped bit on one disk made every coordinator delete a published model
 - [flower-fit-receives-evaluated-arrays](bugs/flower-fit-receives-evaluated-arrays.md): A Flower client's `fit` received the arrays that its `evaluate` had changed
 - [four-members-lose-job-while-one-is-down](bugs/four-members-lose-job-while-one-is-down.md): With two equally damaged etcd members of four, one crash hid a job
@@ -440,6 +442,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [refused-restore-leaves-private-blobs](bugs/refused-restore-leaves-private-blobs.md): A refused restore left a private job's sums on every coordinator
 - [refusing-key-holder-is-ready](bugs/refusing-key-holder-is-ready.md): A key holder that refused every device showed as ready
 - [regression-alert-shows-unchanged-value](bugs/regression-alert-shows-unchanged-value.md): The guard's alert names no locale and shows an improved loss
+- [remaining-release-is-unchecked](bugs/remaining-release-is-unchecked.md): The release that an untargeted device keeps is unchecked and hidden
 - [removal-trusts-unverified-blobs](bugs/removal-trusts-unverified-blobs.md): `node remove` removed the last intact copy of a version
 - [removed-aggregator-delays-check-ins](bugs/removed-aggregator-delays-check-ins.md): Check-ins stall 20 minutes after the removal of the other aggregator
 - [renewal-fails-with-key-holders](bugs/renewal-fails-with-key-holders.md): `certificate renew` failed in a local cluster with key holders

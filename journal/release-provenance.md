@@ -71,6 +71,8 @@ that the device has seen.
 
 The SDK sends a dry run before it starts a gate's comparison, so that a refusal costs no evaluation round.
 
+A tester found that [the rest of the system ignored these earlier releases](bugs/remaining-release-is-unchecked.md).
+
 ## Withdrawals
 
 A withdrawal reads no model. Version records only show that a restore lacks a model, or check a release from before format 6, and

@@ -8,10 +8,13 @@ import pytest
 from playwright.async_api import expect
 
 from rookfl.client import AsyncDeviceClient
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
 from rookfl.coordinator.dashboard.history import SeriesPage
 from rookfl.coordinator.dashboard.series import MetricPoint, VersionSummary
 from rookfl.protocol.device import METRICS_HEADER
 from testkit.jobs import encode_values
+from testkit.operations import delete_job
 from tests.integration.browser import assert_no_horizontal_overflow, open_job, wait_for_refresh
 
 DELTA = {"a": [1, 1], "b": [1]}
@@ -101,6 +104,26 @@ async def test_readout_returns_to_the_latest_version_after_a_pointer_or_a_scroll
         await wait_for_refresh(page)
         await expect(locate_chart(page).locator("output")).to_have_text("version 94: 0.0094")
         assert "version=" not in page.url
+
+
+async def test_numbers_of_a_restored_job_are_not_cut_off(create_job, pages, tmp_path):
+    job = await create_job(1, 1, min_metric_group_size=1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    await restore_job(job.operator, job.job_id, tmp_path)
+    version = (await job.operator.resume_job(job.job_id)).latest.version
+    [device] = await job.open_round()
+    await device.send_upload(encode_values(DELTA), {METRICS_HEADER: '{"accuracy":0.5}'})
+    await job.operator.wait_for_version(job.job_id, version + 1)
+    await job.operator.update_config(job.job_id, {"targeting": {"locales": ["de"]}})
+    await job.operator.release_version(job.job_id, version, skip_gate=True)
+    for page in pages:
+        await open_job(page, job)
+        await expect(locate_chart(page).locator("output")).to_have_text(f"version {version}: 0.5")
+        await expect(page.get_by_text(f"of {job.job_id}, for locales de")).to_be_visible()
+        await assert_no_horizontal_overflow(page)
+        field = locate_chart(page).get_by_role("spinbutton")
+        assert await field.evaluate("(field) => field.scrollWidth <= field.clientWidth")
 
 
 async def test_chart_is_marked_while_only_its_request_fails(create_job, page):

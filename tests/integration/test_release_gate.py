@@ -163,6 +163,28 @@ async def test_gate_compares_with_the_staged_release_too(create_job):
     assert (await score_and_release(job, get_loss, 4)).releases[-1].model.version == 4
 
 
+async def test_gate_compares_with_the_release_that_untargeted_devices_have_kept(create_job):
+    job = await create_job(2, 2, min_metric_group_size=2)
+    for _ in range(4):
+        await job.open_round()
+        await job.report_updates(*[({"a": [0, 0], "b": [1]}, 1)] * 2)
+    await job.wait_for_values(4)
+    operator, job_id = job.operator, job.job_id
+    await operator.pause_job(job_id)
+    await operator.release_version(job_id, 1, skip_gate=True)
+    await operator.update_config(job_id, {"targeting": {"locales": ["de"]}})
+    await operator.release_version(job_id, 2, skip_gate=True)
+    await operator.update_config(job_id, {"targeting": None})
+    await refresh_aggregators(job)
+
+    def get_loss(model):
+        return [9, 2, 8, 5, 1][int(model["b"][0]) - 10]
+
+    with pytest.raises(RefusalError, match=r"gate_failed.* loss is worse.* from 2 by 3 "):
+        await score_and_release(job, get_loss, 3)
+    assert (await score_and_release(job, get_loss, 4)).releases[-1].model.version == 4
+
+
 async def test_gate_scores_the_values_that_a_release_serves(create_job):
     # An int8 copy rounds the small values to 0.
     baseline, candidate = ({"a": ([20] + [value] * 127) * 32} for value in (0.02, 0))

@@ -57,6 +57,17 @@ async def derive_job(parent, version, source_keys=None, **changes):
     return job
 
 
+async def store_releases(job, *versions):
+    """Give `job` the history that format 5 has after a release of each source and version."""
+    history = []
+    for number, (source, version) in enumerate(versions, 1):
+        record = await job.operator.get_version(source.job_id, version)
+        model = ReleasedModel(source.job_id, version, record.model_digest, record.model_size)
+        history.append(Release(number, model, 0.0))
+    await change_record(job, lambda record: structs.replace(record, releases=tuple(history)))
+    return history
+
+
 def create_client(job, **profile):
     arguments = job.cluster.device_urls, job.job_id, job.devices[0].token, job.transport
     return AsyncDeviceClient(*arguments, **profile)
@@ -197,15 +208,37 @@ async def test_stored_release_is_served_but_a_fallback_only_if_it_is_valid(creat
     targeted = await create_job(1, 1, {"a": [5, 5], "b": [5]}, targeting=targeting)
     other = await create_job(1, 1, {"a": [7, 7], "b": [7]})
     await publish_version(plain)
-    history = []
-    for number, (source, version) in enumerate([(job, 0), (targeted, 0), (plain, 1)], 1):
-        record = await job.operator.get_version(source.job_id, version)
-        model = ReleasedModel(source.job_id, version, record.model_digest, record.model_size)
-        history.append(Release(number, model, 0.0))
-    await change_record(job, lambda record: structs.replace(record, releases=tuple(history)))
+    history = await store_releases(job, (job, 0), (targeted, 0), (plain, 1))
     assert await fetch_row_count(create_client(job)) == (3, 2)
     await release_model(job, other, 0)
     assert (await withdraw_release(job)).model == history[0].model
+
+
+async def test_untargeted_device_keeps_no_stored_release_with_weaker_privacy(create_job):
+    job = await create_job(1, 1, targeting=TargetingConfig(locales=("de",)), **create_privacy())
+    plain = await create_job(1, 1)
+    await publish_version(plain)
+    await store_releases(job, (plain, 1))
+    await release_model(job, job, 0)
+    assert await fetch_row_count(create_client(job, locale="fr", highest_release=1)) == (2, None)
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+async def test_stored_extended_model_reaches_only_the_apps_that_its_job_targets(
+    create_job, is_withdrawn
+):
+    targeting = TargetingConfig(min_app_version="3")
+    job, arm = await create_job(1, 1, targeting=targeting), await create_job(1, 1)
+    sizes = [{"old_vocabulary_size": 2, "new_vocabulary_size": size} for size in (4, 6)]
+    stored, last = [await derive_job(job, 0, item, targeting=targeting) for item in sizes]
+    await store_releases(job, (arm, 0), (stored, 0), *[(last, 0)] * is_withdrawn)
+    await (withdraw_release(job) if is_withdrawn else release_model(job, last, 0))
+    clients = [create_client(job, app_version=version) for version in ("3", "2", None)]
+    expected = [(4, 4) if is_withdrawn else (3, 6), (1, 2), (1, 2)]
+    assert [await fetch_row_count(client) for client in clients] == expected
+    rows = (await run_command(job, "release", "list", job.job_id)).splitlines()
+    assert [row.split()[1:3] for row in rows[1:3]] == [["remaining", "100%"], ["superseded", "0%"]]
+    assert rows[-1].endswith("min_app_version 3")
 
 
 async def test_extended_model_reaches_only_the_apps_that_its_job_targets(create_job):

@@ -83,7 +83,8 @@ def test_device_gets_no_untargeted_or_withdrawn_model_and_no_lower_number(comman
             if name == "add":
                 model = ReleasedModel("job", version, str(version), 1)
                 targeting = TargetingConfig(min_app_version=minimum) if minimum else UNSET
-                release = Release(0, model, percentage=percentage, targeting=targeting)
+                release = Release(0, model, None, percentage, provenance=Provenance())
+                release = structs.replace(release, targeting=targeting)
                 history, minimums[model] = releases.add_release(history, release), minimum
             elif name == "extend":
                 history = releases.extend_rollout(history, last.number, 100, "operator")
@@ -98,6 +99,19 @@ def test_device_gets_no_untargeted_or_withdrawn_model_and_no_lower_number(comman
             assert app_version >= (minimums.get(new.model) or "")
             assert new.model not in withdrawn_models
             current[device_id, app_version] = new
+            listed = (r for r in history if releases.get_served_percentage(history, r))
+            assert new.model in [None, *(item.model for item in listed)]
+
+
+def test_untargeted_device_keeps_its_release_after_many_targeted_ones():
+    history, profile = (), DeviceProfile(app_version="1")
+    for version in range(2 * releases.MAX_RELEASE_COUNT):
+        targeting = TargetingConfig(min_app_version="2") if version else UNSET
+        model = ReleasedModel("job", version, str(version), 1)
+        release = Release(0, model, provenance=Provenance(), targeting=targeting)
+        history = releases.add_release(history, release)
+        assert releases.select_release(history, "job", "a", 1, profile) == history[0]
+    assert (history[0].number, len(history)) == (1, releases.MAX_RELEASE_COUNT)
 
 
 @pytest.mark.parametrize("is_trained_securely", [False, True])

@@ -20,6 +20,7 @@ from rookfl.core.records.releases import (
     get_served_percentage,
     list_served_releases,
 )
+from rookfl.core.settings.targeting import describe_targeting
 from rookfl.protocol.operator import JobStatus, format_unix_time
 
 if TYPE_CHECKING:
@@ -139,10 +140,12 @@ async def list_releases(
             format_unix_time(item.unix_time),
             "skipped" if item.is_gate_skipped else item.evaluation_id,
             describe_operators(item),
+            describe_targeting(item.targeting) if item.targeting else None,
         )
         for item in history
     ]
-    print_table(["RELEASE", "STATE", "ROLLOUT", "JOB", "VERSION", "TIME", "GATE", "OPERATOR"], rows)
+    titles = ["RELEASE", "STATE", "ROLLOUT", "JOB", "VERSION", "TIME", "GATE", "OPERATOR", "FOR"]
+    print_table(titles, rows)
 
 
 def _print_served_releases(job: JobStatus, as_json: bool) -> None:

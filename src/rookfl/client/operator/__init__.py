@@ -20,7 +20,7 @@ from rookfl.core.config import JobConfig
 from rookfl.core.records.manifest import VersionRecord
 from rookfl.core.records.migrations import export_requested_config
 from rookfl.core.records.quality import FleetEvaluation
-from rookfl.core.records.releases import Gate, get_gate_baseline, list_served_releases
+from rookfl.core.records.releases import Gate, get_gate_baseline, list_gate_baselines
 from rookfl.core.records.rounds import Phase, Round
 from rookfl.protocol import operator as wire
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
@@ -97,7 +97,8 @@ class OperatorClient(VersionMethods, AdministrationMethods):
             request = wire.NewRelease(version, source_job_id, percentage, is_dry_run=True)
             job = await self._send_command("POST", wire.RELEASES_PATH, job_id, request)
             # The request names the comparison with the complete release, which is the last here.
-            for release in reversed(list_served_releases(job.releases)):
+            targeting = (job.next_config or job.config).targeting
+            for release in reversed(list_gate_baselines(job.releases, targeting)):
                 baseline = VersionReference(*get_gate_baseline(job_id, release))
                 models = VersionReference(version, source_job_id), baseline
                 evaluation_id = (await self.start_evaluation(job_id, *models)).evaluation_id

@@ -10,7 +10,11 @@ from msgspec import UNSET, structs
 from rookfl.coordinator.api.commands import JobCommands
 from rookfl.coordinator.api.idempotency import Command, identify_command
 from rookfl.coordinator.evaluations.models import check_model_exists, read_usable_version
-from rookfl.coordinator.releases.fallbacks import READ_TIMEOUT_SECONDS, select_fallback
+from rookfl.coordinator.releases.fallbacks import (
+    READ_TIMEOUT_SECONDS,
+    complete_stored_releases,
+    select_fallback,
+)
 from rookfl.coordinator.releases.provenance import (
     find_privacy_conflict,
     find_targeting_conflict,
@@ -42,7 +46,7 @@ from rookfl.tensors import compute_digest
 from rookfl.tensors.control_variates import remove_controls
 
 _MAX_LISTED_FAILURE_COUNT = 8
-# The comparison with a staged release must be among this many of the job's last evaluations.
+# A comparison with a further release must be among this many of the job's last evaluations.
 _SEARCHED_EVALUATION_COUNT = 20
 
 
@@ -75,9 +79,14 @@ class ReleaseCommands:
         evaluation, recent = None, []
         if request.evaluation_id:
             evaluation = await read_evaluation(self._view.store, job, request.evaluation_id)
-            if len(releases.list_served_releases(job.releases)) > 1:
+            if len(releases.list_gate_baselines(job.releases, job.targeting)) > 1:
                 recent_ids = get_retained_ids(job)[::-1][:_SEARCHED_EVALUATION_COUNT]
                 recent = await read_evaluations(self._view.store, job, recent_ids)
+        # Devices outside the new release's targeting keep an earlier release.
+        completed = job.releases
+        if get_conditions(source.targeting):
+            versions, jobs = self._replicator.versions, self._view.snapshot.jobs
+            completed = await complete_stored_releases(versions, jobs, job)
 
         def change(current: Job) -> History:
             snapshot = self._view.snapshot
@@ -96,7 +105,11 @@ class ReleaseCommands:
                 _check_gate(current, draft.model, draft.gate, evaluation, recent)
             elif request.skip_gate:
                 self._check_flag(release, "release it through a gate, or release another version")
-            return releases.add_release(current.releases, release)
+            history = releases.add_release(current.releases, release)
+            return tuple(
+                completed[job.releases.index(item)] if item in job.releases else item
+                for item in history
+            )
 
         if request.is_dry_run:
             _apply_change(change, await self._view.get_job(job_id))
@@ -124,16 +137,14 @@ class ReleaseCommands:
         deadline = asyncio.get_running_loop().time() + READ_TIMEOUT_SECONDS
         has_model = partial(self._has_model, deadline=deadline)
         versions, jobs = self._replicator.versions, self._view.snapshot.jobs
-        fallback = await select_fallback(versions, jobs, job, job.releases, has_model)
+        completed = await complete_stored_releases(versions, jobs, job)
+        fallback = await select_fallback(jobs, completed, has_model)
 
         def change(current: Job) -> History:
-            unix_time = self._view.get_unix_time()
-            history = releases.withdraw_release(
-                current.releases, request.release, unix_time, fallback
-            )
             if current.releases != job.releases:
                 raise UnavailableError(f"the releases of job {job_id!r} changed meanwhile")
-            return history
+            unix_time = self._view.get_unix_time()
+            return releases.withdraw_release(completed, request.release, unix_time, fallback)
 
         command = identify_command(key, "withdraw", request)
         description = f"withdrew release {request.release}"
@@ -240,11 +251,11 @@ def _check_gate(
     """`job` is the record that the transaction compares, so no baseline can be outdated.
 
     `evaluation` must compare `model` with the complete release, and one of `recent`, which has the
-    newest first, with the staged one.
+    newest first, with each other release that the job's devices are served.
     """
-    complete, *staged = releases.list_served_releases(job.releases)
+    complete, *others = releases.list_gate_baselines(job.releases, job.targeting)
     _check_comparison(job, model, gate, evaluation, complete)
-    for release in staged:
+    for release in others:
         comparisons = [item for item in recent if _has_compared(job, model, item, release)]
         if not comparisons:
             raise RefusalError(

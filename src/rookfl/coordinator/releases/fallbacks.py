@@ -1,4 +1,4 @@
-"""Selects the earlier release whose model a withdrawal serves."""
+"""The earlier releases that a withdrawal serves, or that remain for untargeted devices."""
 
 import asyncio
 import contextlib
@@ -23,38 +23,51 @@ READ_TIMEOUT_SECONDS = 2.0
 
 
 async def select_fallback(
-    versions: VersionIndex,
-    jobs: Mapping[str, Job],
-    job: Job,
-    history: History,
-    has_model: Callable[[ReleasedModel], Awaitable[bool]],
+    jobs: Mapping[str, Job], history: History, has_model: Callable[[ReleasedModel], Awaitable[bool]]
 ) -> Release | None:
-    """Return the release that replaces the last one of `history`. No failed read prevents that."""
-    deadline = asyncio.get_running_loop().time() + READ_TIMEOUT_SECONDS
+    """Return the replacement of the last release of a result of `complete_stored_releases`."""
     for release in list_fallbacks(history):
         assert release.model
-        if is_release_flagged(jobs, release) or not await has_model(release.model):
-            continue
-        if release.provenance:
+        is_allowed = release.provenance and not is_release_flagged(jobs, release)
+        if is_allowed and await has_model(release.model):
             return release
-        with contextlib.suppress(ProtocolError, TimeoutError):
-            async with asyncio.timeout_at(deadline):
-                if checked := await _check_stored_release(versions, jobs, job, release):
-                    return checked
     return None
+
+
+async def complete_stored_releases(
+    versions: VersionIndex, jobs: Mapping[str, Job], job: Job
+) -> History:
+    """Add the records of format 6 to each earlier release that `job` could create now.
+
+    The others stay unchanged, and replace no release. So do those whose records cannot be read.
+    """
+
+    async def complete_release(release: Release) -> Release:
+        if release.model and not (release.provenance or release.is_withdrawn):
+            with contextlib.suppress(ProtocolError, TimeoutError):
+                async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                    return await _check_stored_release(versions, jobs, job, release)
+        return release
+
+    return tuple(await asyncio.gather(*map(complete_release, job.releases)))
 
 
 async def _check_stored_release(
     versions: VersionIndex, jobs: Mapping[str, Job], job: Job, release: Release
-) -> Release | None:
-    """Return a release from before format 6 with its records, if `job` could create it now."""
-    assert release.model
-    if (source := jobs.get(release.model.job_id)) is None or find_targeting_conflict(job, source):
-        return None
-    record = await versions.read_version(source, release.model.version)
+) -> Release:
+    model = release.model
+    assert model
+    source = jobs.get(model.job_id)
+    if not (source and source.has_version(model.version)) or find_targeting_conflict(job, source):
+        return release
+    record = await versions.read_version(source, model.version)
     if await find_privacy_conflict(versions, jobs, job, source, record):
-        return None
-    provenance = await read_provenance(versions, jobs, source, record)
+        return release
+    # A withdrawal reads no model, so a file of another size counts as one with other shapes.
+    has_other_shapes = source.job_id != job.job_id and model.size != job.latest.model_size
     return structs.replace(
-        release, provenance=provenance, targeting=get_conditions(source.targeting) or UNSET
+        release,
+        provenance=await read_provenance(versions, jobs, source, record),
+        targeting=get_conditions(source.targeting) or UNSET,
+        has_other_shapes=has_other_shapes or UNSET,
     )

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec import structs
 
-from rookfl.coordinator.releases.fallbacks import select_fallback
+from rookfl.coordinator.releases.fallbacks import complete_stored_releases, select_fallback
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.records import releases
 from rookfl.core.records.identifiers import BlobId
@@ -120,8 +120,10 @@ async def remove_missing_releases(
             f"--serve-release names {releases.describe_release(history[-1])}, which the regression "
             "guard has flagged; name an earlier release, or 0",
         )
+    if any(item.model in missing_models for item in list_served_releases(history)):
+        history = await complete_stored_releases(versions, jobs, job)
     while any(item.model in missing_models for item in list_served_releases(history)):
-        fallback = await select_fallback(versions, jobs, job, history, has_model)
+        fallback = await select_fallback(jobs, history, has_model)
         unix_time = view.get_unix_time()
         history = releases.withdraw_release(history, history[-1].number, unix_time, fallback)
     remaining = (item for item in history if item.is_withdrawn or item.model not in missing_models)

@@ -16,6 +16,7 @@ from rookfl.core.settings.base import Fraction, Settings
 from rookfl.core.settings.targeting import (
     DeviceProfile,
     TargetingConfig,
+    covers_targeting,
     describe_targeting,
     matches_profile,
 )
@@ -98,6 +99,14 @@ class Release(Struct, frozen=True):
             self.targeting, profile, allows_undeclared=not self.has_other_shapes
         )
 
+    def covers_devices(self, targeting: TargetingConfig | None) -> bool:
+        return not self.targeting or covers_targeting(self.targeting, targeting)
+
+    def replaces_release(self, earlier: "Release") -> bool:
+        """Return whether every device that `earlier` is for can get this release."""
+        omits_undeclared = self.targeting and self.has_other_shapes and not earlier.has_other_shapes
+        return self.covers_devices(earlier.targeting or None) and not omits_undeclared
+
 
 History = tuple[Release, ...]
 
@@ -110,6 +119,25 @@ def list_served_releases(history: History) -> History:
     """Return the complete release, and then the staged one if there is any."""
     last = get_last_release(history)
     return (last,) if last.percentage == 100 else (get_last_release(history[:-1]), last)
+
+
+def list_remaining_releases(history: History) -> History:
+    """Return those that devices outside the complete release's targeting get, newest first."""
+    reachable = [list_served_releases(history)[0]]
+    for item in _list_checked_releases(history):
+        if not any(later.replaces_release(item) for later in reachable):
+            reachable.append(item)
+    return tuple(reachable[1:])
+
+
+def list_gate_baselines(history: History, targeting: TargetingConfig | None) -> History:
+    """Return the releases that a job's devices are served. The complete one is the first."""
+    complete, *staged = list_served_releases(history)
+    baselines = [complete]
+    for item in list_remaining_releases(history):
+        if item.model and not any(later.covers_devices(targeting) for later in baselines):
+            baselines.append(item)
+    return (*baselines, *staged)
 
 
 def get_gate_baseline(job_id: str, release: Release) -> tuple[int, str]:
@@ -148,7 +176,7 @@ def select_release(
     digest = hashlib.sha256(content.encode(errors="surrogatepass")).digest()
     is_included = 100 * int.from_bytes(digest[:4]) < served[-1].percentage * 2**32
     newest = served[-1] if is_included or highest_release > served[0].number else served[0]
-    candidates = newest, *_list_complete_releases(history), Release(0)
+    candidates = newest, *_list_checked_releases(history), Release(0)
     release = next(item for item in candidates if item.is_for_device(profile))
     if release.number < highest_release:
         return structs.replace(release, number=newest.number)
@@ -166,7 +194,7 @@ def add_release(history: History, release: Release) -> History:
             "complete or withdraw it before another staged rollout"
         )
     release = structs.replace(release, number=last.number + 1, rollout_seed=last.number + 1)
-    return (*history, release)[-MAX_RELEASE_COUNT:]
+    return _trim_history((*history, release))
 
 
 def extend_rollout(history: History, number: int, percentage: float, operator: str) -> History:
@@ -208,7 +236,7 @@ def skip_release_numbers(history: History, last_number: int) -> History:
     if served[0].number >= (last_number := max(last_number, served[-1].number)):
         return history
     renumbered = (structs.replace(r, number=n) for n, r in enumerate(served, last_number + 1))
-    return (*history, *renumbered)[-MAX_RELEASE_COUNT:]
+    return _trim_history((*history, *renumbered))
 
 
 def restore_releases(
@@ -242,13 +270,15 @@ def restore_releases(
 def get_release_state(history: History, release: Release) -> str:
     if release in list_served_releases(history):
         return "served" if release.percentage == 100 else "staged"
+    if release in list_remaining_releases(history):
+        return "remaining"
     return "withdrawn" if release.is_withdrawn else "superseded"
 
 
 def get_served_percentage(history: History, release: Release) -> float:
-    """Return the percentage of the devices that are served `release` now."""
+    """Return the percentage that get `release` now, of the devices for which it is the last."""
     if release not in list_served_releases(history):
-        return 0.0
+        return 100.0 * (release in list_remaining_releases(history))
     last = get_last_release(history)
     return last.percentage if release == last else 100 - last.percentage
 
@@ -271,6 +301,19 @@ def _list_complete_releases(history: History) -> list[Release]:
     return [item for item in reversed(history) if item.percentage == 100 and not item.is_withdrawn]
 
 
+def _list_checked_releases(history: History) -> list[Release]:
+    """Omit those from before format 6 whose privacy and targeting no command has recorded."""
+    return [item for item in _list_complete_releases(history) if item.provenance or not item.model]
+
+
+def _trim_history(history: History) -> History:
+    """Drop the oldest releases, but last those that devices still get."""
+    remaining = list_remaining_releases(history)
+    excess_count = max(0, len(history) - MAX_RELEASE_COUNT)
+    dropped = sorted(history[:-2], key=lambda item: item in remaining)[:excess_count]
+    return tuple(item for item in history if item not in dropped)
+
+
 def _add_replacement(history: History, fallback: Release | None, unix_time: float) -> History:
     """The new release has the gate and the targeting of `fallback`, which may leave the history."""
     number = get_last_release(history).number + 1
@@ -282,7 +325,7 @@ def _add_replacement(history: History, fallback: Release | None, unix_time: floa
         operator=None,
         rollout_operators=UNSET,
     )
-    return (*history, replacement)[-MAX_RELEASE_COUNT:]
+    return _trim_history((*history, replacement))
 
 
 def _mark_withdrawn(history: History, models: list[ReleasedModel]) -> History:
