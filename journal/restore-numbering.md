@@ -29,7 +29,7 @@ The first design rejected a real gap because "every listing assumes that a paren
 and it is a rollback to its parent. `Job.version_gaps` has one pair per restore, and `VersionNumbering` converts between a number and its index. etcd keys, pages, retention and the
 forecast count by index, so a job without a restore stores the same bytes as before. The manifest needs no new field.
 
-`max_version` could have become a count. It stays a version number and the restore adds the gap to it, so none of its ten readers changed, and the job has as many rounds left as before.
+`max_version` could have become a count. It stays a version number and the restore adds the gap to it, so none of its readers changed, and the job has as many rounds left as before.
 
 The coordinator derives the new version, where the command used to: it has the tombstone and the clock. A retried request gets another number, so that record is written in the job's
 own transaction, and each coordinator deletes blobs under skipped numbers.
@@ -44,3 +44,9 @@ own transaction, and each coordinator deletes blobs under skipped numbers.
 
 - A cluster whose clock was ahead at an earlier restore, which neither the backup nor a tombstone shows, can have used the numbers.
 - A tombstone proves only what its own cluster did. Restoring a deleted private job in it, and also having trained it in a cluster of an earlier release, spends the budget twice.
+
+## What the tests found
+
+Reading the code missed one 32-bit limit: `job archive --before` refused a restored job's version. `test_commands_and_recovery_cross_gaps_and_pages` now runs the commands that take
+or list versions across two gaps and a page boundary. An app with the SDK of 0.5.0, and the Kotlin and JavaScript clients, trained a restored job unchanged.
+Applying the original `job.toml` again would have finished the job, so a skipped `max_version` is refused.

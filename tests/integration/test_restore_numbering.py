@@ -6,16 +6,18 @@ import shutil
 
 import pytest
 
-from rookfl.client import AsyncDeviceClient
+from rookfl.client import AsyncDeviceClient, TrainingResult
 from rookfl.cluster.backup.restore import restore_job
 from rookfl.cluster.backup.saving import back_up_job
 from rookfl.cluster.directory import NODE_FILE
+from rookfl.core.records.releases import Gate
 from rookfl.core.settings.retention import RetentionConfig
 from rookfl.core.settings.targeting import TargetingConfig
 from rookfl.protocol.errors import RefusalError
 from rookfl.tensors import compute_digest
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, create_config, decode_values
+from testkit.restores import delete_and_restore_job
 from testkit.waiting import wait_until
 from tests.integration.test_blob_recovery import get_job_directory, publish_versions
 from tests.integration.test_job_deletion import delete_job
@@ -82,6 +84,23 @@ async def test_restored_job_keeps_its_remaining_rounds(create_job, tmp_path):
         await job.operator.update_config(job.job_id, {"max_version": 5})
     changes = {"max_version": status.latest.version + 3}
     assert (await job.operator.update_config(job.job_id, changes)).state == "running"
+
+
+async def test_gate_compares_versions_on_both_sides_of_a_gap(create_job, tmp_path):
+    job = await create_job(2, 1, min_metric_group_size=2)
+    await delete_and_restore_job(job, tmp_path)
+    version = (await publish_version(job)).version
+    await job.operator.pause_job(job.job_id)
+    await job.operator.start_evaluation(job.job_id, version, 0)
+
+    def score_model(model, settings):
+        return TrainingResult(model, 1, metrics={"loss": 20 - float(model["b"][0])})
+
+    await asyncio.gather(*(device.client.run_round(score_model) for device in job.devices))
+    await job.operator.wait_for_evaluation(job.job_id, 1)
+    gate = Gate(min_locale_share=1)
+    status = await job.operator.release_version(job.job_id, version, gate=gate, evaluation_id=1)
+    assert (status.releases[-1].model.version, status.releases[-1].evaluation_id) == (version, 1)
 
 
 async def test_lost_versions_do_not_displace_recent_models(create_job, tmp_path):

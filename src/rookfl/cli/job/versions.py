@@ -132,10 +132,11 @@ async def print_metrics(
         size = job.config.min_metric_group_size
         print(f"No metric was reported by {size} devices (min_metric_group_size) in one round")
         return
-    print(f"Version  {'Metric':16} {'Stratum':24} Devices  Mean")
+    width = max(len("Version"), len(str(stop)))
+    print(f"{'Version':>{width}}  {'Metric':16} {'Stratum':24} Devices  Mean")
     for number, evaluation in evaluations.items():
         for name, summary in evaluation.items():
             groups = {"all": summary, **({} if version is None else summary.strata)}
             for stratum, group in groups.items():
                 mean = f"{group.mean:.5g}{' (uncorrected)' if summary.is_uncorrected else ''}"
-                print(f"{number:7}  {name:16} {stratum:24} {group.device_count:7}  {mean}")
+                print(f"{number:{width}}  {name:16} {stratum:24} {group.device_count:7}  {mean}")
