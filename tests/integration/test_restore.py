@@ -116,6 +116,8 @@ async def test_second_restore_of_a_backup_cannot_spend_a_budget_again(cluster, t
 async def test_backup_fails_if_it_omits_an_undecodable_job(create_cluster, transport, tmp_path):
     job, key = Job(create_cluster(aggregator_count=2), transport), JOB_PREFIX + "corrupt"
     await job.create(create_config(1, 1))
+    incomplete_job = Job(job.cluster, transport, "incomplete")
+    await incomplete_job.create(create_config(1, 1))
     config = job.cluster.read_node_config(job.cluster.coordinator_names[0])
     async with aiohttp.ClientSession() as session:
         store = EtcdStore(session, config.etcd_endpoints, config.etcd_prefix, 60)
@@ -126,8 +128,6 @@ async def test_backup_fails_if_it_omits_an_undecodable_job(create_cluster, trans
     assert "job 'corrupt' is not saved" in output
     assert (tmp_path / f"{job.job_id}.json").exists()
 
-    incomplete_job = Job(job.cluster, transport, "incomplete")
-    await incomplete_job.create(create_config(1, 1))
     await publish_versions(job, 1)
     name = (await job.operator.get_cluster()).leader
     await asyncio.to_thread(job.cluster.stop)

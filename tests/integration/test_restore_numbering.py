@@ -167,9 +167,9 @@ async def test_commands_and_recovery_cross_gaps_and_pages(create_cluster, transp
         return {path.name for path in directory.glob("*/")}
 
     await wait_until(lambda: list_names(intact) == expected_names)
-    shutil.rmtree(emptied)
     name = job.cluster.coordinator_names[0]
     await asyncio.to_thread(job.cluster.stop_node, name)
+    shutil.rmtree(emptied)
     await asyncio.to_thread(job.cluster.start)
     assert list_names(emptied) == expected_names
     await asyncio.to_thread(job.cluster.stop)
