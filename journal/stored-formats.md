@@ -1,5 +1,7 @@
 # Records that can grow
 
+The sections up to [One live format](#one-live-format) describe formats 2 to 5. That one has the present design.
+
 ## Problem
 
 In 0.3.0 a record could not gain a field. Two reproductions on the virtual clock:
@@ -130,7 +132,7 @@ job record, cannot be made that way. So from format 6 on, a release opens rounds
 | Stop every node | For the whole upgrade | The documented rolling upgrade is gone, and so are open rounds. |
 | A new leader waits for every node | From the first election of an upgraded coordinator | One check. With many hosts the wait is the whole upgrade. |
 | Upgrade the jobs once the coordinators are upgraded, and give old aggregators no work | For one aggregator's restart | No return after the third host. Old aggregators answer devices for jobs that they cannot read, and one new aggregator takes the whole load. |
-| A new leader waits, and hands the leadership to an old coordinator while one runs | For the last coordinator's restart | Chosen. `coordinator/rolling_upgrade.py` has 60 lines, and the order of hosts changes. |
+| A new leader waits, and hands the leadership to an old coordinator while one runs | For the last coordinator's restart | Chosen. `coordinator/rolling_upgrade.py` has about 60 lines, and the order of hosts changes. |
 
 Only the last was built. The old release's own process is then the live code of format 5. What a new node must still do:
 
@@ -148,11 +150,32 @@ where it used to delay only the new rules. So the reason names the node and the 
 is wrong on purpose. One job trains throughout, until the last coordinator is upgraded. Another keeps one round open, and
 gets an upload before each restart. All receipts are in their versions, and d4def0b verifies what the mixed cluster published.
 
+In the documented order, on one machine with 24 devices, versions were 0.53 s apart, and 2.7, 3.0 and 2.6 s apart across the last
+coordinator's restart (three runs; a real upgrade adds its `pip install`). In the mixed cluster, the new CLI created a job, and a new coordinator ran a rollback,
+an update, a pause and a release, after which d4def0b verified every version. Open rounds of a private, a secure and an Adam job kept their receipts,
+with the key holders upgraded first or last.
+
+Those runs found one fault. The old leader asks for the deleted census twice a second, and new aggregators logged a traceback for each request. They now refuse it.
+By the old leader's code, an evaluation needs that census, so it blocks its job once every aggregator is upgraded, until the upgrade ends.
+
 ### Formats 1 to 4
 
 `decode_job` upgrades such a record, and abandons its open round. The function is pure, so no node has to write first, and live code never
 sees the old job. Leaving that to the leader, as for format 5, would let a new aggregator weigh an update of a format-3 round
 by the current rules, and the version would fail to verify.
+
+### The earlier arithmetic
+
+`select_arithmetic` returns the live or the legacy functions, once per manifest or open round. `JobConfig.rules` is gone, and an import contract keeps
+`legacy/rules.py` out of live code. Of its 46 rules, 18 were read only by live rounds or became constants, and are deleted.
+
+| For `derive_version` | Lines in `legacy/` | Result |
+|---|---|---|
+| A frozen copy | 285 | Built first, so that three redesigns could change the live function at once. About 140 lines stayed equal in both. |
+| A subclass that overrides the steps that differ | 66 | Kept. It also split the function of 174 lines. |
+
+A job still keeps three things from the format in which it was created (`legacy/upgraded_jobs.py`): its inference of roles, a model without metadata,
+and the density for which its outlier limits were stored. Converting the roles needs the model, which a record's migration does not have, and a rollback would bring the old model back.
 
 ### What keeps old versions verifiable
 
@@ -167,4 +190,5 @@ The first guess was that the recorded tests would suffice. They had 12 versions 
 
 `benchmarks.released_clients`, the `format-2` and `format-3` arms of `generality`, the `release` arm of `real_text`, and the
 experiments `warm_start`, `torch_models` and `resumed_transfers` needed rounds of old formats. They are in d4def0b. The FedAdam controls of
-`generality` and `real_text` keep their settings and full work, and now run in current rounds.
+`generality` and `real_text` keep their settings and full work, and now run in current rounds. On two cases, with and without a goal count,
+the first has the same final accuracy as in d4def0b, to the last digit. The second now has the current dropout correction, and was not measured again.
