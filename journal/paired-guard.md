@@ -49,12 +49,33 @@ A device belongs to several groups but scores one pair, so it uses the oldest of
 
 A private job with `regression_guard = "alert"` runs no check. Devices would see when one starts and which reference it uses, both of which follow from metrics without noise.
 
+## Measurements
+
+**Time.** `experiments.guard_cost` times versions 10 to 40 of a steered job, with the real leader and aggregators on a virtual clock. Each phone leaves after one assignment.
+
+| Invited | Seconds without the guard | With it | Phones that scored |
+|---|---|---|---|
+| 100 | 236.5 | 237.2 | 312 |
+| 600, three seeds | 235.6, 236.3, 236.4 | 236.6, 236.6, 236.5 | 1,101 to 1,186 |
+| 2,000 | 236.6 | 236.9 | 1,004 |
+
+The first row is from a sample size of 1,000, which reached 1,700 phones at 600 invited, because pace steering supplies spare candidates. The size is now 700.
+A comparison on real clusters with 300 invited was abandoned: two clusters on three busy cores took 26 to 63 s per round, with the guard or without.
+So the CPU time of a check, and a cohort of 6,000, are not measured.
+
+**Trained models.** `benchmarks.regression_guard default time-zones three-zones collapse slow-writers` ran 70 rounds with 1,000 invited. No healthy run was paused.
+With 60% or all of the updates flipped from version 30 on, all ten runs were paused, at version 36 or 37. The last good version was 29 in one, and 18 or 19 in five,
+where a harmed group had confirmed nothing later. In four it was 30, which has one flipped round, but which its devices still found no worse than their reference.
+
+**Real clusters.** With the simulator's phones and 200 invited, the periodic check confirmed version 19 for all 14 groups. After a far too high learning rate from version 36 on,
+the job was paused at version 45 and named 36. With 40 devices that ran the SDK of d4def0b, blocking and persistent, a tripled loss in one locale from version 6 on paused the job at 11 and named 5.
+
 ## What got worse
 
-- A pause comes about 6 rounds after the harm, not 3. Harm that no mean shows waits for the periodic check, up to 32 rounds.
+- A pause comes 5 to 9 rounds after the harm, not 3. Harm that no mean shows waits for the periodic check, up to 32 rounds.
 - The factor is 1.5, not 1.25.
 - A secure job is never paused, and its alert uses the plain mean, which false reports can move.
-- A small job pays more: a check samples up to a fifth of the candidates for 10 of 20 rounds.
+- Checks cost downloads, and a small job pays more: they sample up to a fifth of its candidates for 10 of 20 rounds.
 
 ## Tests
 
