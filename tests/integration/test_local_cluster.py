@@ -97,6 +97,24 @@ def test_cluster_with_invalid_files_is_inspected_and_stopped(tmp_path):
         assert not any(process.is_running for process in processes)
 
 
+def test_node_with_a_damaged_process_file_is_found(tmp_path):
+    other = LocalCluster.create(tmp_path / "other", coordinator_count=1, aggregator_count=2)
+    directory = tmp_path / "link"
+    with LocalCluster.create(tmp_path / "cluster", coordinator_count=1) as cluster:
+        directory.symlink_to(cluster.directory)
+        processes, process_ids = list_processes(cluster), cluster.get_process_ids()
+        (directory / "coordinator-0/process.json").write_bytes(b"\xff")
+        (directory / "aggregator-0/process.json").unlink()
+        path = directory / "aggregator-1/process.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"start_ticks": 1}))
+        assert get_node_states(directory) == ["ready"] * 4
+        run_cluster_command(directory, "up")
+        assert cluster.get_process_ids() == process_ids
+        assert "Stopped 0 nodes" in run_cluster_command(other.directory, "down").stdout
+        assert "Stopped 4 nodes" in run_cluster_command(directory, "down").stdout
+        assert not any(process.is_running for process in processes)
+
+
 def test_failed_start_shows_the_log_and_stops_the_other_nodes(tmp_path):
     cluster = LocalCluster.create(tmp_path, coordinator_count=1, aggregator_count=1)
     listener = cluster.read_node_config("aggregator-0").listener

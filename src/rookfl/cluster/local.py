@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import ipaddress
+import os
 import secrets
 import signal as signals
 import socket
@@ -200,7 +201,7 @@ class LocalCluster(ClusterDirectory):
         return ClusterError(f"{name} {problem}. The end of {log_file}:\n{tail}")
 
     def _find_process(self, name: str) -> ProcessIdentity | None:
-        return _read_process(self.directory / name / _PROCESS_FILE)
+        return _find_node_process(self.directory / name)
 
     def _stop_nodes(self, names: Iterable[str], signal: int) -> None:
         _stop_processes(list(filter(None, map(self._find_process, names))), signal)
@@ -208,8 +209,8 @@ class LocalCluster(ClusterDirectory):
 
 def find_processes(directory: Path) -> dict[str, ProcessIdentity]:
     """Return the running nodes by name. Reads no file that a user edits."""
-    paths = sorted(directory.glob(f"*/{_PROCESS_FILE}"))
-    return {path.parent.name: process for path in paths if (process := _read_process(path))}
+    paths = sorted(directory.glob("*/"))
+    return {path.name: process for path in paths if (process := _find_node_process(path))}
 
 
 def stop_nodes(directory: Path) -> None:
@@ -223,12 +224,23 @@ def stop_nodes(directory: Path) -> None:
     _stop_processes(processes, signals.SIGTERM)
 
 
-def _read_process(path: Path) -> ProcessIdentity | None:
-    try:
-        process = msgspec.json.decode(path.read_bytes(), type=ProcessIdentity)
-    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
-        return None
-    return process if process.is_running else None
+def _find_node_process(node_directory: Path) -> ProcessIdentity | None:
+    # A command line is empty during an exec and an exit, so it cannot replace the file.
+    with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+        content = (node_directory / _PROCESS_FILE).read_bytes()
+        if (process := msgspec.json.decode(content, type=ProcessIdentity)).is_running:
+            return process
+    # The file may be damaged or deleted. `start_node` makes a node the leader of a session.
+    for process_id in psutil.pids():
+        with contextlib.suppress(OSError, psutil.Error):
+            if os.getsid(process_id) != process_id:
+                continue
+            match psutil.Process(process_id).cmdline():
+                case [*_, "-m", "rookfl", _, node_file, option] if option.startswith("--log-file="):
+                    # In a container, the same path is another directory.
+                    if Path(f"/proc/{process_id}/root{node_file}").parent.samefile(node_directory):
+                        return identify_process(process_id)
+    return None
 
 
 def _stop_processes(nodes: list[ProcessIdentity], signal: int) -> None:
