@@ -7,6 +7,7 @@ import shutil
 import signal
 
 import pytest
+import tomli_w
 
 from rookfl.client import OperatorClient
 from rookfl.cluster.local import choose_loopback_address
@@ -16,6 +17,7 @@ from rookfl.etcd_supervisor.member_state import request_bootstrap
 from rookfl.etcd_supervisor.process import run_etcd
 from rookfl.node.sessions import create_session
 from rookfl.protocol.errors import UnavailableError
+from rookfl.system.serialization.config_files import read_table
 from testkit.deployment import DELTA, DEVICE_COUNT, Deployment, Training
 from testkit.jobs import WAIT_TIMEOUT_SECONDS, send_request
 from testkit.waiting import wait_until
@@ -125,6 +127,44 @@ async def test_one_coordinator_grows_to_three(tmp_path):
         files = deployment.files
         operator = OperatorClient(files.operator_urls, files.operator_token, job.transport)
         assert (await operator.pause_job(job.job_id)).state == "paused"
+
+
+async def test_dead_coordinator_of_three_is_removed_only_after_its_replacement(tmp_path):
+    async with Deployment(tmp_path, aggregator_count=2) as deployment:
+        job, hosts = await deployment.create_job(), deployment.hosts
+        member_ids = await wait_for_members(deployment)
+        await kill_node(deployment, "c0")
+        shutil.rmtree(tmp_path / "data/c0")
+
+        # `deployment generate` refuses these files, but an earlier release writes them.
+        for name in ("c1", "c2"):
+            table = read_table(path := hosts.directory / name / "node.toml")
+            del table["coordinators"]["c0"], table["etcd_member"]["members"]["c0"]
+            del table["etcd_endpoints"][0]
+            path.with_suffix(".new").write_text(tomli_w.dumps(table))
+            path.with_suffix(".new").replace(path)
+            await wait_until(
+                lambda name=name: "etcd_endpoints is now" in read_log(deployment, name)
+            )
+        output = await deployment.run_command("node", "remove", "c0", expected_code=1)
+        assert "c0 cannot be removed: two coordinators" in output
+        config = hosts.read_node_config("c1")
+        async with create_session(config.peer_tls) as session:
+            admin = EtcdAdmin(session, config.etcd_endpoints, WAIT_TIMEOUT_SECONDS)
+            assert {item.name: item.member_id for item in await admin.list_members()} == member_ids
+
+        async with Training(job) as training:
+            await set_coordinator_host(deployment, "c3", choose_loopback_address())
+            start_coordinator(deployment, "c3")
+            await deployment.run_command("node", "wait", "c3", f"--timeout={WAIT_TIMEOUT_SECONDS}")
+            await set_coordinator_host(deployment, "c0", None)
+            await wait_until(lambda: have_loaded_addresses(deployment))
+            await deployment.run_command("node", "remove", "c0")
+            assert (await wait_for_members(deployment)).keys() == {"c1", "c2", "c3"}
+            await kill_node(deployment, "c1")
+            await training.wait_for_rounds(2)
+            job.cluster = deployment.files
+        assert await training.check_history() == 0
 
 
 async def test_removed_coordinator_that_starts_again_stays_out_until_it_is_added(tmp_path):
