@@ -252,6 +252,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [damaged-node-record-without-checksum-is-read](bugs/damaged-node-record-without-checksum-is-read.md): With two coordinators, a damaged node record without a checksum is read
 - [damaged-old-state-stops-two-coordinators](bugs/damaged-old-state-stops-two-coordinators.md): One harmless flipped bit in the `state.json` of 0.5.0 stopped a cluster of two at its upgrade
 - [damaged-page-fails-salvage](bugs/damaged-page-fails-salvage.md): One damaged page of version records cost a backup or salvage the whole job
+- [damaged-process-file-hides-node](bugs/damaged-process-file-hides-node.md): `cluster down` missed a node whose `process.json` was damaged
 - [damaged-progress-hides-missing-versions](bugs/damaged-progress-hides-missing-versions.md): After one flipped bit in a job's `progress` file, a coordinator was ready without the versions that it had missed
 - [damaged-record-without-checksum-is-read](bugs/damaged-record-without-checksum-is-read.md): With two coordinators, a job's damaged record without a checksum was read
 - [damaged-schema-leaves-key-holder-ready](bugs/damaged-schema-leaves-key-holder-ready.md): A key holder with a damaged SQLite schema showed as ready
@@ -452,6 +453,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [repeated-source-job-creation-fails](bugs/repeated-source-job-creation-fails.md): Repeating the creation of a `[source]` job failed after an update and the source's deletion
 - [replaced-gradient-multiplies-proximal-term](bugs/replaced-gradient-multiplies-proximal-term.md): The proximal term was multiplied if `backward` replaced a gradient
 - [resaved-extension-of-upload-loses-flag](bugs/resaved-extension-of-upload-loses-flag.md): An upload's extension loses its flag if it is saved without metadata
+- [resource-limit-wipes-intact-member](bugs/resource-limit-wipes-intact-member.md): A limit on memory or file size wiped an intact etcd member
 - [restart-hides-sleeping-devices-from-gate](bugs/restart-hides-sleeping-devices-from-gate.md): An aggregator's restart hides sleeping devices from a gate
 - [restore-commits-lost-uploads](bugs/restore-commits-lost-uploads.md): A restore succeeded although its uploads were lost meanwhile
 - [restore-during-upgrade-serves-withdrawn-release](bugs/restore-during-upgrade-serves-withdrawn-release.md): A coordinator of 0.4.0 ignored `--serve-release`

@@ -36,9 +36,12 @@ the control would pass.
 
 - The control listens on port 0. On the member's ports, nodes would read an empty cluster. The ports, and the files' permissions, are checked separately.
 - An exit by a signal does not count. It is the OOM killer's or an operator's.
+- Nor does an exit after an error for an exhausted resource, because [an empty directory needs less](bugs/resource-limit-wipes-intact-member.md).
 - An older etcd exits on intact data and passes the control. So the executable must have the lowest minor version of the members that answer, or the next.
 - The data is deleted only after a quorum has committed the removal while this member is stopped, so the others have every committed entry.
   Until then etcd is started on the data again. If all members exit on one entry, all keep their data.
+- A panic under load looks like a damaged page, so it replaces an intact member too. With a crash of every member each 1 to 5 s for 50 s, three members had 2 replacements
+  in 20 exits, and five had 5 in 33. No write was lost, and all voted again. Requiring the others to have run meanwhile would only make this rarer, and was not built.
 - A removed member exits at every start too, and needs no rule of its own.
 - One message remains, `tocommit out of range`. It shows lost writes, and a restart under another leader would vote without them.
 

@@ -346,6 +346,36 @@ async def test_exits_that_the_data_does_not_cause_keep_it(create_group, tmp_path
     await group.assert_recovered(0)
 
 
+@pytest.mark.parametrize(
+    ("limit_option", "expected_error"),
+    [("--fsize=70000000", "file too large"), ("--data=204800000", "out of memory")],
+)
+async def test_resource_limit_that_only_intact_data_exceeds_keeps_it(
+    create_group, tmp_path, caplog, limit_option, expected_error
+):
+    group = await create_group()
+    previous_id, config = await group.get_member_id(0), group.configs[0]
+    binary = tmp_path / "limited-etcd"
+    binary.write_text(f'#!/bin/sh\nexec prlimit {limit_option} {resolve_etcd_binary()} "$@"\n')
+    binary.chmod(0o755)
+    # 100 MiB, so that each limit suffices for a control run and not for the member.
+    for _ in range(100):
+        await group.call_gateway(1, "kv/put", {"key": "AQ==", "value": "AAAA" * (2**20 // 3)})
+    await group.kill_members(0)
+    group.change_member_config(0, binary=binary)
+    group.spawn_members(0)
+    await group.call_gateway(1, "kv/put", {"key": "AQ==", "value": "AAAA" * (2**20 // 3)})
+    await wait_until(lambda: caplog.text.count("exited with code") >= 4)
+    assert "rejoins" not in caplog.text
+    await wait_until(lambda: expected_error in group.members[0].wait_reason)
+
+    await group.kill_members(0)
+    group.configs[0] = config
+    await group.start_members(0)
+    assert await group.get_member_id(0) == previous_id
+    await group.assert_recovered(0)
+
+
 async def test_damaged_member_keeps_its_data_while_the_others_are_no_quorum(create_group, caplog):
     caplog.set_level("INFO")
     group = await create_group()

@@ -1,7 +1,7 @@
 """Decides whether an etcd member exits because of its data (journal/etcd-member-proofs.md).
 
-No message of etcd counts. The data is damaged if etcd keeps exiting on it, while the same
-executable and arguments work on an empty directory of the same disk.
+No message of etcd shows damage. The data is damaged if etcd keeps exiting on it without a lack of
+resources, while the same executable and arguments work on an empty directory of the same disk.
 """
 
 import asyncio
@@ -40,10 +40,19 @@ class DamageDetector:
     def reset_exits(self) -> None:
         self._exit_count = 0
 
-    async def record_exit(self, arguments: list[str], exit_code: int, run_seconds: float) -> None:
+    async def record_exit(
+        self, arguments: list[str], output: EtcdOutput, exit_code: int, run_seconds: float
+    ) -> None:
         """A negative `exit_code` is another process's signal, such as the OOM killer's."""
         previous_count, self._exit_count = self._exit_count, 0
         if exit_code < 0:
+            return
+        # A control run would pass, because an empty directory needs less of every resource.
+        if output.resource_error:
+            _logger.error(
+                "etcd has exited after the error %r, so %s is kept; raise that limit of the host",
+                *(output.resource_error, self._data_directory),
+            )
             return
         if previous_count == 0 or run_seconds > _MAX_RUN_SECONDS:
             self._exit_count = 1

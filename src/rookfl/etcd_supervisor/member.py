@@ -255,8 +255,10 @@ class EtcdMember:
             self._damage.reset_exits()
         else:
             self.wait_reason = f"etcd has exited with code {process.result()}"
+            if output.resource_error:
+                self.wait_reason += f": {output.resource_error}"
             run_seconds = time.monotonic() - start_time
-            await self._damage.record_exit(arguments, process.result(), run_seconds)
+            await self._damage.record_exit(arguments, output, process.result(), run_seconds)
 
     async def _promote_member(self, output: EtcdOutput) -> None:
         """Return once the member is a voter in Raft's configuration, or can never become one."""

@@ -24,6 +24,11 @@ _INFO_PREFIX = '{"level":"info"'
 _INHERITED_PATTERN = re.compile(r"PATH|GOMAXPROCS|SSL_CERT_(FILE|DIR)|ETCD_\w+")
 _CONFIGURATION_PATTERN = re.compile(r"switched to configuration voters=\(([\d ]*)\)")
 _LOST_ENTRIES_PATTERN = re.compile(r"tocommit\(\d+\) is out of range")
+# Go's texts of ENOSPC, EDQUOT, EFBIG, EMFILE, ENFILE and ENOMEM, and its runtime's own failures.
+_RESOURCE_ERROR_PATTERN = re.compile(
+    "no space left on device|disk quota exceeded|file too large|too many open files"
+    "|cannot allocate memory|out of memory|failed to create new OS thread|pthread_create failed"
+)
 
 _logger = logging.getLogger("etcd")
 
@@ -37,10 +42,14 @@ class EtcdOutput:
     has_committed: bool = False
     # The leader has an acknowledgement of entries that this member's log lacks.
     has_lost_entries: bool = False
+    # The operating system has refused etcd a resource, such as memory or disk space.
+    resource_error: str | None = None
 
     def parse_line(self, line: str) -> None:
         if match := _CONFIGURATION_PATTERN.search(line):
             self.voter_ids = match[1].split()
+        if match := _RESOURCE_ERROR_PATTERN.search(line):
+            self.resource_error = match[0]
         self.has_committed |= "published local member to cluster" in line
         self.has_lost_entries |= bool(_LOST_ENTRIES_PATTERN.search(line))
 
