@@ -17,8 +17,8 @@ def enroll_processes(cluster, device_count=1, holder_keys=None):
     keys = [Ed25519PrivateKey.generate() for _ in range(device_count)]
     public_keys = [key.public_key().public_bytes_raw() for key in keys]
     tokens = [
-        issue_enrolled_token(cluster.enrollment_key, f"program-{index}", public_key)
-        for index, public_key in enumerate(public_keys)
+        issue_enrolled_token(cluster.enrollment_key, f"program-{public_key.hex()[:16]}", public_key)
+        for public_key in public_keys
     ]
     holder_keys = holder_keys or [keys[0] for keys in cluster.key_holder_public_keys]
     return ",".join(tokens), {

@@ -34,7 +34,7 @@ async def test_rounds_allocate_under_four_models(create_job, tmp_path, name, is_
     model = encode_tensors({"w": np.random.default_rng(0).standard_normal((2048, 1024), "f")})
     job = await create_job(1, 1, model, max_version=ROUND_COUNT, **SETTINGS[name])
     public_key = open_secure_device(tmp_path, holder_keys=None).public_key
-    token = issue_enrolled_token(job.cluster.enrollment_key, "device", public_key)
+    token = issue_enrolled_token(job.cluster.enrollment_key, job.job_id, public_key)
     arguments = job.job_id, job.cluster.device_urls, token, tmp_path
     options = {"is_persistent": is_persistent, "round_count": ROUND_COUNT}
     async with start_device_process(COMMAND, *arguments, **options) as process:

@@ -84,7 +84,9 @@ async def test_simulated_phones_publish_verified_versions(cluster, transport, tm
         selection_window_seconds=0.1,
         secure_aggregation=SecureAggregationConfig(slice_count=2),
     )
-    await job.operator.create_job(job.job_id, config, encode_tensors(create_model("small", 1)))
+    # Both cases have the same phones, each of which is in only one sum of a model.
+    model = create_model("small", 1 if deltas == "trained" else 2)
+    await job.operator.create_job(job.job_id, config, encode_tensors(model))
     (scenario_file := tmp_path / "scenario.toml").write_text(SCENARIO.format(deltas))
     command = [sys.executable, "-m", "rookfl", "simulate", scenario_file, "--json", "--processes=2"]
     command += ["--cluster", cluster.directory, "--job-id", job.job_id]
