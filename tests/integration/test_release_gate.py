@@ -141,14 +141,20 @@ async def score_and_release(job, get_loss, version, **options):
         await asyncio.gather(*tasks, return_exceptions=True)
 
 
-async def test_gate_compares_with_the_staged_release_too(create_job):
+async def create_paused_job(create_job):
+    """Version n, up to 4, has b = 10 + n."""
     job = await create_job(2, 2, min_metric_group_size=2)
     for _ in range(4):
         await job.open_round()
         await job.report_updates(*[({"a": [0, 0], "b": [1]}, 1)] * 2)
     await job.wait_for_values(4)
+    await job.operator.pause_job(job.job_id)
+    return job
+
+
+async def test_gate_compares_with_the_staged_release_too(create_job):
+    job = await create_paused_job(create_job)
     operator, job_id = job.operator, job.job_id
-    await operator.pause_job(job_id)
 
     def get_loss(model):
         return [6, 5, 4, 2, 1][int(model["b"][0]) - 10]
@@ -164,13 +170,8 @@ async def test_gate_compares_with_the_staged_release_too(create_job):
 
 
 async def test_gate_compares_with_the_release_that_untargeted_devices_have_kept(create_job):
-    job = await create_job(2, 2, min_metric_group_size=2)
-    for _ in range(4):
-        await job.open_round()
-        await job.report_updates(*[({"a": [0, 0], "b": [1]}, 1)] * 2)
-    await job.wait_for_values(4)
+    job = await create_paused_job(create_job)
     operator, job_id = job.operator, job.job_id
-    await operator.pause_job(job_id)
     await operator.release_version(job_id, 1, skip_gate=True)
     await operator.update_config(job_id, {"targeting": {"locales": ["de"]}})
     await operator.release_version(job_id, 2, skip_gate=True)
