@@ -11,7 +11,6 @@ from pathlib import Path
 import numpy as np
 
 from rookfl import client as sdk
-from rookfl.auth.enrollment import issue_enrolled_token
 from rookfl.cluster.local import LocalCluster
 
 TARGET = np.arange(32, dtype=np.float32).reshape(8, 4) / 32
@@ -25,7 +24,10 @@ def train(model, settings):
 async def run_device(cluster, job_id, index):
     device_id, options = f"device-{index}", {"locale": ("en-US", "de-DE")[index % 2]}
     token = sdk.issue_device_token(cluster.device_key, device_id)
-    if cluster.key_holder_names:
+    # Release 0.3.0 has no key holders.
+    if getattr(cluster, "key_holder_names", None):
+        from rookfl.auth.enrollment import issue_enrolled_token
+
         directory, keys = cluster.directory / "devices" / device_id, cluster.key_holder_public_keys
         options["secure"] = secure = sdk.open_secure_device(directory, holder_keys=keys)
         token = issue_enrolled_token(cluster.enrollment_key, device_id, secure.public_key)
