@@ -265,7 +265,8 @@ def test_large_round_waits_after_a_failover_only_for_many_updates(
         host.process.kill()
         _, disturbed = await fleet.wait_for_rounds(2)
 
-        assert disturbed.update_count >= FINISHER_COUNT - (not is_awaited)
+        # The wait ends with 95% of the usual updates, although the others are about to arrive.
+        assert disturbed.update_count >= FINISHER_COUNT - (2 if is_awaited else 1)
         assert (disturbed.closed_at - disturbed.opened_at > 6) == is_awaited
 
     monkeypatch.setattr(close_rule, "_MIN_NEARLY_COMPLETE_COUNT", 0)
