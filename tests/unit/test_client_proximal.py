@@ -138,6 +138,18 @@ def test_optimizer_without_a_rate_is_refused(module):
     add_proximal_gradient(module, MODEL, 1)
     with pytest.raises(ValueError, match="SGD has no lr"):
         optimizer.step()
+    add_proximal_gradient(module, MODEL, 0)
+    optimizer.step()
+
+
+def test_term_does_not_diverge_at_a_rate_that_only_clipping_keeps_stable(module):
+    optimizer = torch.optim.SGD(module.parameters(), lr=20)
+    for _ in range(8):
+        optimizer.zero_grad()
+        accumulate_gradient(module, 1)
+        nn.utils.clip_grad_norm_(module.parameters(), 0.05)
+        optimizer.step()
+    assert module.weight[0].tolist() == pytest.approx([3 - 20 * 0.05, -1], abs=1e-4)
 
 
 @pytest.mark.parametrize("proximal_mu", [0, 1])

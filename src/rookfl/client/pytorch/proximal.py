@@ -4,6 +4,7 @@ The term never enters `.grad`, so no accumulation, scaling, clipping or assignme
 """
 
 from dataclasses import dataclass
+from typing import Any
 
 import torch
 from torch.optim.optimizer import register_optimizer_step_post_hook
@@ -42,6 +43,16 @@ def is_term_lost(parameter: torch.Tensor, base: torch.Tensor) -> bool:
     return not (is_zero or torch.equal(parameter - base.to(parameter), term.difference))
 
 
+def _get_rate(optimizer: torch.optim.Optimizer, group: dict[str, Any]) -> float:
+    if group.get("lr") is None:
+        raise ValueError(
+            f"the proximal term needs a learning rate; {type(optimizer).__name__} has no lr. Set "
+            "one, or replace add_proximal_gradient by adding proximal_mu * (parameter - "
+            "downloaded value) to each gradient"
+        )
+    return float(group["lr"])
+
+
 @torch.no_grad()
 def _apply_terms(optimizer: torch.optim.Optimizer, *_: object) -> None:
     # `GradScaler` calls the step of a fused optimizer even if that must skip it.
@@ -50,10 +61,10 @@ def _apply_terms(optimizer: torch.optim.Optimizer, *_: object) -> None:
     for group in optimizer.param_groups:
         for parameter in group["params"]:
             if parameter in _terms and (term := _terms[parameter]).difference is not None:
-                if group.get("lr") is None:
-                    name = type(optimizer).__name__
-                    raise ValueError(f"the proximal term needs a learning rate; {name} has no lr")
-                parameter.sub_(group["lr"] * term.proximal_mu * term.difference)
+                if term.proximal_mu:
+                    # A factor above 1 would pass the base, and one above 2 would diverge.
+                    factor = min(_get_rate(optimizer, group) * term.proximal_mu, 1.0)
+                    parameter.sub_(factor * term.difference)
                 term.difference, term.has_optimizer = None, True
 
 
