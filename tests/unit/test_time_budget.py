@@ -11,6 +11,7 @@ from msgspec import UNSET, structs
 from rookfl.core.aggregation.convergence import advance_convergence, get_work_level
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
+from rookfl.core.devices.work_plan import estimate_transfer_seconds
 from rookfl.core.records.budgets import GroupArrivals, RoundArrivals, RoundBudget, TimingClass
 from rookfl.core.records.manifest import LearningState
 from rookfl.core.records.rounds import Phase, Progress, Round
@@ -24,7 +25,12 @@ from rookfl.core.rounds.close_rule import (
 from rookfl.core.settings.optimizer import WhitenedConfig
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.weighting.device_classes import classify_members, classify_update
-from rookfl.protocol.encodings import encode_model_copy, estimate_transfer_sizes
+from rookfl.protocol.encodings import (
+    encode_model_copy,
+    encode_quantized,
+    estimate_transfer_sizes,
+    find_exact_tensors,
+)
 from rookfl.simulator.population import Population
 from rookfl.simulator.scenario import Scenario
 from rookfl.tensors import encode_tensors
@@ -240,9 +246,30 @@ def test_work_level_without_a_reported_loss(settings, version, expected):
 def test_estimated_sizes_follow_the_encodings_and_leave_frozen_tensors_out_of_the_upload():
     config = JobConfig(frozen_tensors=("base",))
     content = encode_tensors({name: np.ones((256, 256), np.float32) for name in ("base", "head")})
-    download_size, upload_size = estimate_transfer_sizes(config, content)
+    download_size, upload_size, _ = estimate_transfer_sizes(config, content)
     assert download_size == pytest.approx(len(encode_model_copy(config, content)), rel=0.01)
     assert upload_size == pytest.approx(256 * 256 / 2, rel=0.1)
+
+
+@pytest.mark.parametrize("work_level", [0, 0.5, 1])
+@pytest.mark.parametrize("matrix_row_count", [0, 4000])
+def test_planned_work_and_an_upload_with_unsampled_tensors_fit_the_budget(
+    matrix_row_count, work_level
+):
+    config, generator = JobConfig(), np.random.default_rng(0)
+    shapes = {"vector": (1, 100_000), "matrix": (matrix_row_count, 256)}
+    model = {name: np.float32(generator.normal(size=shape)) for name, shape in shapes.items()}
+    *sizes, unsampled_size = estimate_transfer_sizes(config, encode_tensors(model))
+    reports = [ReadyReport(10**6, speed, 10, 500, follows_plan=True) for speed in (5e4, 10**6)]
+    members = [Member("en/0", True, report) for report in (reports[0], *reports[1:] * 2)] * 100
+    budget = choose_budget(config, members, work_level, [], *sizes, unsampled_size=unsampled_size)
+    roles = dict.fromkeys(model, "trained")
+    exact_tensors = find_exact_tensors(config, model, roles, is_download=False)
+    for report in reports:
+        work = budget.plan_device_work(config, report)
+        upload = encode_quantized(model, "int4", exact_tensors, generator, work.row_fraction)
+        seconds = estimate_transfer_seconds(report, sizes[0], len(upload))
+        assert seconds + work.example_count / 10 < 1.01 * budget.seconds
 
 
 @pytest.mark.parametrize(

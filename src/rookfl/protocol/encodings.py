@@ -77,8 +77,8 @@ def encode_model_copy(config: JobConfig, content: bytes) -> bytes | None:
     return encode_quantized(model, config.download_encoding, exact_tensors)
 
 
-def estimate_transfer_sizes(config: JobConfig, content: bytes) -> tuple[int, int]:
-    """Return the tensors' bytes in a device's download and upload of the model `content`."""
+def estimate_transfer_sizes(config: JobConfig, content: bytes) -> tuple[int, int, int]:
+    """Return the bytes of a download and an upload of `content`, and those that no sample omits."""
     model, roles = decode_model(config, content)
 
     def count_bytes(tensors: Tensors, encoding: Encoding, is_download: bool) -> int:
@@ -94,8 +94,12 @@ def estimate_transfer_sizes(config: JobConfig, content: bytes) -> tuple[int, int
     uploaded = {name: tensor for name, tensor in model.items() if roles[name] != "frozen"}
     download_size = count_bytes(model, config.download_encoding, True)
     if config.secure_aggregation:
-        return download_size, estimate_upload_size(config, [t.size for t in uploaded.values()])
-    return download_size, count_bytes(uploaded, config.assigned_upload_encoding, False)
+        sizes = [tensor.size for tensor in uploaded.values()]
+        return download_size, estimate_upload_size(config, sizes), 0
+    exact_tensors = find_exact_tensors(config, model, roles, is_download=False)
+    names = uploaded.keys() - select_quantized_tensors(get_schema(uploaded), exact_tensors).keys()
+    upload_size = count_bytes(uploaded, config.assigned_upload_encoding, False)
+    return download_size, upload_size, sum(uploaded[name].nbytes for name in names)
 
 
 def select_quantized_tensors(schema: Schema, exact_tensors: Collection[str]) -> Schema:

@@ -145,6 +145,7 @@ class MemberReplies:
             self._assigned_round_ids[job.job_id] = round_.round_id
             message = "job %s: round %d first assignment seconds: age=%.3f"
             logger.info(message, job.job_id, round_.round_id, age_seconds)
+        seconds = budget.assign_seconds(request.ready)
         return Assignment(
             job_id=job.job_id,
             round_id=round_.round_id,
@@ -161,7 +162,7 @@ class MemberReplies:
             frozen_tensors=context.plan.frozen_tensors or (),
             metrics=tuple(context.config.metrics),
             metric_ranges=context.config.metrics,
-            budget_seconds=budget.seconds and max(0.0, budget.seconds - age_seconds),
+            budget_seconds=seconds and max(0.0, seconds - age_seconds),
             upload_size=budget.upload_size if has_encoding else context.base.model_size,
             row_fractions=budget.row_fractions if has_encoding else ALL_ROWS,
             secure=context.create_secure_assignment(pseudonym),

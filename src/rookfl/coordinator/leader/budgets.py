@@ -104,7 +104,7 @@ class BudgetPlanner:
         self._collector = collector
         self._replicator = replicator
         # The download and upload sizes under a configuration. A job's tensors never change shape.
-        self._sizes: tuple[JobConfig, tuple[int, int]] | None = None
+        self._sizes: tuple[JobConfig, tuple[int, int, int]] | None = None
 
     async def choose_budget(
         self, job: Job, parent: Manifest, members: list[Member], is_evaluation: bool
@@ -115,7 +115,8 @@ class BudgetPlanner:
         if job.ended_rounds and not self._collector.has_collected:
             await self._collector.collect_arrivals()
         has_reports = any(member.report for member in members)
-        plain_size, upload_size = await self._load_sizes(job) if has_reports else (0, 0)
+        sizes = await self._load_sizes(job) if has_reports else (0, 0, 0)
+        plain_size, upload_size, unsampled_size = sizes
         download_size = estimate_download_size(config, job.recent_versions, plain_size)
         level, history = get_work_level(config, parent), self._collector.get_history()
         budget = choose_budget(
@@ -127,10 +128,11 @@ class BudgetPlanner:
             upload_size,
             should_cover_slow_groups(parent),
             prefetch_size=plain_size,
+            unsampled_size=unsampled_size,
         )
         return add_copy_spacing(config, budget, members, level, job.latest.model_size)
 
-    async def _load_sizes(self, job: Job) -> tuple[int, int]:
+    async def _load_sizes(self, job: Job) -> tuple[int, int, int]:
         if self._sizes is None or self._sizes[0] != job.config:
             digest = job.latest.model_digest
             blobs = await self._replicator.read_blobs(job.job_id, job.latest, [digest])

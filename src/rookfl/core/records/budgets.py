@@ -14,6 +14,7 @@ from rookfl.core.devices.work_plan import (
     RowFractions,
     WorkPlan,
     estimate_transfer_seconds,
+    get_upload_speed,
     plan_full_work,
     plan_work,
 )
@@ -42,7 +43,7 @@ class TimingClass(enum.IntEnum):
 class RoundBudget(Struct, frozen=True, kw_only=True):
     """Fixed when a round opens. Times are in seconds from the opening, and sizes in bytes."""
 
-    # `Assignment.budget_seconds`. With None, every device does its full work.
+    # The base of `Assignment.budget_seconds`. With None, every device does its full work.
     seconds: float | None = None
     # What the ready reports ask for, and the budget before late reports have lengthened it.
     reported_seconds: float | None = None
@@ -53,6 +54,8 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     unplanned_close_seconds: float | None = None
     download_size: int = 0
     upload_size: int = 0
+    # The part of `upload_size` that a device sends at any row fraction.
+    unsampled_size: int | msgspec.UnsetType = msgspec.UNSET
     # `VersionRecord.copy_spacing` of the version that the round publishes.
     copy_spacing: float | None = None
     # From 0 for the shortest budget to 1 for full work.
@@ -63,15 +66,26 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
     # That of the round's plan.
     weight_quorum: int | msgspec.UnsetType = msgspec.UNSET
 
+    def assign_seconds(self, report: ReadyReport | None) -> float | None:
+        """Return `seconds`, less the time of the unsampled bytes that the device's plan omits.
+
+        Installed apps take their row fraction of `upload_size` for the size of their upload.
+        """
+        if self.seconds is None or report is None:
+            return self.seconds
+        size = (1 - self.row_fractions[0]) * (self.unsampled_size or 0)
+        return max(0.0, self.seconds - size / get_upload_speed(report) / PLANNED_FRACTION)
+
     def assign_training(self, config: JobConfig, report: ReadyReport | None) -> TrainingSettings:
         """Return the assignment's `training`, with more steps if the device has time for them."""
         training = config.assigned_training
         if "max_step_count" in config.training:
             return training
-        if self.seconds is None or report is None or not is_plannable(report):
+        seconds = self.assign_seconds(report)
+        if seconds is None or report is None or not is_plannable(report):
             return training
         work = plan_work(
-            _EXTENDED_BUDGET_FRACTION * self.seconds,
+            _EXTENDED_BUDGET_FRACTION * seconds,
             report,
             self.download_size,
             self.upload_size,
@@ -88,7 +102,7 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
         if report is None or not is_plannable(report):
             return plan_full_work(report.example_count if report else None, training)
         sizes = self.download_size, self.upload_size
-        return plan_work(self.seconds, report, *sizes, training, self.row_fractions)
+        return plan_work(self.assign_seconds(report), report, *sizes, training, self.row_fractions)
 
     def classify_device(self, config: JobConfig, member: Member) -> TimingClass:
         if self.seconds is None or is_unplanned(member):
@@ -98,6 +112,7 @@ class RoundBudget(Struct, frozen=True, kw_only=True):
         assert report.examples_per_second is not None
         work = self.plan_device_work(config, report)
         upload_size = work.row_fraction * self.upload_size
+        upload_size += (1 - work.row_fraction) * (self.unsampled_size or 0)
         seconds = estimate_transfer_seconds(report, self.download_size, upload_size)
         seconds += work.example_count / report.examples_per_second
         is_critical = seconds >= _CRITICAL_FRACTION * PLANNED_FRACTION * self.seconds

@@ -8,6 +8,8 @@ from collections.abc import Iterable, Sequence
 from itertools import chain
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.devices.work_plan import (
@@ -78,9 +80,9 @@ _MAX_ROW_FRACTION_RATIO = 8
 class _MinimalUpdate(NamedTuple):
     """The times that a device's report predicts for `MIN_EXAMPLE_COUNT` examples."""
 
-    # Of the download and the training.
+    # Of the download, the training and the tensors that are never sampled.
     fixed_seconds: float
-    # Of the whole delta.
+    # Of the other tensors, if they are sent whole.
     upload_seconds: float
 
     def estimate_seconds(self, row_fraction: float) -> float:
@@ -96,6 +98,7 @@ def choose_budget(
     upload_size: int,
     covers_slow_groups: bool = False,
     prefetch_size: int = 0,
+    unsampled_size: int = 0,
 ) -> RoundBudget:
     """Return the budget of a training round. An evaluation round has `RoundBudget()`.
 
@@ -107,9 +110,8 @@ def choose_budget(
     recent = _select_recent_rounds(config, history)
     slow_level = 1.0 if covers_slow_groups else work_level
     unplanned_seconds = _estimate_unplanned_seconds(recent, slow_level)
-    reported_seconds, updates = _fit_reports(
-        config, members, work_level, slow_level, download_size, upload_size, prefetch_size
-    )
+    sizes = download_size, upload_size, prefetch_size, unsampled_size
+    reported_seconds, updates = _fit_reports(config, members, work_level, slow_level, *sizes)
     # A budget would let one device's data change the updates of others, which no noise covers.
     if reported_seconds is None or config.privacy:
         return RoundBudget(unplanned_close_seconds=unplanned_seconds)
@@ -129,6 +131,7 @@ def choose_budget(
         unplanned_close_seconds=unplanned_seconds,
         download_size=download_size,
         upload_size=upload_size,
+        unsampled_size=unsampled_size or UNSET,
         work_level=work_level,
         row_fractions=_fit_row_fractions(config, work_level, updates, seconds),
     )
@@ -187,6 +190,7 @@ def _fit_reports(
     download_size: int,
     upload_size: int,
     prefetch_size: int,
+    unsampled_size: int,
 ) -> tuple[float | None, list[_MinimalUpdate]]:
     """Return the budget that the reports alone ask for, and the updates that fit the deadline.
 
@@ -202,13 +206,13 @@ def _fit_reports(
     for member in members:
         if (report := member.report) and is_plannable(report):
             assert report.examples_per_second is not None
-            download_seconds = estimate_transfer_seconds(report, download_size, 0)
-            upload_seconds = upload_size / get_upload_speed(report)
+            transfer_seconds = estimate_transfer_seconds(report, download_size, unsampled_size)
+            upload_seconds = (upload_size - unsampled_size) / get_upload_speed(report)
             least_seconds, most_seconds = (item * upload_seconds for item in row_fractions)
             count = plan_full_work(report.example_count, training).example_count
             # The quantile's own margin covers a minimal update, which a device sends in any case.
             seconds = min(count, MIN_EXAMPLE_COUNT) / report.examples_per_second
-            update = _MinimalUpdate(download_seconds + seconds, upload_seconds)
+            update = _MinimalUpdate(transfer_seconds + seconds, upload_seconds)
             seconds = update.estimate_seconds(row_fractions[0])
             min_seconds[member.stratum].append(seconds)
             if seconds <= config.deadline_seconds:
@@ -218,7 +222,7 @@ def _fit_reports(
                 seconds = max(seconds, (seconds + prefetch_seconds) / 2)
                 needed_seconds += [seconds] if seconds <= config.deadline_seconds else []
             training_seconds = count / report.examples_per_second
-            seconds = download_seconds + training_seconds
+            seconds = transfer_seconds + training_seconds
             full_seconds[member.stratum].append((seconds + upload_seconds) / PLANNED_FRACTION)
             share_seconds = training_seconds * UPLOAD_SHARE / (1 - UPLOAD_SHARE)
             seconds += min(max(share_seconds, least_seconds), most_seconds)
