@@ -173,6 +173,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
+- [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends
 - [storm-delays-invited-devices](bugs/storm-delays-invited-devices.md): A storm of check-ins delays invited devices that share its addresses
 
@@ -211,6 +212,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [blocked-job-loses-its-guards](bugs/blocked-job-loses-its-guards.md): A job with an unreadable record lost its flags, its served model and its arm
 - [blocked-job-prevents-complete-withdrawal](bugs/blocked-job-prevents-complete-withdrawal.md): An unrelated blocked job prevented the withdrawal of a complete release
 - [blocked-job-prevents-withdrawal](bugs/blocked-job-prevents-withdrawal.md): An unrelated blocked job prevented the withdrawal of a staged release
+- [budget-assumes-that-exact-tensors-are-sampled](bugs/budget-assumes-that-exact-tensors-are-sampled.md): The time budget assumed that float32 tensors are sampled too
 - [busy-job-keeps-old-format](bugs/busy-job-keeps-old-format.md): A busy job never moved to the new format
 - [busy-leader-is-deposed](bugs/busy-leader-is-deposed.md): A busy leader was deposed, and then each successor
 - [ca-file-with-byte-order-mark](bugs/ca-file-with-byte-order-mark.md): A byte order mark in `ca.pem` crashed a local cluster's readiness check
@@ -426,6 +428,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base
 - [private-secure-slices-shorten-mean](bugs/private-secure-slices-shorten-mean.md): A private secure job published a fraction of the mean delta
 - [prolific-minority-counts-too-little](bugs/prolific-minority-counts-too-little.md): Heavy writers counted too little although direction classes found them
+- [proximal-term-diverges-at-high-rate](bugs/proximal-term-diverges-at-high-rate.md): The proximal term diverged at a rate that only clipping kept stable
 - [proximal-term-doubles-after-skipped-step](bugs/proximal-term-doubles-after-skipped-step.md): The proximal term counted twice after a skipped step
 - [proximal-term-lost-with-opacus](bugs/proximal-term-lost-with-opacus.md): An optimizer that rebuilds `.grad` dropped the proximal term
 - [proximal-term-lost-with-scaler](bugs/proximal-term-lost-with-scaler.md): The proximal term was lost under a `GradScaler` with clipping
@@ -496,6 +499,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [salvage-revives-deleted-records](bugs/salvage-revives-deleted-records.md): A salvage of a damaged database revived records of deleted jobs
 - [salvage-saves-previous-job-record](bugs/salvage-saves-previous-job-record.md): After one flipped bit, `backup salvage` omitted the last version and exited with 0
 - [salvage-writes-unrestorable-backup](bugs/salvage-writes-unrestorable-backup.md): `backup salvage` exited with 0 and wrote a backup with a gap in its versions
+- [scattered-unused-values-are-erased](bugs/scattered-unused-values-are-erased.md): Any penalty on the devices erased the unused values of a matrix whose slices had grown
 - [script-shares-are-ignored](bugs/script-shares-are-ignored.md): Population shares by script gave the wrong weights
 - [second-process-deletes-temporary-files](bugs/second-process-deletes-temporary-files.md): A second process deleted a coordinator's temporary files
 - [second-restore-ignores-tombstone](bugs/second-restore-ignores-tombstone.md): A second restore reused version numbers that the cluster knew

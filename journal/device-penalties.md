@@ -13,7 +13,7 @@ L1, L2, their sum, decoupled decay and an L2 penalty under Adam all shrink a val
   Otherwise the remainder is a rare row's gradient, and is learned.
 - **A vector or narrow table** has no such slices. Its unused values lie on one curve, which a search over 38 ratios of amount to factor finds as a cluster that is denser than its neighborhood.
   Rounding destroys that curve, so such tensors are listed in the assignment's `exact_tensors`. Installed apps already obey that list, and the server accepts any encoding.
-  An upload grows by 1.1% for the 8 MB preset, and by 5.5% for an LSTM of 10,000 words and 670 units. Other optimizers and private jobs are unchanged.
+  A whole upload grows by 1.1% for the 8 MB preset, and by 5.5% for an LSTM of 10,000 words and 670 units. Other optimizers and private jobs are unchanged.
 - **The errors** are the uploads' rounding, 12% of the tensor's RMS for the int8 copy and sampled rows, and twice the last step's RMS for a difference download.
 
 The two cases above now change by 0.15% and 0.23%.
@@ -43,4 +43,4 @@ On ten other seeds of the final test, 673 of 676 cases with the strict limit pas
 They moved 23 to 70 times a penalty of 0.05%, which was under a tenth of the download's rounding error.
 
 - While a difference download is as coarse as the values, as in the first rounds of random or tiny weights, no sign or fit survives. Unused values then move by up to 3.4 times that rounding error. The test allows 4.
-- A shrinking value cannot be told from a trained one by itself. So fewer than 8 unused values of a vector, and unused values scattered through a wide matrix, are amplified like trained ones.
+- A shrinking value cannot be told from a trained one by itself. So fewer than 8 unused values of a vector, and unused values scattered through a wide matrix, [are amplified](bugs/scattered-unused-values-are-amplified.md).

@@ -12,6 +12,7 @@ With d as a value's mean delta less its [penalty](device-penalties.md):
 1. Every step is at most `rate × gain × (2 × min(row RMS, column RMS) + A × |d|)`.
 2. It is also at most `A × |d|`, unless the tensor's agreement has once exceeded 0.5 and every slice through the value has grown.
    A slice has grown if the moving sum (factor 0.7) of `max(p, 0.02 p)` is at least 0, where p is the raw mean delta times the parameter.
+   The value also needs [evidence of its own](bugs/scattered-unused-values-are-erased.md), which was added after the runs below.
 3. A chance-level start with uncorrelated columns presets both conditions. A miss only delays training by a few rounds.
 
 The bounds on the rate, the gain and the scale are gone, and so is `Manifest.starts_untrained`.

@@ -15,6 +15,7 @@ from rookfl.core.rounds.downloads import VARIANT_COUNT, Grid
 from rookfl.protocol.encodings import decode_quantized, encode_quantized, find_exact_tensors
 from rookfl.tensors import encode_tensors
 from rookfl.tensors.quantization import BLOCK_SIZE, CODE_BITS, dequantize_values, quantize_values
+from testkit.known_bugs import expect_bug, mark_known_bug
 
 ROUND_COUNT = 25
 # Each of these deltas stands for an equal share of the updates, which round independently.
@@ -135,3 +136,47 @@ def test_unused_values_move_by_their_penalty_and_used_ones_are_learned(case):
         assert change < 3 * penalty + 4 * copy_error
     else:
         assert penalty / 2 <= change <= 3 * penalty
+
+
+def train_feature_weights(shape, unused_count, update_count, penalty_factor):
+    """Fine-tune a logistic regression with an L2 penalty, whose unused weights are scattered.
+
+    Return their change over their penalty, and the used weights' error over their initial one.
+    """
+    generator, state, size = np.random.default_rng(0), {}, math.prod(shape)
+    initial = weights = generator.normal(size=size).astype(np.float32)
+    target = generator.normal(initial, 0.5)
+    unused, used = np.split(generator.permutation(size), [unused_count])
+    optimizer, round_count = create_optimizer(JobConfig().optimizer), 40
+    for number in range(1, round_count + 1):
+        features = generator.choice(used, (64 * update_count, 4))
+        labels = generator.logistic(size=len(features)) < target[features].sum(1)
+        errors = labels - 1 / (1 + np.exp(-weights[features].sum(1)))
+        gradient = np.bincount(features.ravel(), errors.repeat(4), size) / len(features)
+        mean, norm = 0.4 * gradient - penalty_factor * weights, 0.1 * errors.std()
+        inputs = StepInput({"w": weights.reshape(shape)}, mean, state, number, update_count, norm)
+        step, state = optimizer.compute_step(inputs)
+        weights = np.float32(weights + step)
+    penalty = round_count * penalty_factor * np.linalg.norm(initial[unused])
+    before, after = (np.linalg.norm((item - target)[used]) for item in (initial, weights))
+    return np.linalg.norm((weights - initial)[unused]) / penalty, after / before
+
+
+# The unused values of a wide matrix that fill no slice, and too few of a vector for a fit.
+UNFITTED_LAYOUTS = [((64, 32), 600), ((64, 32), 1600), ((64,), 5)]
+
+
+@pytest.mark.parametrize("update_count", [20, 3000])
+@pytest.mark.parametrize(("shape", "unused_count"), UNFITTED_LAYOUTS, ids=str)
+def test_penalty_that_no_fit_recognizes_keeps_the_step_bound(shape, unused_count, update_count):
+    amplification, error_ratio = train_feature_weights(shape, unused_count, update_count, 4e-6)
+    assert amplification < 10 * math.sqrt(update_count)
+    assert error_ratio < 0.9
+
+
+@mark_known_bug("scattered-unused-values-are-amplified")
+@pytest.mark.parametrize(("shape", "unused_count"), UNFITTED_LAYOUTS, ids=str)
+def test_scattered_unused_values_move_by_their_penalty(shape, unused_count):
+    amplification, _ = train_feature_weights(shape, unused_count, 3000, 4e-6)
+    with expect_bug():
+        assert amplification <= 3

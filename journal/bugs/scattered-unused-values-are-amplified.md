@@ -1,0 +1,24 @@
+# The default optimizer amplifies the penalty of unused values that no fit recognizes
+
+Status: open
+
+The [fit of the devices' penalty](../device-penalties.md) misses unused values that are scattered through a wide matrix, and those of a vector or narrow table that has few:
+under 8 always, and up to about 15% sometimes. They shrink by up to 10 × √(update count) times their penalty, as in format 5.
+
+A tester (a model) measured the harm on a pretrained logistic regression with a 64 × 32 table of feature crosses, 30% or 78% of them unused, in single runs of 80 rounds with pooled gradients.
+
+| Updates | L2 penalty per round | The unused weights' change | Loss of accuracy on their features |
+|---|---|---|---|
+| 20 | 4e-6 or 4e-5 | 0.3% or 9% | At most 0.1 points |
+| 3,000 | 4e-6 | 9 to 10% | At most 0.1 |
+| 3,000 | 1.2e-5 | 32 to 34% | 0.2 |
+| 3,000 | 4e-5 | 69 to 88% | 3 to 21 (format 5: 4 to 12) |
+
+In the last row the penalty of a large weight exceeds the typical gradient, so [even that bound is lifted](scattered-unused-values-are-erased.md).
+Few unused values of a vector changed by up to 26% in 100 rounds, which cost no accuracy. Unused embeddings, input features and output classes fill whole slices, and are not affected.
+
+**What was tried.** Every delta of a value without evidence of data was applied unamplified. Unused values then moved by exactly their penalty, except in the last row, and four small networks lost 0 to 2.4 points.
+But a trained value with a small, steady gradient toward 0 then stalls, also without any penalty: `test_lasting_rise_of_the_reported_loss_does_not_stall_training` kept an error of 0.24 (limit 0.15).
+Sums alone cannot tell the two apart. The variance of a value's deltas between devices could, but needs a second sum.
+
+**Tests,** in `tests/unit/test_device_penalties.py`: `test_scattered_unused_values_move_by_their_penalty` shows it, and `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` the bound.
