@@ -39,7 +39,17 @@ on the virtual clock with the optimizer of d4def0b. The longer average starts at
 | A moving average twice as long, that is 95% of a late version | 1.73, 2.79 | 1.44, 2.27 | 2.05, 2.86 | 54% |
 | **Interruption rates alone** | 1.09, 2.20 | 1.04, 1.62 | 1.46, 2.56 | 55% |
 
-The longer average only damps the swings, and leaves the mean gap. It also delays a model that is still learning, so it is not the default.
+With the optimizer of 6129211d, and the longer average phased in from round 30 to 50:
+
+| | First seed | Second | Third | Pooled gap of `slow-text-1-lstm`, seed 4409, round 60 |
+|---|---|---|---|---|
+| Neither | 1.65, 2.93 | 1.35, 2.65 | 2.18, **4.06** | 8.20 |
+| The longer average alone | 1.72, 2.58 | 1.46, 2.45 | 1.93, 2.76 | 8.79 |
+| **Interruption rates alone** | 1.07, 2.13 | 0.85, 1.56 | 1.40, 2.44 | |
+
+The longer average passes too, and needs nothing of the apps. But it only damps the swings, and it costs a deep model that is still learning 0.6 points, in one run.
+So it is not the default, and a fleet whose apps report no rate can still miss by a point. Lengthening the average only once the loss has levelled off might avoid that cost, and was not tried.
+It was `_LATE_AVERAGE_FRACTION = 0.95` in `core/optimizers/adaptive.py`, with the average's weight halved.
 
 ## Cost
 

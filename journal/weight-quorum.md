@@ -37,8 +37,25 @@ No round was abandoned, and the mean round length was the same to 0.01 s.
   factor of a class of 77 at 6.5 instead of 7.4. A direction class now has a prior of 10, and needs 30 updates as before.
 - **The first threshold was 2%, and was wrong.** The default population's slowest phones lose about that much to the cap, so it had a weight quorum in 9 of 19 rounds of two seeds.
   That lowered the effective sample size from about 1,600 to 1,430, and added a way to fail, for nothing.
+- With both changes and the optimizer of 6129211d, the three seeds have 0.60, 1.30; 1.02, 1.43; and 0.70, 1.88. The share is then 58%.
+  That run also had [interruption rates](interruption-rates.md), which say nothing in this population. The prior's effect on accuracy was not measured alone.
 - Dividing the sum by the weight quorum, instead of waiting for it, needs no close rule. It was not built: the optimizer normalizes the mean delta, so it would undo the division.
 - Raising 12 to 24 would be one line, and would double what one faulty device can do in every job.
+
+## Other populations
+
+One seed each, before and after the weight quorum and the prior, with the optimizer of d4def0b. The last two also reported interruption rates.
+
+| Population | d4def0b | After | Seconds per round |
+|---|---|---|---|
+| The default one: accuracy at round 100; rounds to target | 57.56; 29 | 57.44; 28 | 27.4, 27.5 |
+| Heavy typists: mean and worst gap | −0.34, −0.13 | −0.33, −0.06 | 2.86, 2.86 |
+| Home links | −0.09, 0.10 | −0.10, 0.19 | 4.96, 4.96 |
+
+The cap removed at most 2.5% of the default population's weight, so none of its rounds had a weight quorum.
+
+On a real cluster with a `quorum` of 1,000, 7% of the phones had a `population_shares` of 60%. Five rounds closed after 5 to 6 s with 1.36 to 1.49 times their
+weight quorum, and verified. The heaviest update had at most 0.88% of the weight, against the bound of 1.2%.
 
 ## Cost
 
