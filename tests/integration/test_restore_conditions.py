@@ -15,6 +15,7 @@ from rookfl.core.rounds.guard import flag_versions
 from rookfl.protocol.errors import RefusalError
 from rookfl.storage.blobs import BlobStore
 from rookfl.storage.state.records import decode_job, encode_record
+from rookfl.system.errors import ClusterError
 from rookfl.tensors import compute_digest
 from testkit.jobs import Job, create_config, decode_values
 from testkit.regressions import assert_flagged, create_trained_job, report_regression
@@ -73,6 +74,23 @@ async def test_private_job_is_not_restored_before_the_cluster_key_is_known(
         await asyncio.to_thread(cluster.start_node, node_name)
     await asyncio.to_thread(cluster.wait_until_ready)
     assert (await restore_job(*arguments)).state == "paused"
+
+
+async def test_backup_of_another_cluster_keeps_a_private_job_that_can_continue(
+    cluster, create_cluster, transport, tmp_path
+):
+    directory = tmp_path / "backup"
+    job = await back_up_private_job(cluster, transport, directory)
+    other_operator = Job(
+        create_cluster(coordinator_count=1, aggregator_count=2), transport
+    ).operator
+    assert (await restore_job(other_operator, job.job_id, directory)).state == "stopped"
+    with pytest.raises(ClusterError, match="another cluster has restored it as stopped"):
+        await back_up_job(other_operator, job.job_id, directory)
+
+    assert (await restore_job(job.operator, job.job_id, directory)).state == "paused"
+    await job.operator.stop_job(job.job_id)
+    assert (await back_up_job(job.operator, job.job_id, directory)).job.state == "stopped"
 
 
 async def test_restore_undoes_no_prune_without_disk_space(create_job, tmp_path, monkeypatch):

@@ -62,6 +62,27 @@ async def test_restore_reuses_no_version_that_no_device_reports(
         assert (await device.client.get_release()).model.version == latest.version
 
 
+async def test_periodic_backup_between_two_restores_keeps_the_job_resumable(
+    create_job, create_cluster, tmp_path
+):
+    """No device reports a version, and each restore replaces a lost cluster."""
+    job = await create_job(1, 1)
+    release = (await job.operator.release_version(job.job_id, 0, skip_gate=True)).releases[-1]
+    for _ in range(2):
+        await back_up_job(job.operator, job.job_id, tmp_path / "backup")
+        lost = await publish_version(job)
+        cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+        job = Job(cluster, job.transport, job.job_id)
+        job.devices = [Device(job, "new")]
+        status = await restore_job(
+            job.operator, job.job_id, tmp_path / "backup", served_release=release.number
+        )
+        release = status.releases[-1]
+        assert (status.state, release.model.version) == ("paused", 0)
+        assert status.latest.version > lost.version
+        assert (await job.operator.resume_job(job.job_id)).state == "running"
+
+
 @pytest.mark.parametrize("option", ["--last-version", "--last-round", "--last-release"])
 async def test_removed_option_names_the_upgrade_step(cluster, transport, tmp_path, option):
     arguments = "backup", "restore", tmp_path, "job", f"{option}=0"

@@ -127,3 +127,21 @@ async def test_model_that_is_pruned_during_a_backup_is_not_reported_as_missing(t
     backup_file = await write_backup(backup, fetch_blob, tmp_path, is_live=True)
     assert backup_file.missing_blobs == []
     assert [backup_file.job.retained.has_model(n) for n in range(4)] == [True, False, True, True]
+
+
+def test_max_version_below_the_saved_version_is_not_moved_into_the_gap():
+    backup, blobs = create_history(JobConfig(max_version=1), version_count=4)
+    job = restore_backup(backup, dict(enumerate(blobs)))
+    assert (job.state, job.config.max_version) == ("finished", job.latest.version)
+
+
+def test_max_version_excludes_a_gap_whose_next_version_is_damaged():
+    backup, blobs = create_history(JobConfig(max_version=4), version_count=2)
+    blobs = dict(enumerate(blobs))
+    job = restore_backup(backup, blobs)
+    assert job.config.max_version == job.latest.version + 3
+
+    damaged_backup = JobBackup(encode_record(job), backup.versions)
+    job = restore_backup(damaged_backup, blobs, unix_time=UNIX_TIME + 1)
+    # Each damaged version is replaced by a round.
+    assert job.config.max_version == job.latest.version + 4

@@ -105,6 +105,11 @@ async def _write_locked_backup(
         )
     if saved and job.salt == saved.job.salt and backup.cluster_key_id is None:
         backup = structs.replace(backup, cluster_key_id=saved.backup.cluster_key_id)
+    if saved and _is_stopped_by_other_cluster(saved, job, backup.cluster_key_id):
+        raise ClusterError(
+            f"{path} holds private job {job.job_id!r} as it can continue in its own cluster, and "
+            "another cluster has restored it as stopped; use another directory"
+        )
     pruned_blobs = set[BlobId]()
 
     async def fetch_unless_lost(blob_id: BlobId) -> bytes | None:
@@ -145,6 +150,15 @@ def _replace_rebuilt_records(backup: JobBackup, other: JobBackup) -> JobBackup:
             versions[index] = original
             remaining.discard(version)
     return structs.replace(backup, versions=versions, rebuilt_versions=sorted(remaining))
+
+
+def _is_stopped_by_other_cluster(saved: BackupFile, job: Job, cluster_key_id: str | None) -> bool:
+    return (
+        job.is_private
+        and job.requested_state == "stopped" != saved.job.requested_state
+        and job.salt != saved.job.salt
+        and saved.backup.cluster_key_id not in (None, cluster_key_id)
+    )
 
 
 def _can_replace_record(saved: Job, job: Job, is_live: bool) -> bool:

@@ -75,7 +75,7 @@ def plan_restore(
             f"this coordinator's Unix time, {unix_time:.0f}, is before an earlier restore of job "
             f"{job_id!r}; correct its clock",
         )
-    lineage_digest = compute_lineage_digest(job)
+    lineage_digest, saved_numbering = compute_lineage_digest(job), job.numbering
     is_stopped, account = job.requested_state == "stopped", saved.privacy
     if (budget := job.config.privacy) and account:
         # The participation limit needs the participants of every published round, and their tags.
@@ -112,6 +112,11 @@ def plan_restore(
         blocked_reason=None,
     )
     job = transitions.skip_round_ids(job, number, "the job was restored from a backup", now)
+    if max_version := job.config.max_version:
+        # The saved numbering also has the gaps between the backup's damaged versions.
+        remaining_count = len(saved_numbering.list_indices(saved.version, max_version))
+        config = structs.replace(job.config, max_version=version + remaining_count)
+        job = structs.replace(job, config=config)
     return RestorePlan(job, version, account, now, unix_time)
 
 
@@ -128,10 +133,6 @@ def _has_saved_key(job_id: str, restore: Restore, cluster_key_id: str | None) ->
 def add_first_version(plan: RestorePlan, blobs: Mapping[str, bytes]) -> tuple[Job, Publication]:
     """Publish the last saved model again, because devices refuse a version below their highest."""
     job, saved = plan.job, plan.job.latest
-    if max_version := job.config.max_version:
-        # The job keeps the number of rounds that it had left.
-        max_version += plan.version - saved.version
-        job = structs.replace(job, config=structs.replace(job.config, max_version=max_version))
     publication = derive_rollback(
         structs.replace(saved, version=plan.version - 1, privacy=plan.privacy),
         decode_manifest(blobs[saved.manifest_digest]),
