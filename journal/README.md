@@ -414,6 +414,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [optimizer-state-exceeds-blob-limit](bugs/optimizer-state-exceeds-blob-limit.md): The backup of a model of narrow matrices could not be restored
 - [optimizer-state-exceeds-header-limit](bugs/optimizer-state-exceeds-header-limit.md): A model with very long tensor names was accepted, and blocked its first round
 - [other-cluster-key-counts-device-twice](bugs/other-cluster-key-counts-device-twice.md): An aggregator with another `cluster.key` let a device count twice
+- [other-cluster-replaces-private-backup](bugs/other-cluster-replaces-private-backup.md): Another cluster's backup replaced the record from which a private job could continue
 - [other-metadata-hides-flagged-copy](bugs/other-metadata-hides-flagged-copy.md): Other metadata hides a copy of a flagged model
 - [outdated-node-takes-work](bugs/outdated-node-takes-work.md): A node of an earlier release took work that it could not do
 - [overlapping-speeds-hide-dropout](bugs/overlapping-speeds-hide-dropout.md): Dropout that locale and speed predict together is corrected only in part
@@ -463,6 +464,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [restore-failover-drops-releases](bugs/restore-failover-drops-releases.md): A restore that changed its coordinator dropped releases
 - [restore-fails-with-one-full-disk](bugs/restore-fails-with-one-full-disk.md): One full disk made every restore fail
 - [restore-margin-prunes-saved-models](bugs/restore-margin-prunes-saved-models.md): A restore's lost versions displace saved models from the retention window
+- [restore-miscounts-remaining-rounds](bugs/restore-miscounts-remaining-rounds.md): A restore gave a job 1.8e12 more rounds, or an unusable `max_version`
 - [restore-of-pruned-job-fills-disks](bugs/restore-of-pruned-job-fills-disks.md): The restore of a pruned job filled the disks, and left its uploads
 - [restore-order-drops-earlier-release](bugs/restore-order-drops-earlier-release.md): A restore silently dropped earlier releases of a job that was not restored yet
 - [restore-prunes-gate-candidate](bugs/restore-prunes-gate-candidate.md): A restore pruned the candidate of a recent comparison

@@ -29,7 +29,7 @@ The first design rejected a real gap because "every listing assumes that a paren
 and it is a rollback to its parent. `Job.version_gaps` has one pair per restore, and `VersionNumbering` converts between a number and its index. etcd keys, pages, retention and the
 forecast count by index, so a job without a restore stores the same bytes as before. The manifest needs no new field.
 
-`max_version` could have become a count. It stays a version number and the restore adds the gap to it, so none of its readers changed, and the job has as many rounds left as before.
+`max_version` could have become a count. It stays a version number and the restore sets it to the new version plus [the remaining rounds](bugs/restore-miscounts-remaining-rounds.md), so none of its readers changed, and the job has as many rounds left as before.
 
 The coordinator derives the new version, where the command used to: it has the tombstone and the clock. A retried request gets another number, so that record is written in the job's
 own transaction, and each coordinator deletes blobs under skipped numbers.
@@ -43,6 +43,7 @@ own transaction, and each coordinator deletes blobs under skipped numbers.
 ## Limits
 
 - A cluster whose clock was ahead at an earlier restore, which neither the backup nor a tombstone shows, can have used the numbers.
+- After a restore under a clock that was ahead, a backup that shows it is refused until that time has passed.
 - A tombstone proves only what its own cluster did. Restoring a deleted private job in it, and also having trained it in a cluster of an earlier release, spends the budget twice.
 
 ## What the tests found

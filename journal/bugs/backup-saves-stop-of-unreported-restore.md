@@ -18,5 +18,7 @@ No version is lost: a new job can continue the model as its `[source]`.
 
 **Fix.** [A restore has no bound that can be too low](../restore-numbering.md), so the runbook's "restore again" and its temporary stop are gone, with their test. Every stop is final.
 
-**Test.** `tests/integration/test_restore_numbering.py::test_restore_reuses_no_version_that_no_device_reports` restores one backup twice without a stop,
+**Limit.** An operator who chooses to restore into the running cluster still stops the job to delete it, and a periodic backup saves that stop. The runbook copies the directory first.
+
+**Test.** `tests/integration/test_restore_numbering.py::test_periodic_backup_between_two_restores_keeps_the_job_resumable` has a backup between two restores,
 and `test_restored_stopped_arm_reserves_no_devices` keeps a stop final.
