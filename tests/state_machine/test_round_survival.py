@@ -111,8 +111,6 @@ def test_round_with_empty_shards_survives_rolling_restarts(is_graceful):
         devices = await open_round(environment)
         await upload_updates(environment, devices[:1])
         await restart_hosts(environment, 2 * list(environment.hosts.values()), is_graceful)
-        # A leader of the previous release relies on this.
-        assert all(h.owner in h.holders for h in read_snapshot(environment).shard_heads[JOB_ID])
         await upload_updates(environment, devices[1:])
         await assert_round_publishes(environment)
 

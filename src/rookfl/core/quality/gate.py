@@ -5,7 +5,6 @@ from collections.abc import Iterable, Iterator
 from statistics import NormalDist
 
 from rookfl.core.config import JobConfig
-from rookfl.core.quality.fleet_sample import WINDOW_SECONDS
 from rookfl.core.records.quality import (
     ALL_DEVICES,
     UNCOUNTED_GROUP,
@@ -123,7 +122,7 @@ def list_missing_groups(gate: Gate, evaluation: FleetEvaluation) -> list[str]:
         # The cohort is a part of the fleet, so no missing group can have that share.
         return []
     if (first := evaluation.underrepresented_groups[0]).name == UNCOUNTED_GROUP:
-        minutes = math.ceil((first.missing_seconds or WINDOW_SECONDS) / 60)
+        minutes = math.ceil(first.missing_seconds / 60)
         return [
             "the fleet's groups are unknown, because the job was restored or upgraded, or an "
             "aggregator has restarted, failed or not answered; "
