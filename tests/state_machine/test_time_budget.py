@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from rookfl.aggregator.uploads.handler import Upload
-from rookfl.coordinator.leader import classification, opening
+from rookfl.coordinator.leader import classification, training_task
 from rookfl.core.devices.readiness import ReadyReport
 from rookfl.core.rounds import close_rule, pipeline
 from rookfl.core.rounds.nodes import get_node_name
@@ -197,7 +197,7 @@ def test_late_reports_lengthen_later_budgets_also_for_a_new_leader(is_interrupte
 
 @pytest.mark.parametrize("change", [None, "reports", "work level"])
 def test_cohort_is_classified_before_the_close_unless_its_inputs_change(monkeypatch, change):
-    plan_round, late_plans = opening.plan_round, []
+    plan_round, late_plans = training_task.plan_round, []
 
     def record_plan(*arguments):
         late_plans.append(plan_round(*arguments))
@@ -211,7 +211,7 @@ def test_cohort_is_classified_before_the_close_unless_its_inputs_change(monkeypa
         assert bool(late_plans) == bool(change)
         assert (last.budget.seconds, last.update_count) == (first.budget.seconds, FINISHER_COUNT)
 
-    monkeypatch.setattr(opening, "plan_round", record_plan)
+    monkeypatch.setattr(training_task, "plan_round", record_plan)
     monkeypatch.setattr(classification, "_MIN_COHORT_SIZE", 0)
     if change != "reports":
         # Otherwise this fleet's reports arrive in the last second of the previous round.

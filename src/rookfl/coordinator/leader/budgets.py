@@ -23,7 +23,6 @@ from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.budget import MAX_HISTORY_LENGTH, choose_budget
 from rookfl.core.rounds.close_rule import (
     Disturbance,
-    create_evaluation_budget,
     decide_without_arrivals,
     is_close_due,
     is_nearly_complete,
@@ -106,12 +105,8 @@ class BudgetPlanner:
         # The download and upload sizes under a configuration. A job's tensors never change shape.
         self._sizes: tuple[JobConfig, tuple[int, int, int]] | None = None
 
-    async def choose_budget(
-        self, job: Job, parent: Manifest, members: list[Member], is_evaluation: bool
-    ) -> RoundBudget:
+    async def choose_budget(self, job: Job, parent: Manifest, members: list[Member]) -> RoundBudget:
         config = job.config
-        if is_evaluation:
-            return create_evaluation_budget(config)
         if job.ended_rounds and not self._collector.has_collected:
             await self._collector.collect_arrivals()
         has_reports = any(member.report for member in members)

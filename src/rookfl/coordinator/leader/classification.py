@@ -120,6 +120,6 @@ class EarlyClassifier:
         members, timed_members = cohort.list_members(), cohort.list_timed_members()
         record = structs.replace(job.latest, version=job.latest.version + 1)
         next_job = transitions.add_version(job, set_copy_spacing(record, active.budget))
-        budget = await self._budgets.choose_budget(next_job, latest, timed_members, False)
+        budget = await self._budgets.choose_budget(next_job, latest, timed_members)
         classes = await asyncio.to_thread(classify_members, job.config, members, budget)
         return ClassifiedCohort(members, budget, classes)

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Sequence
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector, BudgetMonitor
-from rookfl.coordinator.leader.secure_attempts import SecureAttempts, format_attempt_loss
+from rookfl.coordinator.leader.sum_protocols import ProtocolSelector, format_attempt_loss
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.rounds import Phase, Round
@@ -31,13 +31,13 @@ class RoundCloser:
         view: ClusterView,
         writer: JobWriter,
         collector: ArrivalCollector,
-        attempts: SecureAttempts,
+        select_protocol: ProtocolSelector,
     ) -> None:
         self.budget_monitor = BudgetMonitor(view, collector)
         self._view = view
         self._collector = collector
         self._writer = writer
-        self._attempts = attempts
+        self._select_protocol = select_protocol
         self._loop = asyncio.get_running_loop()
         self._holders_missing_since: float | None = None
 
@@ -53,13 +53,13 @@ class RoundCloser:
         job = snapshot.get_job(job.job_id)
         if snapshot.leader != leader or job.active_round != active:
             return
-        heads = snapshot.shard_heads[job.job_id]
+        heads, protocol = snapshot.shard_heads[job.job_id], self._select_protocol(job)
         is_due = await self.budget_monitor.is_close_due(snapshot, job, active)
         now = self._view.clock.get_time()
         is_complete = snapshot.get_progress(job.job_id).report_count >= active.invited_count
         if is_due and now < active.deadline and not is_complete:
-            is_due = not await self._attempts.find_shortage(snapshot, job, active)
-        holder_error = self._attempts.poll_holders(job, active)
+            is_due = not await protocol.find_shortage(snapshot, job, active)
+        holder_error = protocol.poll_failure(job, active)
         if reason := self.find_lost_shard(snapshot, heads):
             await self._writer.abandon_round(snapshot, job, active, reason)
         elif isinstance(holder_error, AttemptLostError):

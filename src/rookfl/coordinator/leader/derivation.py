@@ -16,28 +16,29 @@ import msgspec
 
 from rookfl import tensors
 from rookfl.coordinator.leader.reduction import ShardReducer
+from rookfl.coordinator.leader.sum_readers import (
+    MaskedSumReader,
+    PlainSumReader,
+    SumReader,
+    SumSummary,
+)
 from rookfl.coordinator.leader.unmasking import RoundUnmasker
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.aggregation.accumulator import Accumulator
-from rookfl.core.aggregation.secure_rounds import Unmasking
-from rookfl.core.aggregation.tensor_scales import count_sum_values
 from rookfl.core.legacy.selection import select_arithmetic
-from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.privacy.mechanism import derive_noise_key
-from rookfl.core.quality.trends import RoundLevels, compute_levels
-from rookfl.core.records.evaluation import Evaluation, count_invalid_values
+from rookfl.core.quality.trends import RoundLevels
+from rookfl.core.records.evaluation import count_invalid_values
 from rookfl.core.records.identifiers import BlobId
-from rookfl.core.records.manifest import Manifest, RoundPlan, decode_manifest
-from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
+from rookfl.core.records.manifest import RoundPlan, decode_manifest
+from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.secure_rounds import derive_descriptor
-from rookfl.core.secure.sums import get_sum_length
 from rookfl.core.settings.optimizer import PluginConfig
 from rookfl.core.tensor_roles import decode_model
 from rookfl.core.versions.publication import (
     InvalidRoundError,
     Publication,
-    RoundSummary,
 )
 from rookfl.node import peers
 from rookfl.node.key_holders.client import KeyHolderClient
@@ -59,12 +60,9 @@ class Derivation(NamedTuple):
 
 class _Inputs(NamedTuple):
     blobs: dict[str, bytes]
-    manifest: Manifest
-    planned: PlannedRound
     # With its tensor rules.
     plan: RoundPlan
-    value_count: int
-    descriptor: Descriptor | None
+    reader: SumReader
 
 
 @dataclass
@@ -201,29 +199,16 @@ class VersionDeriver:
         reports_timer, arithmetic = StepTimer(), select_arithmetic(config)
         inputs_task = start_task(self._load_inputs(job, round_id))
 
-        evaluation: Evaluation = {}
-
-        async def summarize_reports() -> RoundSummary | Unmasking:
-            nonlocal evaluation
+        async def summarize_reports() -> SumSummary:
             inputs = await inputs_task
             reports_timer.end_step("parent")
             accumulator = await reports
             reports_timer.end_step("reports")
-            if inputs.descriptor:
-                seeds = accumulator.sealed_seeds.values()
-                return await self._unmasker.unmask_round(
-                    inputs.planned, inputs.descriptor, heads, seeds
-                )
-            entries, outliers = accumulator.entries.values(), accumulator.outliers.values()
-            evaluation = await asyncio.to_thread(accumulator.summarize_metrics, config, inputs.plan)
-            arguments = config, inputs.manifest, inputs.plan, entries, outliers, evaluation
-            return await asyncio.to_thread(
-                arithmetic.summarize_updates, *arguments, accumulator.sketch_sums
-            )
+            return await inputs.reader.summarize_reports(heads, accumulator)
 
         summary_task = start_task(summarize_reports())
         try:
-            value_count = value_count or (await inputs_task).value_count
+            value_count = value_count or (await inputs_task).reader.value_count
             accumulator = await self.reducer.sum_shards(heads, value_count, reports)
             timer.end_step("sum")
             summary, inputs = await summary_task, await inputs_task
@@ -244,10 +229,10 @@ class VersionDeriver:
             outliers=list(accumulator.outliers.values()),
             invalid_metric_counts=count_invalid_values(accumulator.metric_sums),
             noise_key=derive_noise_key(job.salt, round_id, input_digests),
-            evaluation=evaluation,
+            evaluation=summary.evaluation,
             sketch_sums=accumulator.sketch_sums,
-            summary=summary if isinstance(summary, RoundSummary) else None,
-            unmasking=summary if isinstance(summary, Unmasking) else None,
+            summary=summary.updates,
+            unmasking=summary.unmasking,
         )
         if plugin_process:
             publication = await plugin_process.run_function(config.optimizer, derive)
@@ -261,11 +246,8 @@ class VersionDeriver:
             timer,
             reports_timer,
         )
-        invalid_counts = count_invalid_values(accumulator.metric_sums)
-        if inputs.descriptor:
-            manifest = decode_manifest(publication.blobs[publication.record.manifest_digest])
-            evaluation, invalid_counts = manifest.evaluation, manifest.invalid_metric_counts
-        return Derivation(publication, compute_levels(config, evaluation, invalid_counts))
+        levels = inputs.reader.compute_levels(publication, summary, accumulator)
+        return Derivation(publication, levels)
 
     async def _load_inputs(self, job: Job, round_id: int) -> _Inputs:
         parent = job.latest
@@ -280,14 +262,14 @@ class VersionDeriver:
             plan = select_arithmetic(job.config).add_tensor_rules(
                 planned.plan, job.config, base, roles
             )
-            schema, manifest = (
-                tensors.get_schema(base),
-                decode_manifest(blobs[parent.manifest_digest]),
-            )
-            value_count = count_sum_values(plan, schema)
+            schema = tensors.get_schema(base)
+            reader: SumReader
             if descriptor := derive_descriptor(job, round_id, planned.attempt_keys, plan, schema):
-                value_count = get_sum_length(descriptor)
-            return _Inputs(blobs, manifest, planned, plan, value_count, descriptor)
+                reader = MaskedSumReader(job.config, planned, descriptor, self._unmasker)
+            else:
+                manifest = decode_manifest(blobs[parent.manifest_digest])
+                reader = PlainSumReader(job.config, plan, schema, manifest)
+            return _Inputs(blobs, plan, reader)
 
         return await asyncio.to_thread(decode_inputs)
 

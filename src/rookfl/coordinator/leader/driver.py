@@ -12,17 +12,21 @@ from collections.abc import Awaitable, Callable
 
 from rookfl.coordinator.leader.budgets import ArrivalCollector, BudgetPlanner
 from rookfl.coordinator.leader.candidates import CandidateCollector
+from rookfl.coordinator.leader.classification import EarlyClassifier
 from rookfl.coordinator.leader.closing import RoundCloser
 from rookfl.coordinator.leader.cohorts import CohortTracker
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.eligibility import EligibilityFilter
+from rookfl.coordinator.leader.evaluation_task import EvaluationTask
 from rookfl.coordinator.leader.fleet_collector import FleetCollector
 from rookfl.coordinator.leader.guard import ScoreCollector
 from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.coordinator.leader.preparation import VersionPreparer
 from rookfl.coordinator.leader.publishing import RoundPublisher
-from rookfl.coordinator.leader.secure_attempts import SecureAttempts
 from rookfl.coordinator.leader.selection import CohortSelector
+from rookfl.coordinator.leader.sum_protocols import MaskedSum, PlainSum, SumProtocol
+from rookfl.coordinator.leader.task import Task
+from rookfl.coordinator.leader.training_task import TrainingTask
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator
@@ -75,18 +79,25 @@ class JobDriver:
         self._selector = CohortSelector(view, writer, self._collector, eligibility, cohorts, fleet)
         arrivals = ArrivalCollector(view, transport, task_group, job_id)
         budgets = BudgetPlanner(arrivals, replicator)
-        self._attempts = attempts = SecureAttempts(view, key_holders, job_id)
+        self._plain_sum, self._masked_sum = PlainSum(), MaskedSum(view, key_holders, job_id)
+        select_task, select_protocol = self._select_task, self._select_protocol
         self._opener = RoundOpener(
-            view, writer, replicator, self._selector, cohorts, budgets, attempts
+            view, writer, replicator, self._selector, cohorts, select_task, select_protocol
         )
-        self._closer = RoundCloser(view, writer, arrivals, attempts)
-        plugin_process = PluginProcess(plugin_timeout_seconds)
-        self._preparer = VersionPreparer(
-            view, transport, replicator, deriver, plugin_process, arrivals, self._opener
-        )
+        self._closer = RoundCloser(view, writer, arrivals, select_protocol)
         self._publisher = RoundPublisher(
-            view, writer, self._closer, replicator, deriver, self._preparer, attempts
+            view, writer, self._closer, replicator, deriver, select_task, select_protocol
         )
+        self._classifier = EarlyClassifier(view, replicator, cohorts, budgets)
+        plugin_process = PluginProcess(plugin_timeout_seconds)
+        start_planning = self._opener.start_planning
+        self._preparer = VersionPreparer(
+            view, transport, replicator, deriver, plugin_process, arrivals, start_planning
+        )
+        self._training = TrainingTask(
+            view, writer, replicator, budgets, self._classifier, self._preparer, select_protocol
+        )
+        self._evaluation = EvaluationTask(view, writer, deriver.reducer)
         self._scores = ScoreCollector(view, transport, writer, task_group)
         self._background_tasks: list[asyncio.Task[None]] = []
         self._blocked_since = math.inf
@@ -98,10 +109,10 @@ class JobDriver:
     def close(self) -> None:
         """End the plugin's process and the background tasks. A later step starts others."""
         self._preparer.close()
-        self._attempts.close()
+        self._masked_sum.close()
         self._scores.close()
         self._opener.discard_plan()
-        self._opener.classifier.discard_result()
+        self._classifier.discard_result()
         self._stop_background_tasks()
 
     def discard_observations(self) -> None:
@@ -148,12 +159,18 @@ class JobDriver:
             else:
                 self._selector.reset_timeout()
         elif active.phase is Phase.OPEN:
-            self._opener.classifier.start_if_due(job, active)
+            self._classifier.start_if_due(job, active)
             await self._closer.monitor_round(snapshot, job, active)
         elif active.phase is Phase.DRAINING:
             await self._publisher.finish_drain(snapshot, job, active)
         else:
             await self._publisher.publish_round(snapshot, job, active)
+
+    def _select_task(self, evaluation_id: int | None) -> Task:
+        return self._evaluation if evaluation_id else self._training
+
+    def _select_protocol(self, job: Job) -> SumProtocol:
+        return self._masked_sum if job.is_secure else self._plain_sum
 
     async def _upgrade_job(self, snapshot: Snapshot, job: Job) -> None:
         if (reason := find_upgrade_wait(snapshot)) is None:

@@ -3,42 +3,29 @@
 import asyncio
 import contextlib
 import logging
-from collections import Counter
 from typing import NamedTuple
 
 from msgspec import structs
 
-from rookfl.coordinator.evaluations.queue import find_evaluation_failure
-from rookfl.coordinator.leader.budgets import BudgetPlanner
-from rookfl.coordinator.leader.classification import EarlyClassifier
 from rookfl.coordinator.leader.cohorts import CohortTracker, TrackedCohort
-from rookfl.coordinator.leader.secure_attempts import SecureAttempts
 from rookfl.coordinator.leader.selection import CohortSelector
+from rookfl.coordinator.leader.sum_protocols import ProtocolSelector
+from rookfl.coordinator.leader.task import Task, TaskPlan, TaskSelector
 from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
-from rookfl.core.aggregation.evaluation_rounds import (
-    create_evaluation_plan,
-)
-from rookfl.core.aggregation.outliers import choose_relaxation
-from rookfl.core.aggregation.planning import count_cells, derive_plan, plan_round
 from rookfl.core.aggregation.precision import find_imprecise_plan
 from rookfl.core.aggregation.tensor_scales import (
     remove_tensor_rules,
 )
-from rookfl.core.config import JobConfig
 from rookfl.core.devices.selection import Cohort
 from rookfl.core.placement.shares import assign_shards, choose_owners
 from rookfl.core.privacy.floor import find_floor_violation
-from rookfl.core.records.budgets import RoundBudget
-from rookfl.core.records.manifest import LearningState, RoundPlan, decode_manifest
+from rookfl.core.records.manifest import decode_manifest
 from rookfl.core.records.rounds import Round
-from rookfl.core.rounds import opening, transitions
+from rookfl.core.rounds import opening, pipeline, transitions
 from rookfl.core.rounds.blocking import JobBlockedError
 from rookfl.core.rounds.jobs import Job, PlannedRound, ShardHead
 from rookfl.core.rounds.nodes import count_domains
-from rookfl.core.rounds.secure_rounds import select_attempt_keys
-from rookfl.core.weighting.device_classes import classify_members
-from rookfl.core.weighting.weight_limit import should_allow_weight_quorum
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state import records
 from rookfl.storage.state.records import format_head_key
@@ -55,15 +42,12 @@ _ABSENCE_TIMEOUT_FACTOR = 5
 _SETTLING_SECONDS = 0.3
 
 
-_Plan = tuple[RoundPlan, list[int], RoundBudget]
-
-
 class _EarlyPlan(NamedTuple):
     # The job as it will be after the publication.
     job: Job
     started_at: float
     # Its result is None if the cohort was not ready.
-    task: asyncio.Task[_Plan | None]
+    planning: asyncio.Task[TaskPlan | None]
 
 
 class RoundOpener:
@@ -74,40 +58,40 @@ class RoundOpener:
         replicator: BlobReplicator,
         selector: CohortSelector,
         cohorts: CohortTracker,
-        budgets: BudgetPlanner,
-        attempts: SecureAttempts,
+        select_task: TaskSelector,
+        select_protocol: ProtocolSelector,
     ) -> None:
-        self.classifier = EarlyClassifier(view, replicator, cohorts, budgets)
         self._view = view
         self._writer = writer
         self._replicator = replicator
         self._selector = selector
         self._cohorts = cohorts
-        self._budgets = budgets
-        self._attempts = attempts
+        self._select_task = select_task
+        self._select_protocol = select_protocol
         self._early_plan: _EarlyPlan | None = None
 
     def start_planning(self, job: Job, manifest: bytes) -> None:
         """Plan the first invited round while `job.latest`, with `manifest`, is being published."""
 
-        async def plan_if_ready(invited: Round) -> _Plan | None:
+        async def plan_if_ready(invited: Round) -> TaskPlan | None:
             cohort = await self._cohorts.load_cohort(invited)
             if not self._is_ready(job, invited, cohort):
                 return None
-            return await self._plan_round(job, cohort, bool(invited.evaluation_id), manifest)
+            task = self._select_task(invited.evaluation_id)
+            return await self._plan_round(job, cohort, task, manifest)
 
         self.discard_plan()
         if job.invited_rounds:
-            self._attempts.request_keys(job, job.invited_rounds[0])
-            task = start_task(plan_if_ready(job.invited_rounds[0]))
-            self._early_plan = _EarlyPlan(job, self._view.clock.get_time(), task)
+            self._select_protocol(job).start_setup(job, job.invited_rounds[0])
+            planning = start_task(plan_if_ready(job.invited_rounds[0]))
+            self._early_plan = _EarlyPlan(job, self._view.clock.get_time(), planning)
 
     def discard_plan(self) -> None:
         if self._early_plan:
-            self._early_plan.task.cancel()
+            self._early_plan.planning.cancel()
         self._early_plan = None
 
-    async def _take_early_plan(self, job: Job, round_: Round) -> _Plan | None:
+    async def _take_early_plan(self, job: Job, round_: Round) -> TaskPlan | None:
         """Return it unless its inputs have changed, or later reports have had time to arrive."""
         try:
             if (early := self._early_plan) is None:
@@ -119,7 +103,7 @@ class RoundOpener:
             ):
                 return None
             with contextlib.suppress(UnavailableError):
-                return await early.task
+                return await early.planning
             return None
         finally:
             self.discard_plan()
@@ -143,18 +127,21 @@ class RoundOpener:
             await self._selector.report_wait(snapshot, job, selecting, reason)
             _block_job(snapshot, job, reason)
             return
-        is_early = self._view.clock.get_time() < _get_earliest_time(job, bool(job.next_evaluation))
+        task = self._select_task(pipeline.get_next_evaluation_id(job))
+        is_early = self._view.clock.get_time() < _get_earliest_time(job, task)
         if cohort.prefetch_flags or is_early:
             await self._selector.invite_cohort(snapshot, job, selecting, cohort)
         else:
-            await self._commit_opening(snapshot, job, selecting, TrackedCohort(cohort), cohort)
+            await self._commit_opening(
+                snapshot, job, selecting, task, TrackedCohort(cohort), cohort
+            )
         self._selector.reset_timeout()
 
     async def _open_invited_round(self, snapshot: Snapshot, job: Job, invited: Round) -> None:
-        evaluation = job.get_evaluation(invited)
-        if evaluation and (reason := find_evaluation_failure(snapshot, job)):
-            return await self._writer.fail_evaluation(snapshot, job, evaluation, reason)
-        if self._view.clock.get_time() < _get_earliest_time(job, evaluation is not None):
+        task = self._select_task(invited.evaluation_id)
+        if await task.fail_if_impossible(snapshot, job, invited):
+            return None
+        if self._view.clock.get_time() < _get_earliest_time(job, task):
             return None
         cohort = await self._cohorts.load_cohort(invited)
         if not self._is_ready(job, invited, cohort):
@@ -163,7 +150,7 @@ class RoundOpener:
                 return await self._cancel_absent_cohorts(snapshot, job)
         if reason := self._find_domain_shortage(job):
             return _block_job(snapshot, job, reason)
-        return await self._commit_opening(snapshot, job, invited, cohort, None)
+        return await self._commit_opening(snapshot, job, invited, task, cohort, None)
 
     def _is_ready(self, job: Job, invited: Round, cohort: TrackedCohort) -> bool:
         if cohort.present_count < job.config.quorum:
@@ -192,21 +179,17 @@ class RoundOpener:
         snapshot: Snapshot,
         job: Job,
         round_: Round,
+        task: Task,
         cohort: TrackedCohort,
         unstored_cohort: Cohort | None,
     ) -> None:
         """`unstored_cohort` is None for an invited round."""
-        is_evaluation = bool(job.next_evaluation if unstored_cohort else round_.evaluation_id)
-        timer = StepTimer()
-        self._attempts.request_keys(job, round_)
+        protocol, timer = self._select_protocol(job), StepTimer()
+        protocol.start_setup(job, round_)
         early_plan = await self._take_early_plan(job, round_)
-        plan, device_classes, budget = early_plan or await self._plan_round(
-            job, cohort, is_evaluation
-        )
+        plan, device_classes, budget = early_plan or await self._plan_round(job, cohort, task)
         budget = budget and structs.replace(budget, weight_quorum=plan.weight_quorum)
-        created = await self._attempts.take_keys(job)
-        keys, holder_policy, listed_counts = created or ((), None, {})
-        attempt_keys, base_counts = select_attempt_keys(job, keys, listed_counts)
+        attempt_keys, holder_policy, base_counts = await protocol.finish_setup(job)
         timer.end_step("plan")
         if self._find_domain_shortage(job):
             return
@@ -244,37 +227,17 @@ class RoundOpener:
         logger.info("job %s: round %d opening seconds: %s", job.job_id, round_.round_id, timer)
 
     async def _plan_round(
-        self, job: Job, cohort: TrackedCohort, is_evaluation: bool, manifest: bytes = b""
-    ) -> _Plan:
-        config, digest = job.config, job.latest.manifest_digest
+        self, job: Job, cohort: TrackedCohort, task: Task, manifest: bytes = b""
+    ) -> TaskPlan:
+        """Return the plan that the round stores, or raise `JobBlockedError`."""
+        digest = job.latest.manifest_digest
         if not manifest:
             manifest = (await self._replicator.read_blobs(job.job_id, job.latest, [digest]))[digest]
         latest = await asyncio.to_thread(decode_manifest, manifest)
-        state, members = latest.learning_state, cohort.list_members()
-        relaxation = choose_relaxation(config, latest, job.last_training_round)
-        options = relaxation, should_allow_weight_quorum(job.last_training_round)
-        if early := await self.classifier.get_result(job, latest, cohort):
-            cells = count_cells(members, early.device_classes)
-            plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)
-            return _check_plan(config, state, plan), early.device_classes, early.budget
-        budget = await self._budgets.choose_budget(
-            job, latest, cohort.list_timed_members(), is_evaluation
-        )
-        if is_evaluation:
-            plan = create_evaluation_plan(config, Counter(cohort.strata.values()))
-            device_classes = classify_members(config, members)
-        else:
-            plan, device_classes = await asyncio.to_thread(
-                plan_round, config, state, members, budget, *options
-            )
-        return _check_plan(config, state, plan), device_classes, budget
-
-
-def _check_plan(config: JobConfig, state: LearningState, plan: RoundPlan) -> RoundPlan:
-    """Return the plan that the round stores, or raise `JobBlockedError`."""
-    if reason := find_imprecise_plan(config, state, plan):
-        raise JobBlockedError(reason)
-    return remove_tensor_rules(plan, config)
+        planned = await task.plan_round(job, latest, cohort)
+        if reason := find_imprecise_plan(job.config, latest.learning_state, planned.plan):
+            raise JobBlockedError(reason)
+        return planned._replace(plan=remove_tensor_rules(planned.plan, job.config))
 
 
 def _place_shards(snapshot: Snapshot, job: Job, cohort: TrackedCohort) -> tuple[list[str], bytes]:
@@ -293,11 +256,10 @@ def _place_shards(snapshot: Snapshot, job: Job, cohort: TrackedCohort) -> tuple[
     return owners, assign_shards(holders, owners, weights)
 
 
-def _get_earliest_time(job: Job, is_evaluation: bool) -> float:
-    """Return the cluster time before which the backoff or the interval lets no round open."""
-    previous = None if is_evaluation else job.last_training_round
+def _get_earliest_time(job: Job, task: Task) -> float:
+    """Return the cluster time before which the backoff or `task` lets no round open."""
     backoff_end = opening.get_backoff_end(job.ended_rounds, job.blocked_reason)
-    return max(backoff_end, opening.get_interval_end(job.config, previous))
+    return max(backoff_end, task.get_earliest_time(job))
 
 
 def _block_job(snapshot: Snapshot, job: Job, reason: str) -> None:

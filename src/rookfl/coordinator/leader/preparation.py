@@ -8,6 +8,7 @@ the sealed heads have the same digests (journal/round-gap.md).
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -15,7 +16,6 @@ import msgspec
 from rookfl.coordinator.leader.budgets import ArrivalCollector
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.derivation import VersionDeriver, allows_early_derivation
-from rookfl.coordinator.leader.opening import RoundOpener
 from rookfl.coordinator.plugin_process import PluginProcess
 from rookfl.coordinator.replication.replicator import BlobReplicator, Confirmations
 from rookfl.core.quality.trends import RoundLevels
@@ -58,7 +58,7 @@ class VersionPreparer:
         deriver: VersionDeriver,
         plugin_process: PluginProcess,
         arrivals: ArrivalCollector,
-        opener: RoundOpener,
+        start_planning: Callable[[Job, bytes], None],
     ) -> None:
         self._view = view
         self._transport = transport
@@ -66,7 +66,7 @@ class VersionPreparer:
         self._deriver = deriver
         self._plugin_process = plugin_process
         self._arrivals = arrivals
-        self._opener = opener
+        self._start_planning = start_planning
         self._early_task: asyncio.Task[PreparedVersion] | None = None
         self._early_round_id = 0
         # Those from which `_early_task` derives, once every owner has answered.
@@ -86,7 +86,7 @@ class VersionPreparer:
     def start_early(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         """Call while `active` is draining."""
         is_new = active.round_id != self._early_round_id
-        if is_new and allows_early_derivation(job) and not active.evaluation_id:
+        if is_new and allows_early_derivation(job):
             self.discard_version()
             self._early_round_id = active.round_id
             self._early_task = start_task(self._prepare_early(snapshot, job, active))
@@ -100,8 +100,7 @@ class VersionPreparer:
         view, task = self._view, self._early_task
         is_closed = self._early_round_id == active.round_id and self._early_digests
         is_large = job.latest.model_size >= _MIN_PARALLEL_MODEL_SIZE
-        # The version of a secure round waits for the seal.
-        if not (task and is_closed and is_large) or job.is_secure:
+        if not (task and is_closed and is_large):
             return None
         end_time = active.phase_started_at + _SEAL_DEFERRAL_FACTOR * view.timeout_seconds
         while not task.done():
@@ -203,4 +202,4 @@ class VersionPreparer:
             self._staging_task = start_task(call_aggregators(self._view, self._transport, request))
         sealed = msgspec.structs.replace(active, phase=Phase.SEALED)
         published = transitions.publish_round(current, sealed, record, sum_progress(heads), now, 0)
-        self._opener.start_planning(published, manifest)
+        self._start_planning(published, manifest)

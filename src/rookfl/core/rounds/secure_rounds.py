@@ -3,7 +3,7 @@
 from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
-from msgspec import UNSET, UnsetType
+from msgspec import UNSET
 
 from rookfl.core.masking.descriptor import HOLDER_COUNT, HOLDER_QUORUM, AttemptKey, Descriptor
 from rookfl.core.masking.policy import SliceTotals
@@ -27,14 +27,12 @@ def derive_descriptor(
 
 def select_attempt_keys(
     job: Job, keys: Sequence[AttemptKey], listed_device_counts: Mapping[int, int]
-) -> tuple[tuple[AttemptKey, ...], BaseCounts | UnsetType]:
+) -> tuple[tuple[AttemptKey, ...], BaseCounts]:
     """Return the keys of the next attempt, and `Job.base_counts` once it is open.
 
     A retry omits a holder whose count has changed, if a quorum remains. That holder has lost its
     disk or was the only one to endorse a list, and its key would make the devices decline.
     """
-    if not keys:
-        return (), UNSET
     version, stored = job.latest.version, job.base_counts
     counts: list[int | None] = [None] * HOLDER_COUNT
     if stored and stored.base_version == version:

@@ -1,23 +1,78 @@
-"""What the leader needs of the key holders before the seal. For a plain job it does nothing."""
+"""The leader's half of a sum protocol: what it does for a round before the seal."""
 
 import asyncio
 import contextlib
 import math
+from abc import ABC, abstractmethod
+from collections.abc import Callable
 from typing import NamedTuple
 
 from async_lru import alru_cache
+from msgspec import UNSET, UnsetType
 
-from rookfl.core.masking.descriptor import Attempt
+from rookfl.core.masking.descriptor import Attempt, AttemptKey
+from rookfl.core.masking.policy import HolderPolicy
 from rookfl.core.records.rounds import Round
+from rookfl.core.records.secure import BaseCounts
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, PlannedRound
-from rookfl.core.rounds.secure_rounds import find_slice_shortage
+from rookfl.core.rounds.secure_rounds import find_slice_shortage, select_attempt_keys
 from rookfl.node.key_holders.client import AttemptKeys, AttemptLostError, KeyHolderClient
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.rounds import read_planned_round
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
 from rookfl.system.tasks import start_task
+
+
+class SumSetup(NamedTuple):
+    """What the transaction that opens a round stores for its protocol."""
+
+    attempt_keys: tuple[AttemptKey, ...] = ()
+    holder_policy: HolderPolicy | None = None
+    base_counts: BaseCounts | UnsetType = UNSET
+
+
+class SumProtocol(ABC):
+    """It knows nothing of the round's task. `sum_readers.py` has the steps after the close."""
+
+    # Whether the sum of the owners' last checkpoints can be read before the seal.
+    is_readable_before_seal: bool
+
+    @abstractmethod
+    def start_setup(self, job: Job, round_: Round) -> None:
+        """Start the work that `finish_setup` waits for. `job.latest` need not be published yet."""
+
+    @abstractmethod
+    async def finish_setup(self, job: Job) -> SumSetup:
+        """Call after `start_setup`. Raises `JobBlockedError` if the sum would be unreadable."""
+
+    @abstractmethod
+    async def find_shortage(self, snapshot: Snapshot, job: Job, active: Round) -> str | None:
+        """Return why the sum of the committed updates would be unreadable despite a quorum."""
+
+    @abstractmethod
+    def poll_failure(self, job: Job, active: Round) -> UnavailableError | None:
+        """Return why the open round can accept no update. The call never blocks."""
+
+
+ProtocolSelector = Callable[[Job], SumProtocol]
+
+
+class PlainSum(SumProtocol):
+    is_readable_before_seal = True
+
+    def start_setup(self, job: Job, round_: Round) -> None:
+        pass
+
+    async def finish_setup(self, job: Job) -> SumSetup:
+        return SumSetup()
+
+    async def find_shortage(self, snapshot: Snapshot, job: Job, active: Round) -> str | None:
+        return None
+
+    def poll_failure(self, job: Job, active: Round) -> UnavailableError | None:
+        return None
 
 
 class _KeyRequest(NamedTuple):
@@ -27,7 +82,11 @@ class _KeyRequest(NamedTuple):
     task: asyncio.Task[AttemptKeys]
 
 
-class SecureAttempts:
+class MaskedSum(SumProtocol):
+    """The key holders create a round's keys, and release the masks of its sealed list."""
+
+    is_readable_before_seal = False
+
     def __init__(self, view: ClusterView, key_holders: KeyHolderClient, job_id: str) -> None:
         self._view = view
         self._key_holders = key_holders
@@ -46,51 +105,48 @@ class SecureAttempts:
         self._check_task = self._key_request = None
         self._checked_round_id = 0
 
-    def request_keys(self, job: Job, round_: Round) -> None:
-        """Start the request that `take_keys` waits for. `job.latest` need not be published yet."""
+    def start_setup(self, job: Job, round_: Round) -> None:
         attempt, request = job.create_attempt(round_.round_id), self._key_request
         now, quorum = self._view.clock.get_time(), job.config.quorum
         is_current = request and request[:2] == (attempt, quorum) and now < request.expires_at
-        if job.is_secure and not is_current:
+        if not is_current:
             if request:
                 request.task.cancel()
             digest = job.latest.tensor_digest or ""
             task = start_task(self._key_holders.create_attempt_keys(attempt, quorum, digest))
             self._key_request = _KeyRequest(attempt, quorum, now + self._view.timeout_seconds, task)
 
-    async def take_keys(self, job: Job) -> AttemptKeys | None:
-        """Call after `request_keys`. Raises `JobBlockedError` unless the round can be unmasked."""
+    async def finish_setup(self, job: Job) -> SumSetup:
         request, self._key_request = self._key_request, None
-        if not (request and (settings := job.config.secure_aggregation)):
-            return None
+        settings = job.config.secure_aggregation
+        assert request
+        assert settings
         try:
-            keys = await request.task
+            keys, policy, listed_counts = await request.task
         except UnavailableError as error:
             raise JobBlockedError(f"no secure round can open: {error.message}") from error
         slice_count = settings.get_slice_count(job.config.quorum, job.is_private)
-        minimum = max(keys.policy.min_slice_update_count, keys.policy.min_effective_size)
+        minimum = max(policy.min_slice_update_count, policy.min_effective_size)
         if job.config.quorum < slice_count * minimum:
             raise JobBlockedError(
                 f"the key holders need {minimum} updates in each of {slice_count} slices, and "
                 f"quorum is {job.config.quorum}; raise it, or lower secure_aggregation.slice_count"
             )
-        return keys
+        attempt_keys, base_counts = select_attempt_keys(job, keys, listed_counts)
+        return SumSetup(attempt_keys, policy, base_counts)
 
     async def find_shortage(self, snapshot: Snapshot, job: Job, active: Round) -> str | None:
-        """Return why the key holders would refuse the committed updates."""
-        if not job.is_secure:
-            return None
         planned = await self._load_plan(active.round_id)
         return find_slice_shortage(planned, snapshot.shard_heads[job.job_id])
 
-    def poll_holders(self, job: Job, active: Round) -> UnavailableError | None:
-        """Return the error of the last check of an open round's keys. The checks never block."""
+    def poll_failure(self, job: Job, active: Round) -> UnavailableError | None:
+        """Return the error of the last check of an open round's keys."""
         if active.round_id != self._checked_round_id:
             if self._check_task:
                 self._check_task.cancel()
             self._checked_round_id, self._check_error = active.round_id, None
             self._next_check_at = active.opened_at + self._view.timeout_seconds
-        if job.is_secure and self._view.clock.get_time() >= self._next_check_at:
+        if self._view.clock.get_time() >= self._next_check_at:
             self._next_check_at = math.inf
             self._check_task = start_task(self._check_keys(active.round_id))
         return self._check_error

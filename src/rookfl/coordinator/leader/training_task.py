@@ -1,0 +1,118 @@
+"""Plans a training round, and publishes its version."""
+
+import asyncio
+import logging
+
+from rookfl.coordinator.leader.budgets import BudgetPlanner
+from rookfl.coordinator.leader.classification import EarlyClassifier
+from rookfl.coordinator.leader.cohorts import TrackedCohort
+from rookfl.coordinator.leader.preparation import (
+    PreparedVersion,
+    VersionPreparer,
+)
+from rookfl.coordinator.leader.sum_protocols import ProtocolSelector
+from rookfl.coordinator.leader.task import Task, TaskPlan
+from rookfl.coordinator.leader.writer import JobWriter
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.aggregation.outliers import choose_relaxation
+from rookfl.core.aggregation.planning import count_cells, derive_plan, plan_round
+from rookfl.core.records.manifest import Manifest
+from rookfl.core.records.rounds import Phase, Round
+from rookfl.core.rounds import guard, transitions
+from rookfl.core.rounds.jobs import Job, ShardHead
+from rookfl.core.rounds.opening import get_interval_end
+from rookfl.core.weighting.weight_limit import should_allow_weight_quorum
+from rookfl.storage.state.snapshot import Snapshot
+from rookfl.storage.state.versions import format_record_key
+from rookfl.storage.state.view import ClusterView
+from rookfl.system.step_timer import StepTimer
+
+logger = logging.getLogger(__name__)
+
+
+class TrainingTask(Task):
+    def __init__(
+        self,
+        view: ClusterView,
+        writer: JobWriter,
+        replicator: BlobReplicator,
+        budgets: BudgetPlanner,
+        classifier: EarlyClassifier,
+        preparer: VersionPreparer,
+        select_protocol: ProtocolSelector,
+    ) -> None:
+        self._view = view
+        self._writer = writer
+        self._replicator = replicator
+        self._budgets = budgets
+        self._classifier = classifier
+        self._preparer = preparer
+        self._select_protocol = select_protocol
+
+    def get_earliest_time(self, job: Job) -> float:
+        return get_interval_end(job.config, job.last_training_round)
+
+    async def fail_if_impossible(self, snapshot: Snapshot, job: Job, invited: Round) -> bool:
+        return False
+
+    async def plan_round(self, job: Job, latest: Manifest, cohort: TrackedCohort) -> TaskPlan:
+        config, state, members = job.config, latest.learning_state, cohort.list_members()
+        relaxation = choose_relaxation(config, latest, job.last_training_round)
+        options = relaxation, should_allow_weight_quorum(job.last_training_round)
+        if early := await self._classifier.get_result(job, latest, cohort):
+            cells = count_cells(members, early.device_classes)
+            plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)
+            return TaskPlan(plan, early.device_classes, early.budget)
+        budget = await self._budgets.choose_budget(job, latest, cohort.list_timed_members())
+        plan, device_classes = await asyncio.to_thread(
+            plan_round, config, state, members, budget, *options
+        )
+        return TaskPlan(plan, device_classes, budget)
+
+    async def finalize_unsealed_round(self, snapshot: Snapshot, job: Job, active: Round) -> bool:
+        """Seal and publish in one transaction if the version gets ready first."""
+        self._preparer.start_early(snapshot, job, active)
+        timer = StepTimer()
+        if (
+            not self._replicator.find_disk_shortage(job.config, job.latest.model_size)
+            and self._select_protocol(job).is_readable_before_seal
+            and (prepared := await self._preparer.wait_for_unsealed_version(job, active))
+        ):
+            await self._commit_publication(snapshot, job, active, prepared, timer)
+            return True
+        return False
+
+    async def finalize_round(
+        self, snapshot: Snapshot, job: Job, active: Round, heads: list[ShardHead]
+    ) -> None:
+        timer = StepTimer()
+        prepared = await self._preparer.prepare_version(job, heads)
+        await self._commit_publication(snapshot, job, active, prepared, timer)
+
+    async def _commit_publication(
+        self,
+        snapshot: Snapshot,
+        job: Job,
+        active: Round,
+        prepared: PreparedVersion,
+        timer: StepTimer,
+    ) -> None:
+        timer.end_step("wait")
+        record, levels, progress, expected = prepared
+        unix_time = record.published_unix_time or self._view.get_unix_time()
+
+        def add_publication(current: Job) -> Job | None:
+            # A closed round's base, settings and shards are fixed, so no other change affects it.
+            if current.active_round != active:
+                return None
+            current, now = guard.observe_round(current, levels), self._view.clock.get_time()
+            if active.phase is Phase.DRAINING:
+                current = transitions.advance_active_round(current, active, Phase.SEALED, now)
+            sealed = current.active_round
+            assert sealed is not None
+            return transitions.publish_round(current, sealed, record, progress, now, unix_time)
+
+        puts = {format_record_key(job, record.version): record}
+        await self._writer.commit_change(snapshot, job.job_id, add_publication, puts, expected)
+        timer.end_step("commit")
+        logger.info("job %s: round %d publication seconds: %s", job.job_id, active.round_id, timer)
