@@ -2,7 +2,7 @@
 
 import asyncio
 from dataclasses import dataclass, field
-from functools import partial
+from functools import lru_cache, partial
 
 from async_lru import alru_cache
 
@@ -215,5 +215,6 @@ def get_copy_settings(config: JobConfig) -> CopySettings:
     return CopySettings(tuple(getattr(config, key) for key in keys), config)
 
 
+@lru_cache(maxsize=1024)
 def _derive_job_key(key: bytes, job_id: str, salt: str) -> bytes:
     return derive_key(key, f"job {job_id} {salt}")

@@ -1,15 +1,25 @@
-"""Answers a check-in: as that of a member, of a candidate, or with a rejection."""
+"""Answers a check-in: gathers the inputs of `decide_check_in`, and performs its action."""
 
-from typing import NamedTuple
+from msgspec import Struct, structs
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.absences import AbsenceTracker
+from rookfl.aggregator.checkin.decision import (
+    Action,
+    DeviceState,
+    Membership,
+    RequestState,
+    decide_check_in,
+    has_counted_slot,
+    has_work,
+    is_finished,
+)
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import check_masking_support
 from rookfl.aggregator.checkin.pacing import CheckInPacer
-from rookfl.aggregator.checkin.replies import MemberReplies, Membership, has_prefetched
+from rookfl.aggregator.checkin.replies import MemberReplies, has_prefetched
 from rookfl.aggregator.checkin.selection import CandidateService, Route
 from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.redirects import DeviceRedirector
@@ -17,7 +27,6 @@ from rookfl.aggregator.scoring import ScoringService
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.core.devices.readiness import MemberStatus
-from rookfl.core.devices.slots import Slots
 from rookfl.core.records.rounds import Phase
 from rookfl.core.rounds.jobs import Job
 from rookfl.node.routing import JobRouter, check_route, is_outside_sample, matches_check_in
@@ -32,8 +41,11 @@ from rookfl.protocol.device import (
 from rookfl.protocol.errors import JobFinishedError
 from rookfl.storage.state.view import ClusterView
 
+_NEW_REQUEST = RequestState()
+_EXCLUDED_DEVICE = DeviceState(is_excluded=True)
 
-class Target(NamedTuple):
+
+class Target(Struct, frozen=True):
     """The job that answers a check-in at `entry_id`, and the request with the progress in it."""
 
     entry_id: str
@@ -103,23 +115,50 @@ class CheckInService:
             # The scores would reveal what the device's own job masks.
             return None
         entry = await self._caches.rounds.load_cohorts(entry_id)
-        route = Route(job, self._caches.get_job_key(job))
-        entry_key = self._caches.get_job_key(entry)
-        if membership := self.find_membership(entry, entry_key, device_id):
-            round_ = membership.round
-            is_due = round_.evaluation_id and round_.round_id != request.completed_round_id
-            return route if is_due else None
+        route, now = Route(job, self._caches.get_job_key(job)), self._view.clock.get_time()
+        evaluator = Target(entry_id, entry_id, device_id, request, route)
+        at_entry = self.get_device_state(evaluator, entry, now)
+        if at_entry.membership:
+            round_ = at_entry.membership.round
+            return route if round_.evaluation_id and has_work(round_, request) else None
         if is_outside_sample(entry, job, self._list_routed_jobs(entry_id), device_id, request):
             return None
-        if membership := self.find_membership(*route, device_id):
+        routed = Target(entry_id, job_id, device_id, request)
+        if membership := self.get_device_state(routed, job, now).membership:
             round_ = membership.round
             if round_.phase is Phase.OPEN and round_.round_id != completed_round_id:
                 return None
-        slots = self.pacer.get_slots(*route, device_id)
-        delay_seconds = self.candidates.get_delay(entry, entry_key, device_id, slots, route)
-        return None if delay_seconds is None else route
+        return None if at_entry.delay_seconds is None else route
 
-    def is_excluded(self, job: Job, device_id: str, request: CheckIn) -> bool:
+    def get_device_state(
+        self, target: Target, job: Job, now: float, has_waited: bool = False
+    ) -> DeviceState:
+        """`job` must be that of the current snapshot."""
+        device_id, request, route = target.device_id, target.request, target.route
+        is_excluded = not route and self._is_excluded(job, device_id, request)
+        if is_excluded and not has_waited:
+            return _EXCLUDED_DEVICE
+        job_key, is_routed, membership = self._caches.get_job_key(job), route is not None, None
+        for round_ in job.live_rounds:
+            if (members := self._caches.rounds.get_members(job.job_id, round_.round_id)) is None:
+                return DeviceState(is_excluded, is_routed)
+            pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
+            if stratum := members.get(pseudonym):
+                membership = Membership(round_, pseudonym, stratum)
+                break
+        paced_job, paced_key = route or (job, job_key)
+        slots = self.pacer.get_slots(paced_job, paced_key, device_id, now)
+        delay_seconds = self.candidates.get_delay(job, job_key, device_id, slots, route)
+        has_usable_slot = is_sampled = False
+        if delay_seconds is not None or is_routed:
+            has_usable_slot = self.candidates.has_usable_slot(job, slots)
+            is_sampled = self.scoring.is_sampled(job, device_id, request)
+            is_sampled = is_sampled and not self.candidates.is_waiting(job, job_key, device_id)
+        return DeviceState(
+            is_excluded, is_routed, slots, membership, delay_seconds, has_usable_slot, is_sampled
+        )
+
+    def _is_excluded(self, job: Job, device_id: str, request: CheckIn) -> bool:
         if self._router.has_routes(job.job_id, request) and is_finished(job, request):
             # `job_finished` is final for a device, which a routed job may yet target.
             return True
@@ -136,138 +175,116 @@ class CheckInService:
         return Rejection(self.pacer.get_retry_window(job, slots))
 
     def _find_rejection(self, target: Target) -> Rejection | None:
-        """Return the reply if it is a rejection that needs no wait, as most are."""
-        _, job_id, device_id, request, *_ = target
-        job = self._view.snapshot.jobs.get(job_id)
-        if job and self.is_excluded(job, device_id, request):
-            return self.create_rejection(job, device_id, is_excluded=True)
-        if job is None or is_finished(job, request) or request.highest_version > job.latest.version:
+        """Return the reply if it is a rejection that any aggregator sends at once, as most are."""
+        if (job := self._view.snapshot.jobs.get(target.job_id)) is None:
             return None
-        job_key = self._caches.get_job_key(job)
-        for round_ in job.live_rounds:
-            members = self._caches.rounds.get_members(job_id, round_.round_id)
-            if members is None:
-                return None
-            if job.compute_pseudonym(job_key, round_.round_id, device_id) in members:
-                return None
-        slots = self.pacer.get_slots(job, job_key, device_id)
-        if job.config.is_steered:
-            self.candidates.record_slot(job, job_key, device_id, slots)
-        if self.candidates.get_delay(job, job_key, device_id, slots) is not None:
+        now = self._view.clock.get_time()
+        device = self.get_device_state(target, job, now)
+        action = decide_check_in(job, target.request, device, _NEW_REQUEST, now)
+        if action is Action.EXCLUDE:
+            return self.create_rejection(job, target.device_id, is_excluded=True)
+        if device.slots is None or device.membership or action is Action.READ_JOB:
             return None
-        return Rejection(self.pacer.get_retry_window(job, slots))
+        self._record_slot(target, job, device)
+        if device.delay_seconds is None:
+            return Rejection(self.pacer.get_retry_window(job, device.slots))
+        return None
 
     async def wait_for_reply(self, target: Target) -> CheckInReply:
         """Call it within `hold_limit`."""
-        _, job_id, device_id, request, route = target
-        transaction_count = self._view.transaction_count
-        check_masking_support(await self._view.get_job(job_id), request)
-        job = await self._view.get_job(job_id)
-        # A finished job can be continued or restored, and its refusal is final for the device.
-        if request.highest_version > job.latest.version or is_finished(job, request):
-            job = await self._models.read_job(job_id, request.highest_version)
-        # The snapshot may be newer than the one in `check_in`.
-        if is_finished(job, request) if route else self.is_excluded(job, device_id, request):
-            return self.create_rejection(route.job if route else job, device_id)
-        if is_finished(job, request):
-            seconds = self.pacer.get_finished_delay(job, self._caches.get_job_key(job), device_id)
-            raise JobFinishedError(f"job {job_id!r} starts no more rounds", seconds)
-
-        # A request is held at most once: as a candidate, or as the member of an invited round.
-        has_waited, arrived_at = False, self._view.clock.get_time()
+        view, job_id, request = self._view, target.job_id, target.request
+        transaction_count = view.transaction_count
+        check_masking_support(await view.get_job(job_id), request)
+        job, progress = await view.get_job(job_id), RequestState(view.clock.get_time())
         while True:
-            job = await self._caches.rounds.load_cohorts(job_id)
-            job_key = self._caches.get_job_key(job)
-            paced_job, paced_key = route or (job, job_key)
-            membership = self.find_membership(job, job_key, device_id)
-            if membership and membership.round.phase is Phase.INVITED:
-                if membership.round.round_id == request.completed_round_id:
-                    # The device has given this round up, and must not join a second cohort.
-                    return self.create_rejection(paced_job, device_id)
-                if reply := await self._answer_invitee(
-                    job, membership, request, has_waited, transaction_count
-                ):
-                    return reply
-                has_waited = True
-                continue
-            if membership:
-                slots = self.pacer.get_slots(paced_job, paced_key, device_id)
-                retry = self.pacer.get_assigned_retry_window(paced_job, slots)
-                entry = self._view.snapshot.jobs.get(target.entry_id, job)
-                is_awaited = entry.next_evaluation and self._router.has_routes(
-                    entry.job_id, request
-                )
-                if is_awaited or (
-                    not route and self._has_counted_slot(job, job_key, device_id, slots)
-                ):
-                    retry = RetryWindow(0.0, 0.0)
-                if assignment := await self._replies.create_assignment(
-                    job, membership, request, retry, transaction_count
-                ):
-                    # The request may predate a routed job, which its next check-in reaches.
-                    is_rerouted = self._is_rerouted(target) and not membership.round.evaluation_id
-                    return Pending() if is_rerouted else assignment
-                if job is not self._view.snapshot.jobs.get(job_id):
-                    continue
-            if not route and self.is_excluded(job, device_id, request):
-                return self.create_rejection(job, device_id)
-            slots = self.pacer.get_slots(paced_job, paced_key, device_id)
-            if has_waited:
-                if not route and is_finished(job, request):
-                    # The next check-in gets `job_finished`.
-                    return Pending()
-                # A candidate that arrived after the leader's last request still has its slot.
-                may_join = job.is_running or request.can_evaluate
-                if may_join and self.candidates.has_usable_slot(job, slots):
-                    return Pending()
-                has_new_slot = may_join and not route and slots.last_time > arrived_at
-                if has_new_slot and self._has_counted_slot(job, job_key, device_id, slots):
-                    return Pending()
-                return Rejection(self.pacer.get_retry_window(paced_job, slots))
-            if self._is_scorer(job, job_key, device_id, request):
-                retry = self.pacer.get_assigned_retry_window(job, slots)
-                arguments = job, device_id, request, retry, transaction_count
-                if assignment := await self.scoring.create_assignment(*arguments):
-                    return assignment
-                if job is not self._view.snapshot.jobs.get(job_id):
-                    continue
-            if job.config.is_steered and not route:
-                self.candidates.record_slot(job, job_key, device_id, slots)
-            round_id = membership.round.round_id if membership else 0
-            if await self.candidates.hold_candidate(
-                job, job_key, device_id, request, round_id, route
-            ):
+            now = view.clock.get_time()
+            device = self.get_device_state(target, job, now, progress.has_waited)
+            action = decide_check_in(job, request, device, progress, now)
+            outcome = await self._perform_action(
+                action, target, job, device, progress, transaction_count
+            )
+            if not isinstance(outcome, RequestState):
+                return outcome
+            previous, job = job, await self._caches.rounds.load_cohorts(job_id)
+            progress = outcome if job is previous else structs.replace(outcome, failed_actions=())
+
+    async def _perform_action(
+        self,
+        action: Action,
+        target: Target,
+        job: Job,
+        device: DeviceState,
+        progress: RequestState,
+        transaction_count: int,
+    ) -> CheckInReply | RequestState:
+        """Return the reply, or the `progress` with which to decide again."""
+        device_id, request = target.device_id, target.request
+        paced_job = target.route.job if target.route else job
+        match action:
+            case Action.READ_JOB:
+                await self._models.read_job(job.job_id, request.highest_version)
+                return RequestState(self._view.clock.get_time(), has_read_job=True)
+            case Action.LOAD_COHORTS:
+                return progress
+            case Action.EXCLUDE | Action.REJECT:
+                return self.create_rejection(paced_job, device_id)
+            case Action.DEFER:
+                self._record_slot(target, job, device)
+                return self.create_rejection(paced_job, device_id)
+            case Action.REPEAT:
                 return Pending()
-            has_waited = True
+            case Action.FINISH:
+                job_key = self._caches.get_job_key(job)
+                seconds = self.pacer.get_finished_delay(job, job_key, device_id)
+                raise JobFinishedError(f"job {job.job_id!r} starts no more rounds", seconds)
+            case Action.HOLD_CANDIDATE:
+                self._record_slot(target, job, device)
+                is_candidate = await self.candidates.hold_candidate(
+                    job, self._caches.get_job_key(job), device_id, request, device, target.route
+                )
+                return Pending() if is_candidate else structs.replace(progress, has_waited=True)
+            case Action.INVITE:
+                assert device.membership
+                reply = await self._answer_invitee(
+                    job, device.membership, request, progress.has_waited, transaction_count
+                )
+                return reply or structs.replace(progress, has_waited=True)
+            case Action.ASSIGN:
+                reply = await self._assign_member(target, job, device, transaction_count)
+            case Action.SCORE:
+                assert device.slots
+                retry = self.pacer.get_assigned_retry_window(job, device.slots)
+                reply = await self.scoring.create_assignment(
+                    job, device_id, request, retry, transaction_count
+                )
+        return reply or structs.replace(progress, failed_actions=(*progress.failed_actions, action))
 
-    def _is_scorer(self, job: Job, job_key: bytes, device_id: str, request: CheckIn) -> bool:
-        """A new candidate has a slot, so eagerness gains nothing, and no round counts on it."""
-        return (
-            self.scoring.is_sampled(job, device_id, request)
-            and self.candidates.is_admitted(job, job_key, device_id, request, None)
-            and not self.candidates.is_waiting(job, job_key, device_id)
+    def _record_slot(self, target: Target, job: Job, device: DeviceState) -> None:
+        if job.config.is_steered and device.slots and not device.is_routed:
+            job_key = self._caches.get_job_key(job)
+            self.candidates.record_slot(job, job_key, target.device_id, device.slots)
+
+    async def _assign_member(
+        self, target: Target, job: Job, device: DeviceState, transaction_count: int
+    ) -> CheckInReply | None:
+        """Return None if the round has closed meanwhile."""
+        assert device.slots
+        assert device.membership
+        entry_id, request = target.entry_id, target.request
+        paced_job = target.route.job if target.route else job
+        retry = self.pacer.get_assigned_retry_window(paced_job, device.slots)
+        entry = self._view.snapshot.jobs.get(entry_id, job)
+        is_awaited = entry.next_evaluation and self._router.has_routes(entry.job_id, request)
+        if is_awaited or has_counted_slot(job, device):
+            retry = RetryWindow(0.0, 0.0)
+        assignment = await self._replies.create_assignment(
+            job, device.membership, request, retry, transaction_count
         )
-
-    def _is_rerouted(self, target: Target) -> bool:
-        entry_id, job_id, device_id, request, _ = target
-        return self._router.route_check_in(entry_id, device_id, request)[0] != job_id
-
-    def _has_counted_slot(self, job: Job, job_key: bytes, device_id: str, slots: Slots) -> bool:
-        """Return whether the device's last slot of a fixed period is in the running selection.
-
-        A retry window names the next slot, so only a device that ignores it would use this one.
-        """
-        if job.config.is_steered or slots.period_seconds == 0:
-            return False
-        return self.candidates.get_delay(job, job_key, device_id, slots) is not None
-
-    def find_membership(self, job: Job, job_key: bytes, device_id: str) -> Membership | None:
-        for round_ in job.live_rounds:
-            members = self._caches.rounds.get_members(job.job_id, round_.round_id) or {}
-            pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
-            if stratum := members.get(pseudonym):
-                return Membership(round_, pseudonym, stratum)
-        return None
+        if assignment is None or device.membership.round.evaluation_id:
+            return assignment
+        # The request may predate a routed job, which its next check-in reaches.
+        job_id, _ = self._router.route_check_in(entry_id, target.device_id, request)
+        return assignment if job_id == target.job_id else Pending()
 
     async def _answer_invitee(
         self,
@@ -298,8 +315,3 @@ class CheckInService:
         elif not (reply.prefetch or status.report) and reply.retry.min_seconds:
             invited.delayed_members.add(pseudonym)
         return reply
-
-
-def is_finished(job: Job, request: CheckIn) -> bool:
-    """Return whether the job has no further round for this device."""
-    return job.is_finished and not (request.can_evaluate and job.pending_evaluations)

@@ -7,10 +7,17 @@ from typing import NamedTuple
 from msgspec import structs
 
 from rookfl.aggregator.caches import JobCaches
-from rookfl.aggregator.checkin.handler import CheckInService, Target, is_finished
+from rookfl.aggregator.checkin.decision import (
+    Action,
+    RequestState,
+    decide_check_in,
+    has_work,
+    is_finished,
+)
+from rookfl.aggregator.checkin.handler import CheckInService, Target
 from rookfl.aggregator.checkin.masking_support import check_masking_support
 from rookfl.core.devices.job_priority import Selection, choose_job
-from rookfl.core.records.rounds import Phase, Round, is_accepting_updates
+from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import has_finished_slots
 from rookfl.node.routing import check_route, find_unreadable_route
@@ -32,10 +39,12 @@ _UNUSED_SLOT_WINDOW = RetryWindow(0.1, 0.3)
 # for it only in the first part of each such cycle.
 _BLOCKED_CYCLE_SECONDS, _BLOCKED_SLICE_SECONDS = 40.0, 10.0
 _BLOCKED_WINDOW = RetryWindow(2.0, 4.0)
+# The jobs are compared in one snapshot. `wait_for_reply` reads the chosen one if it must.
+_COMPARED_REQUEST = RequestState(has_read_job=True)
 
 
-class _DeviceState(NamedTuple):
-    """A device's state in one job."""
+class _JobState(NamedTuple):
+    """What one job would do with the device."""
 
     target: Target
     job: Job
@@ -93,14 +102,12 @@ class MultiJobService:
             reply = structs.replace(reply, entry_job_id=chosen.target.entry_id)
         return reply
 
-    async def _list_states(
-        self, job_id: str, device_id: str, request: CheckIn
-    ) -> list[_DeviceState]:
+    async def _list_states(self, job_id: str, device_id: str, request: CheckIn) -> list[_JobState]:
         """Return those of the jobs that are not stopped, from one snapshot."""
         round_ids = (request.routed_round_ids or {}) | {job_id: request.completed_round_id}
         while True:
             snapshot = self._view.snapshot
-            states: list[_DeviceState] = []
+            states: list[_JobState] = []
             for entry_id in dict.fromkeys((job_id, *request.other_job_ids)):
                 if entry_id not in snapshot.jobs:
                     continue
@@ -123,29 +130,21 @@ class MultiJobService:
             if snapshot is self._view.snapshot:
                 return states
 
-    def _get_state(self, target: Target, job: Job) -> _DeviceState | None:
-        _, _, device_id, request, route = target
-        if not route and self._check_ins.is_excluded(job, device_id, request):
-            return _DeviceState(target, job, is_excluded=True)
+    def _get_state(self, target: Target, job: Job) -> _JobState | None:
+        request, now = target.request, self._view.clock.get_time()
+        device = self._check_ins.get_device_state(target, job, now)
+        action = decide_check_in(job, request, device, _COMPARED_REQUEST, now)
+        if action is Action.EXCLUDE:
+            return _JobState(target, job, is_excluded=True)
         if is_finished(job, request):
             # The device must be present at its slots, in case an evaluation starts.
-            return _DeviceState(target, job) if has_finished_slots(job) else None
-        job_key = self._caches.get_job_key(job)
-        if membership := self._check_ins.find_membership(job, job_key, device_id):
-            round_ = membership.round
-            has_work = round_.round_id != request.completed_round_id and (
-                request.can_evaluate or round_.evaluation_id is None
-            )
-            if round_.phase is Phase.INVITED:
-                return _DeviceState(target, job, round_ if has_work else None)
-            if has_work and is_accepting_updates(round_, self._view.clock.get_time()):
-                return _DeviceState(target, job, round_)
-        is_candidate = self._check_ins.candidates.is_admitted(
-            job, job_key, device_id, request, route
-        )
-        return _DeviceState(target, job, is_candidate=is_candidate)
+            return _JobState(target, job) if has_finished_slots(job) else None
+        if device.membership and action in (Action.INVITE, Action.ASSIGN):
+            round_ = device.membership.round
+            return _JobState(target, job, round_ if has_work(round_, request) else None)
+        return _JobState(target, job, is_candidate=action in (Action.HOLD_CANDIDATE, Action.SCORE))
 
-    def _choose_state(self, states: list[_DeviceState]) -> _DeviceState | None:
+    def _choose_state(self, states: list[_JobState]) -> _JobState | None:
         now = self._view.clock.get_time()
         unblocked = [item for item in states if not _is_waiting_for_recovery(item)]
         if now % _BLOCKED_CYCLE_SECONDS > _BLOCKED_SLICE_SECONDS and any(
@@ -167,7 +166,7 @@ class MultiJobService:
         selections = [_describe_selection(item.job) for item in evaluating or candidates.values()]
         return candidates[choose_job(selections, now)]
 
-    def _update_candidacies(self, others: list[_DeviceState], is_member: bool) -> None:
+    def _update_candidacies(self, others: list[_JobState], is_member: bool) -> None:
         """A slot is in a job's supply only if that job could have had the device."""
         candidates, pacer = self._check_ins.candidates, self._check_ins.pacer
         for item in others:
@@ -179,21 +178,21 @@ class MultiJobService:
                 slots = pacer.get_slots(job, job_key, device_id)
                 candidates.record_slot(job, job_key, device_id, slots)
 
-    def _get_retry_window(self, state: _DeviceState) -> RetryWindow:
+    def _get_retry_window(self, state: _JobState) -> RetryWindow:
         if state.round or state.is_candidate:
             return _BLOCKED_WINDOW if _is_waiting_for_recovery(state) else _UNUSED_SLOT_WINDOW
         device_id = state.target.device_id
         return self._check_ins.create_rejection(state.job, device_id, state.is_excluded).retry
 
 
-def _has_rounds(states: list[_DeviceState]) -> bool:
+def _has_rounds(states: list[_JobState]) -> bool:
     """A finished entry job excludes a device that a routed job may yet target."""
     return any(
         item.is_excluded or not is_finished(item.job, item.target.request) for item in states
     )
 
 
-def _is_waiting_for_recovery(state: _DeviceState) -> bool:
+def _is_waiting_for_recovery(state: _JobState) -> bool:
     has_open_round = state.round is not None and state.round.phase is not Phase.INVITED
     return state.job.state == "blocked" and not has_open_round
 

@@ -2,11 +2,11 @@
 
 import logging
 import re
-from typing import NamedTuple
 
 from msgspec import UNSET, UnsetType
 
 from rookfl.aggregator.caches import JobCaches
+from rookfl.aggregator.checkin.decision import Membership
 from rookfl.aggregator.checkin.downloads import (
     MemberDownloads,
     is_catch_up_useful,
@@ -38,14 +38,6 @@ logger = logging.getLogger(__name__)
 
 # A member whose prefetch is delayed checks in this often while its round may open.
 _PREFETCH_POLL_SECONDS = 1.0
-
-
-class Membership(NamedTuple):
-    """A device's entry in the cohort of a live round."""
-
-    round: Round
-    pseudonym: bytes
-    stratum: str
 
 
 class MemberReplies:
@@ -100,12 +92,8 @@ class MemberReplies:
         retry: RetryWindow,
         transaction_count: int,
     ) -> Assignment | None:
-        """Return None unless the member's round is open and has work for it."""
+        """Return None if the member's round has closed meanwhile."""
         round_, pseudonym, stratum = membership
-        if not self._is_open(job, round_) or round_.round_id == request.completed_round_id:
-            return None
-        if round_.evaluation_id and not request.can_evaluate:
-            return None
         context = await self._caches.rounds.load_round(job.job_id, round_.round_id)
         quantized_model, evaluated_models = None, []
         is_quantized = context.config.download_encoding in request.encodings

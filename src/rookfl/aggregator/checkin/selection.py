@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from rookfl.aggregator.checkin.candidates import CandidatePool
+from rookfl.aggregator.checkin.decision import DeviceState
 from rookfl.aggregator.checkin.pacing import CheckInPacer
 from rookfl.core.devices.selection import Candidate, format_stratum
 from rookfl.core.devices.slots import SLOT_LIFETIME_SECONDS, Slots
@@ -84,7 +85,7 @@ class CandidateService:
         routed_ids = self._list_evaluating_routes(job)
         if route and not routed_ids:
             return None
-        if self._uses_up_slots(job):
+        if _uses_up_slots(job, routed_ids):
             is_admitted = self._is_usable(job, slots) or self.is_waiting(job, job_key, device_id)
             return 0.0 if is_admitted else None
         if self._view.clock.get_time() < job.earliest_selection_time:
@@ -106,21 +107,15 @@ class CandidateService:
         counted_at = first.next_time + rounds.get_allowance_seconds(job.config)
         return counted_at - self._view.clock.get_time()
 
-    def is_admitted(
-        self, job: Job, job_key: bytes, device_id: str, request: CheckIn, route: Route | None
-    ) -> bool:
-        """Return whether `hold_candidate` would hold the device."""
-        slots = self._pacer.get_slots(*(route or (job, job_key)), device_id)
-        has_pool = self._get_pool(job, request) is not None
-        return has_pool and self.get_delay(job, job_key, device_id, slots, route) is not None
-
     def withdraw_candidate(self, job: Job, job_key: bytes, device_id: str) -> None:
         if pool := self._pools.get(job.job_id):
             pool.withdraw_candidate(job.compute_pseudonym(job_key, pool.round_id, device_id))
 
     def has_usable_slot(self, job: Job, slots: Slots) -> bool:
         """Return whether the device may join a steered job's next selection with its last slot."""
-        return self._uses_up_slots(job) and self._is_usable(job, slots)
+        return _uses_up_slots(job, self._list_evaluating_routes(job)) and self._is_usable(
+            job, slots
+        )
 
     async def hold_candidate(
         self,
@@ -128,28 +123,24 @@ class CandidateService:
         job_key: bytes,
         device_id: str,
         request: CheckIn,
-        member_round_id: int,
-        route: Route | None = None,
+        device: DeviceState,
+        route: Route | None,
     ) -> bool:
-        """Wait while the device is a candidate. Return True if it still is one after the hold.
-
-        `member_round_id` is the active round if the device is in its cohort, and otherwise 0.
-        """
-        slots = self._pacer.get_slots(*(route or (job, job_key)), device_id)
-        delay_seconds = self.get_delay(job, job_key, device_id, slots, route)
-        pool = self._get_pool(job, request)
-        if pool is None or delay_seconds is None:
-            return False
+        """Wait while the device is a candidate. Return True if it still is one after the hold."""
+        assert device.slots
+        assert device.delay_seconds is not None
+        pool = self._pools[job.job_id]
         pseudonym = job.compute_pseudonym(job_key, pool.round_id, device_id)
         values = map((request.attributes or {}).get, job.config.stratum_attributes)
         stratum = format_stratum(request.locale, request.link_class, values)
         routed_job_id = route.job.job_id if route else ""
-        tag = slots.tag if self.has_usable_slot(job, slots) else 0
+        tag = device.slots.tag if device.has_usable_slot else 0
+        member_round_id = device.membership.round.round_id if device.membership else 0
         profile = Candidate(stratum, request.can_prefetch, request.app_version, routed_job_id, tag)
         poll_count = pool.poll_count
         self._waiting_job_ids[job.job_id] = None
         if await pool.wait_for_release(
-            pseudonym, profile, delay_seconds, request.can_evaluate, member_round_id
+            pseudonym, profile, device.delay_seconds, request.can_evaluate, member_round_id
         ):
             return False
         if pool.poll_count == poll_count and self._is_selection_overdue(job.job_id):
@@ -157,16 +148,9 @@ class CandidateService:
             raise UnavailableError("the leader does not reach this aggregator")
         return True
 
-    def _get_pool(self, job: Job, request: CheckIn) -> CandidatePool | None:
-        return self._pools.get(job.job_id) if job.is_running or request.can_evaluate else None
-
     def _list_evaluating_routes(self, job: Job) -> list[str]:
         """Return the jobs whose devices take part in the next selection of `job`."""
         return self._router.list_routed_job_ids(job.job_id) if job.next_evaluation else []
-
-    def _uses_up_slots(self, job: Job) -> bool:
-        has_own_slots = has_finished_slots(job) or self._list_evaluating_routes(job)
-        return job.config.is_steered and not has_own_slots
 
     def _is_usable(self, job: Job, slots: Slots) -> bool:
         pool, now = self._pools.get(job.job_id), self._view.clock.get_time()
@@ -221,3 +205,7 @@ class CandidateService:
             if job_id in self._pools and self._pools[job_id].has_candidates()
         }
         self._view.status.jobs_with_candidates = list(self._waiting_job_ids)
+
+
+def _uses_up_slots(job: Job, evaluating_route_ids: list[str]) -> bool:
+    return job.config.is_steered and not (evaluating_route_ids or has_finished_slots(job))

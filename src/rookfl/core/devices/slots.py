@@ -7,7 +7,6 @@ by checking in more often. Those of a period include all those of every longer p
 import math
 from collections import deque
 from collections.abc import Iterable
-from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -51,7 +50,7 @@ class Pacing(Struct, frozen=True):
         return max([self.period_seconds, *periods])
 
 
-class Slots(NamedTuple):
+class Slots(Struct, frozen=True):
     """A device's last slot at or before some time, and its next one."""
 
     last_time: float

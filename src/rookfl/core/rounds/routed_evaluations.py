@@ -88,8 +88,8 @@ def has_finished_slots(job: Job) -> bool:
 
     The devices of a finished routed job do not sleep, because their entry job answers them.
     """
-    is_routed = bool(job.targeting and job.targeting.entry_job)
-    return job.state == "finished" and job.max_period_seconds > 0 and not is_routed
+    has_slots = job.state == "finished" and job.max_period_seconds > 0
+    return has_slots and not (job.targeting and job.targeting.entry_job)
 
 
 def get_max_period(jobs: Iterable[Job]) -> float:
