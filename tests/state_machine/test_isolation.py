@@ -6,7 +6,7 @@ from unittest import mock
 
 import pytest
 
-from rookfl.aggregator.caches import _Cache
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.shards.shard import Shard
 from rookfl.coordinator.leader.derivation import VersionDeriver
 from rookfl.coordinator.leader.opening import RoundOpener
@@ -148,7 +148,7 @@ def test_undecodable_record_blocks_only_its_job(key):
 
 
 def test_each_of_many_active_jobs_fetches_a_model_once(monkeypatch):
-    fetch_model, fetches = _Cache._fetch_model, []
+    fetch_model, fetches = ArtifactStore.fetch_shared_file, []
 
     async def record_fetch(cache, blob_id, size):
         fetches.append((cache, blob_id))
@@ -159,7 +159,7 @@ def test_each_of_many_active_jobs_fetches_a_model_once(monkeypatch):
         async with run_jobs(environment, *job_ids):
             await wait_for_versions(environment, job_ids[-1], 2)
 
-    monkeypatch.setattr(_Cache, "_fetch_model", record_fetch)
+    monkeypatch.setattr(ArtifactStore, "fetch_shared_file", record_fetch)
     run_scenario(check_cluster)
     assert len(fetches) == len(set(fetches)) >= 2 * 12
 

@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from rookfl.aggregator import round_cache
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.coordinator.leader import reduction
@@ -158,7 +159,8 @@ def test_round_loads_after_a_prefetch_that_preceded_its_opening(monkeypatch):
         for task in tasks:
             task.cancel()
         await asyncio.sleep(1)
-        cache = JobCaches(host.view, Connection(environment, host.name), b"", None).rounds
+        artifacts = ArtifactStore(host.view, Connection(environment, host.name), "")
+        cache = JobCaches(host.view, artifacts, b"", None).rounds
 
         async def read_absent_plan(store, job_id, round_id):
             monkeypatch.undo()

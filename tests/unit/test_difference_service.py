@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import DerivedFile
 from rookfl.aggregator.downloads.differences import FAR, NEAR, VARIANTS, DifferenceService
 from rookfl.core.config import JobConfig
@@ -24,7 +25,7 @@ class FakeAggregator:
     def __init__(self, step_deviation):
         self.events = SimpleNamespace(job_listeners=[])
         self.job = transitions.create_job("job", "salt", JobConfig(), create_record(0), 0)
-        self.service = DifferenceService(self, self, "")
+        self.service = DifferenceService(self, self, ArtifactStore(self, None, ""))
         self._step_deviation = step_deviation
 
     async def get_job(self, job_id):

@@ -2,12 +2,12 @@
 
 import asyncio
 from dataclasses import dataclass, field
-from functools import lru_cache, partial
+from functools import lru_cache
 
 from async_lru import alru_cache
 
 from rookfl import tensors
-from rookfl.aggregator.model_parts import ModelParts
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.round_cache import RoundCache
 from rookfl.auth.key_rings import KeyRing, derive_key
 from rookfl.core.aggregation.evaluation_rounds import EvaluationReceipts
@@ -18,9 +18,7 @@ from rookfl.core.records.quality import EvaluatedModel
 from rookfl.core.records.releases import MAX_RELEASE_COUNT, ReleasedModel
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.tensor_roles import ROLE_SETTINGS
-from rookfl.node.peers import GetBlob, PeerTransport, fetch_content, get_hedge_seconds
 from rookfl.protocol.encodings import encode_model_copy
-from rookfl.storage.hedging import call_hedged
 from rookfl.storage.state.evaluations import read_receipts
 from rookfl.storage.state.versions import VersionIndex
 from rookfl.storage.state.view import ClusterView
@@ -68,18 +66,17 @@ class JobCaches:
     """
 
     def __init__(
-        self, view: ClusterView, transport: PeerTransport, cluster_key: bytes, ticket_keys: KeyRing
+        self, view: ClusterView, artifacts: ArtifactStore, cluster_key: bytes, ticket_keys: KeyRing
     ) -> None:
         self._view = view
-        self._transport = transport
+        self._artifacts = artifacts
         self._cluster_key = cluster_key
         view.status.cluster_key_id = derive_key(cluster_key, "key ID")[:8].hex()
-        self.versions = VersionIndex(view.store, partial(_fetch_blob, view, transport))
+        self.versions = VersionIndex(view.store, artifacts.fetch_file)
         self.rounds = RoundCache(view, self.load_model)
         self._ticket_keys = ticket_keys
-        self.model_parts = ModelParts(view, transport)
         self._job_caches: dict[str, _Cache] = {}
-        self._shared_cache = _Cache(view, transport, self.model_parts)
+        self._shared_cache = _Cache(artifacts)
         # Apps download a release long after the job's cache has evicted its version.
         cache = alru_cache(2 * MAX_RELEASE_COUNT, ttl=CACHE_TTL_SECONDS)
         self.load_released_model = cache(self._fetch_released_model)
@@ -126,9 +123,8 @@ class JobCaches:
         return await self._get_cache(job_id).load_receipts(self._view.store, job_id, round_id)
 
     async def _fetch_released_model(self, model: ReleasedModel) -> bytes:
-        request = GetBlob(BlobId(model.job_id, model.version, model.digest))
-        sources = self._view.snapshot.get_coordinators()
-        content = await fetch_content(self._transport, sources, request, model.size)
+        blob_id = BlobId(model.job_id, model.version, model.digest)
+        content = await self._artifacts.fetch_file(blob_id, model.size)
         return await asyncio.to_thread(remove_controls, content) if model.plain_file else content
 
     def _get_cache(self, job_id: str) -> "_Cache":
@@ -139,17 +135,17 @@ class JobCaches:
             self._get_cache(job_id).evict_old_data(before, job)
         if job and job.live_rounds:
             if job_id not in self._job_caches:
-                self._job_caches[job_id] = _Cache(self._view, self._transport, self.model_parts)
+                self._job_caches[job_id] = _Cache(self._artifacts)
         elif not (job and job.is_running) and job_id in self._job_caches:
             self._job_caches.pop(job_id).clear()
 
 
 class _Cache:
-    def __init__(self, view: ClusterView, transport: PeerTransport, parts: ModelParts) -> None:
-        self._parts = parts
-        self._view = view
-        self._transport = transport
-        self.load_model = alru_cache(_CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(self._fetch_model)
+    def __init__(self, artifacts: ArtifactStore) -> None:
+        self._artifacts = artifacts
+        self.load_model = alru_cache(_CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(
+            artifacts.fetch_shared_file
+        )
         self.load_copy = alru_cache(2 * _CACHE_SIZE, ttl=CACHE_TTL_SECONDS)(
             self._derive_quantized_model
         )
@@ -172,14 +168,6 @@ class _Cache:
                 self.load_entries.cache_invalidate(job.job_id, record)
                 self.load_copy.cache_invalidate(job.job_id, record, copy_settings)
 
-    async def _fetch_model(self, blob_id: BlobId, size: int) -> bytes:
-        sources = self._view.snapshot.get_model_sources(self._view.node)
-        methods = [partial(fetch_content, self._transport, sources, GetBlob(blob_id), size)]
-        if relays := self._parts.list_relays(blob_id, size):
-            methods.insert(0, partial(self._parts.fetch_model, blob_id, relays))
-        hedge_seconds = get_hedge_seconds(size)
-        return (await call_hedged(lambda call: call(), methods, hedge_seconds=hedge_seconds))[0]
-
     async def _derive_quantized_model(
         self, job_id: str, record: StoredModel, settings: CopySettings
     ) -> DerivedFile | None:
@@ -189,9 +177,8 @@ class _Cache:
         )
 
     async def _fetch_entries(self, job_id: str, record: VersionRecord) -> dict[str, UpdateEntry]:
-        content = await _fetch_blob(
-            self._view, self._transport, BlobId(job_id, record.version, record.manifest_digest)
-        )
+        blob_id = BlobId(job_id, record.version, record.manifest_digest)
+        content = await self._artifacts.fetch_file(blob_id)
         return {entry.pseudonym: entry for entry in decode_manifest(content).updates}
 
 
@@ -204,10 +191,6 @@ def list_evaluated_models(job: Job) -> list[EvaluatedModel]:
 def _identify_model(job_id: str, record: StoredModel) -> tuple[BlobId, int]:
     owner_id = record.job_id if isinstance(record, EvaluatedModel) else job_id
     return BlobId(owner_id, record.version, record.model_digest), record.model_size
-
-
-async def _fetch_blob(view: ClusterView, transport: PeerTransport, blob_id: BlobId) -> bytes:
-    return await fetch_content(transport, view.snapshot.get_coordinators(), GetBlob(blob_id))
 
 
 def get_copy_settings(config: JobConfig) -> CopySettings:

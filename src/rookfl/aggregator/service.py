@@ -4,6 +4,7 @@ import asyncio
 
 import msgspec
 
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.handler import CheckInService
 from rookfl.aggregator.checkin.multi_job import MultiJobService
@@ -40,13 +41,14 @@ class Aggregator:
         task_group: asyncio.TaskGroup,
         download_url: str | None = None,
     ) -> None:
-        caches = JobCaches(view, transport, cluster_key, ticket_keys)
+        artifacts = ArtifactStore(view, transport, download_url or view.node.url)
+        caches = JobCaches(view, artifacts, cluster_key, ticket_keys)
         self.view = view
-        self._model_parts = caches.model_parts
+        self._model_parts = artifacts.model_parts
         self._relay = CheckpointRelay(view, transport, cluster_key)
         self._checkpoints = CheckpointStore(view, transport, buffers.arrays, self._relay)
         self._reducer = SliceReducer(view, transport, self._checkpoints)
-        self.models = ModelService(view, caches, download_url or view.node.url)
+        self.models = ModelService(view, caches, artifacts)
         self._prefetcher = ModelPrefetcher(view, caches, self.models.differences, task_group)
         self.shards = ShardManager(view, transport, caches, self._checkpoints, task_group)
         replicator = SealedCheckpointReplicator(view, self._checkpoints, task_group)

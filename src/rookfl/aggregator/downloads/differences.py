@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from async_lru import alru_cache
 
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import (
     CACHE_TTL_SECONDS,
     CopySettings,
@@ -30,7 +31,7 @@ from rookfl.core.rounds.downloads import (
     find_parent,
 )
 from rookfl.core.rounds.jobs import Job
-from rookfl.protocol.device import DERIVED_FILE_PATH, Difference, ModelVersion
+from rookfl.protocol.device import Difference, ModelVersion
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.storage.state.view import ClusterView
 
@@ -60,10 +61,10 @@ class Copy(NamedTuple):
 
 
 class DifferenceService:
-    def __init__(self, view: ClusterView, caches: JobCaches, download_url: str) -> None:
+    def __init__(self, view: ClusterView, caches: JobCaches, artifacts: ArtifactStore) -> None:
         self._view = view
         self._caches = caches
-        self._download_url = download_url
+        self._artifacts = artifacts
         self._load_step = alru_cache(_STEP_CACHE_SIZE, ttl=_STEP_TTL_SECONDS)(self._derive_step)
         cache = alru_cache(maxsize=None, ttl=CACHE_TTL_SECONDS)
         self._load_copy = cache(self._derive_copy)
@@ -170,8 +171,7 @@ class DifferenceService:
 
     def _format_url(self, job: Job, name: str, file: DerivedFile) -> str:
         source = f"{name}-{self._compute_tag(job, name)}"
-        path = DERIVED_FILE_PATH.format(job_id=job.job_id, source=source, digest=file.digest)
-        return self._download_url + path
+        return self._artifacts.format_url(job.job_id, file.digest, source)
 
     def _compute_tag(self, job: Job, name: str) -> str:
         return derive_key(self._caches.get_job_key(job), f"download {name}")[:_TAG_SIZE].hex()

@@ -1,5 +1,6 @@
 """The published versions that devices may read."""
 
+from rookfl.aggregator.artifacts import ArtifactStore
 from rookfl.aggregator.caches import DerivedFile, JobCaches, StoredModel, list_evaluated_models
 from rookfl.aggregator.downloads.differences import DifferenceService
 from rookfl.aggregator.downloads.scored_models import ScoredModelCache
@@ -14,12 +15,12 @@ from rookfl.storage.state.view import ClusterView
 
 
 class ModelService:
-    def __init__(self, view: ClusterView, caches: JobCaches, download_url: str) -> None:
+    def __init__(self, view: ClusterView, caches: JobCaches, artifacts: ArtifactStore) -> None:
         self._view = view
         self._caches = caches
-        self._download_url = download_url
+        self._artifacts = artifacts
         self.scored_models = ScoredModelCache(view, caches)
-        self.differences = DifferenceService(view, caches, download_url)
+        self.differences = DifferenceService(view, caches, artifacts)
 
     async def read_latest_version(self, job_id: str, highest_version: int) -> ModelVersion:
         job = await self.read_job(job_id, highest_version)
@@ -39,7 +40,7 @@ class ModelService:
         if (model := release.model) is None:
             return device.ServedRelease(release.number, None)
         file = model.served_file
-        url = self._format_model_url(job_id, file.digest)
+        url = self._artifacts.format_url(job_id, file.digest)
         return device.ServedRelease(
             release.number, ModelVersion(model.version, file.digest, file.size, url)
         )
@@ -75,7 +76,7 @@ class ModelService:
         return job
 
     def describe_model(self, job_id: str, record: StoredModel) -> ModelVersion:
-        url = self._format_model_url(job_id, record.model_digest)
+        url = self._artifacts.format_url(job_id, record.model_digest)
         return ModelVersion(record.version, record.model_digest, record.model_size, url)
 
     async def describe_quantized_model(
@@ -90,7 +91,7 @@ class ModelService:
         """Without a `copy`, describe the model itself."""
         if copy is None:
             return self.describe_model(job_id, record)
-        url = self._format_model_url(job_id, copy.digest)
+        url = self._artifacts.format_url(job_id, copy.digest)
         return ModelVersion(record.version, copy.digest, len(copy.content), url)
 
     async def describe_download(
@@ -98,9 +99,6 @@ class ModelService:
     ) -> ModelVersion:
         quantized = await self.describe_quantized_model(job_id, model) if is_quantized else None
         return quantized or self.describe_model(job_id, model)
-
-    def _format_model_url(self, job_id: str, digest: str) -> str:
-        return self._download_url + device.MODEL_PATH.format(job_id=job_id, digest=digest)
 
     async def _find_model(self, job: Job, digest: str) -> bytes | None:
         models: list[StoredModel] = [*list_evaluated_models(job), *reversed(job.recent_versions)]
