@@ -43,7 +43,7 @@ def test_each_domain_fetches_a_model_once_and_from_another_coordinator():
     snapshot = create_snapshot("aaabbbccc")
     source_counts = Counter()
     for node in snapshot.get_ready_nodes("aggregator").values():
-        sources = snapshot.get_model_sources(node)
+        sources = snapshot.get_model_sources("job", node)
         assert set(snapshot.get_coordinators()) <= set(sources)
         assert sources[0].role == "coordinator" or sources[0].failure_domain == node.failure_domain
         source_counts[sources[0]] += 1
@@ -54,4 +54,4 @@ def test_dead_node_is_not_the_first_source_of_a_model():
     dead_names = {"aggregator-00", "coordinator-0"}
     snapshot = create_snapshot("aaabbbccc", dead_names)
     for node in snapshot.get_ready_nodes("aggregator").values():
-        assert snapshot.get_model_sources(node)[0].name not in {*dead_names, node.name}
+        assert snapshot.get_model_sources("job", node)[0].name not in {*dead_names, node.name}

@@ -34,7 +34,7 @@ class ArtifactStore:
 
     async def fetch_shared_file(self, blob_id: BlobId, size: int) -> bytes:
         """For a model that all of a job's aggregators need at once, and relay to each other."""
-        sources = self._view.snapshot.get_model_sources(self._view.node)
+        sources = self._view.snapshot.get_model_sources(blob_id.job_id, self._view.node)
         methods = [partial(fetch_content, self._transport, sources, GetBlob(blob_id), size)]
         if relays := self.model_parts.list_relays(blob_id, size):
             methods.insert(0, partial(self.model_parts.fetch_model, blob_id, relays))

@@ -33,9 +33,8 @@ class ModelParts:
         job = snapshot.jobs.get(blob_id.job_id)
         if job is None:
             return []
-        nodes = [
-            n for n in snapshot.get_active_aggregators().values() if n.failure_domain == domain
-        ]
+        aggregators = snapshot.get_active_aggregators(job.job_id).values()
+        nodes = [node for node in aggregators if node.failure_domain == domain]
         relays = sorted(nodes, key=lambda node: node.name)[: size // _MIN_PART_SIZE]
         return relays if len(relays) > 1 and blob_id.version > job.latest.version else []
 
@@ -61,6 +60,6 @@ class ModelParts:
                 return content
             raise UnavailableError(f"{node.name} has no copy of {request.blob_id.digest}")
 
-        sources = self._view.snapshot.get_model_sources(self._view.node)
+        sources = self._view.snapshot.get_model_sources(request.blob_id.job_id, self._view.node)
         coordinators = [node for node in sources if node.role == "coordinator"]
         return (await call_hedged(fetch_from, coordinators, hedge_seconds=HEDGE_SECONDS))[0]

@@ -36,7 +36,7 @@ class ShardFence:
         if self._comparison_count < _MAX_COMPARISON_COUNT and size <= _MAX_HEADS_SIZE:
             self._comparison_count += 1
             return heads
-        expected = snapshot.get_expected(records.LEADER_KEY, records.JOB_PREFIX + job_id)
+        expected = snapshot.get_job_fence(job_id)
         result = await self._view.commit(expected, {}, [records.format_gate_key(job_id)])
         if result.get_expected(*expected) == expected:
             self._fenced_round = changed.salt, active.round_id

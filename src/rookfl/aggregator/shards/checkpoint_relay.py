@@ -31,7 +31,8 @@ class CheckpointRelay:
         snapshot, failure_count = self._view.snapshot, self._failure_count
         nodes = [item for item in snapshot.live_nodes.values() if item.role == "coordinator"]
         # The traffic could delay the leader's heartbeats.
-        nodes.sort(key=lambda item: (item.instance == snapshot.leader.instance, item.name))
+        assignment = snapshot.get_job_assignment(checkpoint.job_id)
+        nodes.sort(key=lambda item: (assignment.is_led_by(item), item.name))
         if not nodes:
             raise UnavailableError(f"no coordinator is live to relay a checkpoint to {node.name}")
         request = await asyncio.to_thread(self._encrypt_checkpoint, node, checkpoint)

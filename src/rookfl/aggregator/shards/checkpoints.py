@@ -62,9 +62,9 @@ class CheckpointStore:
         return content or await fetch_content(self._transport, holders, GetCheckpoint(digest))
 
     def get_replica_targets(self, head: ShardHead) -> list[Node]:
-        """Return one live aggregator of each other failure domain: ready ones, holders first."""
+        """Return one of the job's aggregators per other failure domain: ready, holders first."""
         snapshot, own_domain = self._view.snapshot, self._view.node.failure_domain
-        nodes = [node for node in snapshot.live_nodes.values() if node.role == "aggregator"]
+        nodes = list(snapshot.get_job_assignment(head.job_id).aggregators.values())
         sizes = Counter(node.failure_domain for node in nodes)
         ranks = get_domain_ranks(nodes)
         own_rank = ranks.get(self._view.node.instance, 0)

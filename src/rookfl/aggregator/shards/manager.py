@@ -107,24 +107,26 @@ class ShardManager:
                         return
                     await view.events.changed.wait()
 
-    def _get_ready_peers(self, snapshot: Snapshot) -> set[str]:
+    def _get_ready_peers(self, snapshot: Snapshot, job_id: str) -> set[str]:
         """A snapshot from before the loss of etcd still shows this node as ready."""
-        return snapshot.get_ready_nodes("aggregator").keys() - {self._view.node.instance}
+        return snapshot.get_ready_aggregators(job_id).keys() - {self._view.node.instance}
 
     def _is_needed(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a shard or a checkpoint that another node could take."""
         instance = self._view.node.instance
-        return bool(self._get_ready_peers(snapshot)) and any(
-            head.owner == instance or (head.digest is not None and instance in head.holders)
+        return any(
+            self._get_ready_peers(snapshot, head.job_id)
             for heads in snapshot.shard_heads.values()
             for head in heads
+            if head.owner == instance or (head.digest is not None and instance in head.holders)
         )
 
     def _has_only_copy(self, snapshot: Snapshot) -> bool:
         """Return whether this node has a committed checkpoint that no other ready node has."""
-        ready_instances = self._get_ready_peers(snapshot)
-        heads = self._list_held_checkpoints(snapshot)
-        return any(ready_instances.isdisjoint(head.holders) for head in heads)
+        return any(
+            self._get_ready_peers(snapshot, head.job_id).isdisjoint(head.holders)
+            for head in self._list_held_checkpoints(snapshot)
+        )
 
     def _list_held_checkpoints(self, snapshot: Snapshot) -> list[ShardHead]:
         return [

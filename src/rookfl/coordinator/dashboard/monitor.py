@@ -102,10 +102,10 @@ class ActivityMonitor:
         view = self._view
         while True:
             await view.events.changed.wait()
-            # The record can have 1 MB, so the followers get the plan from the leader.
-            if view.snapshot.leader.instance != view.node.instance:
-                continue
             for job_id, heads in view.snapshot.shard_heads.items():
+                # The record can have 1 MB, so the followers get the plan from the leader.
+                if not view.snapshot.get_job_assignment(job_id).is_led_by(view.node):
+                    continue
                 key = job_id, heads[0].round_id
                 if key in self.store.attempts and not self.store.attempts[key].strata:
                     with contextlib.suppress(UnavailableError):

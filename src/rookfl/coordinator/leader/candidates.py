@@ -33,19 +33,29 @@ async def call_aggregators(
     transport: peers.PeerTransport,
     request: peers.PeerRequest | Callable[[Node], peers.PeerRequest],
 ) -> dict[str, bytes]:
-    """Return the replies of the live aggregators that answer in time, by instance."""
-    replies = {}
+    """Return the replies of the live aggregators that answer in time, by instance.
+
+    A request with a `job_id` goes only to the aggregators of that job.
+    """
+    snapshot, replies = view.snapshot, {}
 
     async def call(node: Node) -> None:
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_CALL_TIMEOUT_FACTOR * view.timeout_seconds):
-                node_request = request(node) if callable(request) else request
-                replies[node.instance] = await transport.call(node.peer_url, node_request)
+                replies[node.instance] = await transport.call(node.peer_url, create_request(node))
 
-    nodes = [node for node in view.snapshot.live_nodes.values() if node.role == "aggregator"]
+    def create_request(node: Node) -> peers.PeerRequest:
+        return request(node) if callable(request) else request
+
+    def is_addressed(node: Node) -> bool:
+        if job_id := getattr(create_request(node), "job_id", None):
+            return node.instance in snapshot.get_job_assignment(job_id).aggregators
+        return node.role == "aggregator"
+
+    nodes = list(filter(is_addressed, snapshot.live_nodes.values()))
     if not isinstance(request, peers.ListSampledJobs | peers.GetFleetSample):
         # A set-aside one redirects its candidates, and would delay every call.
-        nodes = [node for node in nodes if node.instance not in view.snapshot.set_aside_instances]
+        nodes = [node for node in nodes if node.instance not in snapshot.set_aside_instances]
     await asyncio.gather(*map(call, nodes))
     needs_reply = isinstance(request, peers.GetCandidates | peers.GetAbsences)
     if nodes and needs_reply and not replies:
@@ -72,7 +82,7 @@ class CandidateCollector:
         idle_since = max(r.phase_started_at for r in [job.selecting_round, *job.ended_rounds])
         return self._view.clock.get_time() < idle_since + self._view.timeout_seconds or any(
             self._job_id in snapshot.heartbeats[node.name].jobs_with_candidates
-            for node in snapshot.live_nodes.values()
+            for node in snapshot.get_job_assignment(self._job_id).aggregators.values()
         )
 
     async def gather_candidates(

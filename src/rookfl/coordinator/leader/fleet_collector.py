@@ -12,7 +12,7 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.routed_evaluations import get_return_seconds, list_routed_jobs
 from rookfl.node import peers
 from rookfl.protocol.errors import UnavailableError
-from rookfl.storage.state import fleet_summaries, records
+from rookfl.storage.state import fleet_summaries
 from rookfl.storage.state.events import isolate_errors
 from rookfl.storage.state.fleet_summaries import FleetSummary, SampledCheckIn
 from rookfl.storage.state.snapshot import Snapshot
@@ -46,16 +46,16 @@ class FleetCollector:
         """Add the check-ins up to the cluster time `now`, and store the result."""
         view = self._view
         stored = await fleet_summaries.read_summary(view.store, job)
-        summary = stored or FleetSummary(
-            job.salt_digest, now, tuple(view.snapshot.aggregator_instances)
-        )
+        aggregators = view.snapshot.get_job_assignment(job.job_id).aggregators
+        summary = stored or FleetSummary(job.salt_digest, now, tuple(aggregators))
         routed_jobs = list_routed_jobs(view.snapshot.jobs.values(), job.job_id)
         names = _list_attribute_names([job, *routed_jobs])
         request = peers.GetFleetSample(job.job_id, job.salt_digest, names)
         replies: dict[str, bytes] = {}
         for _ in range(_ATTEMPT_COUNT):
             replies |= await call_aggregators(view, self._transport, request)
-            if has_all_replies := replies.keys() >= view.snapshot.aggregator_instances:
+            aggregators = view.snapshot.get_job_assignment(job.job_id).aggregators
+            if has_all_replies := replies.keys() >= aggregators.keys():
                 break
         seconds = max(fleet_sample.WINDOW_SECONDS, get_return_seconds(job, routed_jobs))
         samples = list(map(_SAMPLE_DECODER.decode, replies.values()))
@@ -72,10 +72,9 @@ class FleetCollector:
         async with self._view.lock_commits():
             snapshot = self._view.snapshot
             current = snapshot.jobs.get(job.job_id)
-            is_leader = snapshot.leader.instance == self._view.node.instance
+            is_leader = snapshot.get_job_assignment(job.job_id).is_led_by(self._view.node)
             if is_leader and current and current.salt == job.salt:
-                keys = records.LEADER_KEY, records.JOB_PREFIX + job.job_id
-                await self._view.commit(snapshot.get_expected(*keys), puts)
+                await self._view.commit(snapshot.get_job_fence(job.job_id), puts)
 
 
 def _has_all_check_ins(

@@ -56,7 +56,7 @@ class ScoreCollector:
     async def _poll_aggregators(self, job_id: str) -> None:
         view = self._view
         while (job := view.snapshot.jobs.get(job_id)) and self.expects_scores(job):
-            if view.snapshot.leader.instance != view.node.instance:
+            if not view.snapshot.get_job_assignment(job_id).is_led_by(view.node):
                 return
             with isolate_errors(f"checking job {job_id}"), contextlib.suppress(UnavailableError):
                 view.check_connection()

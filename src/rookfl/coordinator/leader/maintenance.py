@@ -60,9 +60,9 @@ class JobMaintenance:
         view = self._view
         while True:
             await asyncio.sleep(_INTERVAL_SECONDS)
-            if view.snapshot.leader.instance != view.node.instance:
-                continue
             for job_id in list(self._job_ids):
+                if not view.snapshot.get_job_assignment(job_id).is_led_by(view.node):
+                    continue
                 job = view.snapshot.jobs.get(job_id)
                 has_work = job and (_may_need_work(job) or self._update_entry_job(job_id))
                 if has_work or self._has_new_commands(job_id):
@@ -83,7 +83,7 @@ class JobMaintenance:
     async def _expire_command_keys(self, job_id: str) -> None:
         if not self._has_new_commands(job_id):
             return
-        expected = self._view.snapshot.get_expected(records.LEADER_KEY)
+        fence = self._view.snapshot.get_job_assignment(job_id).fence
         prefix = records.format_command_prefix(job_id)
         key_range = KeyRange(prefix, get_prefix_end(prefix), max_value_size=0)
         reply = await self._view.store.run_transaction(Transaction([key_range]))
@@ -92,7 +92,7 @@ class JobMaintenance:
         for start in range(0, len(keys), _KEYS_PER_TRANSACTION):
             batch = keys[start : start + _KEYS_PER_TRANSACTION]
             compared, buckets = await prepare_key_expiry(self._view.store, job_id, batch)
-            await self._view.commit(expected | compared, buckets, (), batch)
+            await self._view.commit({**fence, **compared}, buckets, (), batch)
         del self._command_counts[job_id]
 
     async def _erase_private_sums(self, job: Job) -> None:

@@ -70,7 +70,8 @@ class ShardReducer:
         if len(heads) == 1 or parameter_count <= _SLICE_LENGTH:
             methods.clear()
         # The whole checkpoints are too many bytes for a follower, whose result is optional.
-        if not methods or self._view.snapshot.leader.instance == self._view.node.instance:
+        assignment = self._view.snapshot.get_job_assignment(heads[0].job_id)
+        if not methods or assignment.is_led_by(self._view.node):
             methods.append(partial(self._fetch_checkpoints, heads, parameter_count))
         # A slice crosses two links.
         hedge_seconds = peers.get_hedge_seconds(2 * 8 * parameter_count)
@@ -89,7 +90,7 @@ class ShardReducer:
     ) -> Accumulator:
         snapshot, accumulator = self._view.snapshot, Accumulator(parameter_count)
         holders = {str(head.digest): snapshot.get_holders(head) for head in heads}
-        ready_nodes = snapshot.get_active_aggregators()
+        ready_nodes = snapshot.get_active_aggregators(heads[0].job_id)
         reducers = [ready_nodes[instance] for instance in interleave_domains(ready_nodes)]
         fetch_slots = _create_fetch_slots(8 * _SLICE_LENGTH)
 

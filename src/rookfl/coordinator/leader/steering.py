@@ -64,8 +64,8 @@ class PaceSteering:
         for job_id in sorted(tags.keys() | self._states.keys()):
             snapshot, now = self._view.snapshot, self._view.clock.get_time()
             job = snapshot.jobs.get(job_id)
-            if snapshot.leader.instance != self._view.node.instance:
-                return
+            if not snapshot.get_job_assignment(job_id).is_led_by(self._view.node):
+                continue
             is_steered = job and job.config.is_steered and job.has_rounds
             # Sleeping devices would miss the additional slots of a finished job's shorter period.
             if job is None or not is_steered or has_finished_slots(job):

@@ -69,7 +69,7 @@ class JobSupervisor:
             job.blocked_reason,
             job.ended_rounds,
             snapshot.get_job_failures(job.job_id),
-            len(snapshot.get_ready_nodes("aggregator")),
+            len(snapshot.get_ready_aggregators(job.job_id)),
         )
         await self._store_reason(snapshot, job, reason)
         await self._wait_for_next_step(snapshot, job)

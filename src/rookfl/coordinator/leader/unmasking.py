@@ -87,7 +87,8 @@ class RoundUnmasker:
             if job.active_round.phase is Phase.SEALED:
                 break
             await wait_for_event(view.events.changed, _SEAL_POLL_SECONDS)
-            if view.snapshot is snapshot and snapshot.leader.instance != view.node.instance:
+            is_leader = snapshot.get_job_assignment(job_id).is_led_by(view.node)
+            if view.snapshot is snapshot and not is_leader:
                 view.request_read()
         sealed_heads = select_summed_heads(snapshot.shard_heads[job_id])
         if [head.digest for head in sealed_heads] != [head.digest for head in heads]:

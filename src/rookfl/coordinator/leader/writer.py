@@ -52,7 +52,7 @@ class JobWriter:
 
         A write that is known to fail is not sent: it would delay this job and every queued commit.
         """
-        compared = snapshot.get_expected(records.LEADER_KEY, records.JOB_PREFIX + job.job_id)
+        compared = snapshot.get_job_fence(job.job_id)
 
         def is_current() -> bool:
             return self._view.snapshot.get_expected(*compared) == compared
@@ -78,13 +78,16 @@ class JobWriter:
         `change` returns None if it no longer applies, which includes that it has been applied.
         """
         view, salt = self._view, snapshot.jobs[job_id].salt
+        leader = snapshot.get_job_assignment(job_id).leader
         attempted: Job | None = None
 
         def apply_change() -> Job | None:
             job = view.snapshot.jobs.get(job_id)
             if job is None or job is attempted or job.salt != salt:
                 return None
-            return change(job) if view.snapshot.leader == snapshot.leader else None
+            return (
+                change(job) if view.snapshot.get_job_assignment(job_id).leader == leader else None
+            )
 
         async with self._lock:
             while apply_change() is not None:
@@ -98,7 +101,7 @@ class JobWriter:
     async def abandon_round(self, snapshot: Snapshot, job: Job, active: Round, reason: str) -> None:
         """Retry while only the shards have changed since `snapshot`."""
         view, fence = self._view, ShardFence(self._view)
-        expected = snapshot.get_expected(records.LEADER_KEY, records.JOB_PREFIX + job.job_id)
+        expected = snapshot.get_job_fence(job.job_id)
         while snapshot.get_expected(*expected) == expected:
             progress = snapshot.get_progress(job.job_id)
             now, unix_time = view.clock.get_time(), view.get_unix_time()
@@ -163,9 +166,9 @@ class JobWriter:
             self._view.store, before, job, self._view.get_unix_time(), self._view.clock.get_time()
         )
         entry = prepare_guard_entry(snapshot, before, job, self._view.get_unix_time())
-        compared_keys = records.LEADER_KEY, job_key, *(entry.keys() & {HEAD_KEY})
+        audit_head = snapshot.get_expected(*entry.keys() & {HEAD_KEY})
         result = await self._view.commit(
-            {**snapshot.get_expected(*compared_keys), **(expected or {})},
+            {**snapshot.get_job_fence(job.job_id), **audit_head, **(expected or {})},
             {job_key: job, **events, **entry, **(puts or {})},
             [*records.list_obsolete_prefixes(before, job), *delete_prefixes],
         )

@@ -48,7 +48,7 @@ class WebhookSender:
             while True:
                 await asyncio.sleep(delay_seconds)
                 has_failed = False
-                for job_id in sorted(self._job_ids) if self._is_leader() else ():
+                for job_id in sorted(filter(self._is_leader, self._job_ids)):
                     self._job_ids.remove(job_id)
                     with isolate_errors("the webhook"), contextlib.suppress(UnavailableError):
                         if await self._deliver_outbox(session, job_id):
@@ -62,8 +62,8 @@ class WebhookSender:
         if after and after.webhook_event_count != (before.webhook_event_count if before else 0):
             self._job_ids.add(job_id)
 
-    def _is_leader(self) -> bool:
-        return self._view.snapshot.leader.instance == self._view.node.instance
+    def _is_leader(self, job_id: str) -> bool:
+        return self._view.snapshot.get_job_assignment(job_id).is_led_by(self._view.node)
 
     def _is_expired(self, event: WebhookEvent) -> bool:
         """A wall clock may be wrong, so it counts only for the events of earlier releases."""
@@ -86,7 +86,7 @@ class WebhookSender:
                 continue
             if self._is_expired(event):
                 skipped_count += 1
-            elif not (self._is_leader() and await self._post_event(session, job, event)):
+            elif not (self._is_leader(job_id) and await self._post_event(session, job, event)):
                 return False
             if skipped_count:
                 logger.warning("job %s: dropped %d webhook events", job_id, skipped_count)

@@ -10,6 +10,7 @@ from msgspec import structs
 
 from rookfl.core.formats import FORMAT_VERSION
 from rookfl.core.placement import shares
+from rookfl.core.placement.assignments import JobAssignment
 from rookfl.core.privacy.floor import PrivacyFloor
 from rookfl.core.records.health import LOSSY, SLOW, NodeHealth
 from rookfl.core.records.identifiers import Role
@@ -116,16 +117,25 @@ class Snapshot:
 
     @cached_property
     def host_aggregator_counts(self) -> Counter[str]:
-        return Counter(node.host for node in self.get_active_aggregators().values())
+        return Counter(self.live_nodes[instance].host for instance in self.weights)
 
     @cached_property
     def device_limits(self) -> Mapping[str, float]:
         return shares.compute_device_limits(self.weights)
 
+    def get_job_assignment(self, job_id: str) -> JobAssignment:
+        """Every job has the cluster's leader and all aggregators, and so does an unknown ID."""
+        return self._cluster_assignment
+
     @cached_property
-    def aggregator_instances(self) -> frozenset[str]:
-        """The live ones, whether they are ready or not."""
-        return frozenset(key for key, node in self.live_nodes.items() if node.role == "aggregator")
+    def _cluster_assignment(self) -> JobAssignment:
+        nodes = {key: node for key, node in self.live_nodes.items() if node.role == "aggregator"}
+        return JobAssignment(self.leader, self.get_expected(records.LEADER_KEY), nodes)
+
+    def get_job_fence(self, job_id: str) -> dict[str, bytes | None]:
+        """Return the comparison that fails once the job's leader or its record has changed."""
+        fence = self.get_job_assignment(job_id).fence
+        return {**fence, **self.get_expected(records.JOB_PREFIX + job_id)}
 
     @cached_property
     def set_aside_instances(self) -> frozenset[str]:
@@ -145,9 +155,15 @@ class Snapshot:
         is_shared = node.role == "aggregator" and not health.impairment
         return self._link_impairments.get(node.host) if is_shared else health.impairment
 
-    def get_active_aggregators(self) -> dict[str, Node]:
-        """Return the ready aggregators that are not set aside, by instance."""
-        return {instance: self.live_nodes[instance] for instance in self.weights}
+    def get_ready_aggregators(self, job_id: str) -> dict[str, Node]:
+        """Return the job's ready aggregators, by instance."""
+        aggregators = self.get_job_assignment(job_id).aggregators
+        return {key: node for key, node in self.get_ready_nodes().items() if key in aggregators}
+
+    def get_active_aggregators(self, job_id: str) -> dict[str, Node]:
+        """Return the job's ready aggregators that are not set aside, by instance."""
+        aggregators = self.get_job_assignment(job_id).aggregators
+        return {key: aggregators[key] for key in self.weights if key in aggregators}
 
     def get_owner_candidates(self, job_id: str) -> dict[str, Node]:
         """Return the aggregators that should own the shards of this job, by instance."""
@@ -172,7 +188,7 @@ class Snapshot:
         """Return the ready aggregators that accept shards of this job, by instance."""
         return {
             instance: node
-            for instance, node in self.get_ready_nodes("aggregator").items()
+            for instance, node in self.get_ready_aggregators(job_id).items()
             if job_id not in self.heartbeats[node.name].job_failures
         }
 
@@ -180,7 +196,7 @@ class Snapshot:
         """Return the job's errors on the other ready aggregators, by node name."""
         return {
             node.name: reason
-            for node in self.get_ready_nodes("aggregator").values()
+            for node in self.get_ready_aggregators(job_id).values()
             if (reason := self.heartbeats[node.name].job_failures.get(job_id))
         }
 
@@ -237,13 +253,13 @@ class Snapshot:
         count = len(self.get_coordinators())
         return count == 0 or 2 * len(self.find_listing_coordinators(node.name)) > count
 
-    def get_model_sources(self, aggregator: Node) -> list[Node]:
+    def get_model_sources(self, job_id: str, aggregator: Node) -> list[Node]:
         """Return the nodes that `aggregator` asks for a model, in order.
 
         Only the first aggregator of each failure domain starts with a coordinator, and the domains
         use different ones. A relay has a lower name than its client, so requests form no cycle.
         """
-        aggregators = [aggregator, *self.get_active_aggregators().values()]
+        aggregators = [aggregator, *self.get_active_aggregators(job_id).values()]
         domain = aggregator.failure_domain
         relay = min((n for n in aggregators if n.failure_domain == domain), key=lambda n: n.name)
         sources = self.get_coordinators()
