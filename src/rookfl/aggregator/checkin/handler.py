@@ -142,10 +142,10 @@ class CheckInService:
         for round_ in job.live_rounds:
             if (members := self._caches.rounds.get_members(job.job_id, round_.round_id)) is None:
                 return DeviceState(is_excluded, is_routed)
-            pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
-            if stratum := members.get(pseudonym):
-                membership = Membership(round_, pseudonym, stratum)
-                break
+            if membership is None:
+                pseudonym = job.compute_pseudonym(job_key, round_.round_id, device_id)
+                if stratum := members.get(pseudonym):
+                    membership = Membership(round_, pseudonym, stratum)
         paced_job, paced_key = route or (job, job_key)
         slots = self.pacer.get_slots(paced_job, paced_key, device_id, now)
         delay_seconds = self.candidates.get_delay(job, job_key, device_id, slots, route)

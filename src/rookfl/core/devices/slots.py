@@ -70,11 +70,12 @@ def find_steered_slots(job_key: bytes, device_id: str, pacing: Pacing, now: floa
         level = math.floor(math.log2(period_seconds / MIN_PERIOD_SECONDS))
         step_seconds = MIN_PERIOD_SECONDS * 2**level
         index = math.floor((time - phase_seconds) / step_seconds)
-        odd_digest = hash_device(job_key, b"steered slot", (index | 1) << level, device_id)
+        digest = hash_device(job_key, b"steered slot", (index | 1) << level, device_id)
         last_index, next_index = index, index + 1
-        if int.from_bytes(odd_digest[8:12]) / 2**32 >= 2 * step_seconds / period_seconds - 1:
+        if int.from_bytes(digest[8:12]) / 2**32 >= 2 * step_seconds / period_seconds - 1:
             last_index, next_index = index & ~1, (index | 1) + 1
-        digest = hash_device(job_key, b"steered slot", last_index << level, device_id)
+        if last_index != index | 1:
+            digest = hash_device(job_key, b"steered slot", last_index << level, device_id)
         return Slots(
             phase_seconds + last_index * step_seconds,
             phase_seconds + next_index * step_seconds,
