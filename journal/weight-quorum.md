@@ -13,10 +13,10 @@ of twelve dialects. They have the others' locales, speeds and 40% dropout. It is
 The bound that matters is one device's share, 12 / `quorum`. A cap ensures it by itself, or together with a least total weight.
 
 1. The plan computes the cap for any updates, as before. If that removes under 5% of the expected weight, nothing else happens.
-2. Otherwise the cap is 10 times the mean of the *expected* updates after capping. A cell is expected at its fitted completion rate, and a direction class as in the stratum's last round.
+2. Otherwise the cap is 10 times the mean of the *expected* updates after capping, and at most twice the first cap. A cell is expected at its fitted completion rate, and a direction class as in the stratum's last round.
 3. The plan then has a `weight_quorum` of `quorum` × cap / 12, which is at most 69% of the weight of 3,600 usual updates. Shard heads carry their sums of weights.
-   The round closes early only with that weight, and is abandoned at its deadline without it. `rookfl verify` checks it.
-4. The attempt after an abandoned one uses the first cap. Statistics advance only with a publication, so a job whose heavy writers have left would otherwise fail forever.
+   The round closes early only with that weight. At its deadline it publishes without it, and the factor of 2 bounds an update at 24 times the mean.
+   The first design [abandoned that round](bugs/weight-quorum-abandons-a-full-round.md), and the runs below had no factor of 2.
 
 Secure and private jobs, and quorums under 1,000, keep the first cap.
 
@@ -59,5 +59,5 @@ weight quorum, and verified. The heaviest update had at most 0.88% of the weight
 
 ## Cost
 
-If the heavy devices vanish while the others fill the quorum, one round waits until its deadline and is abandoned.
+If the heavy devices vanish while the others fill the quorum, one round waits until its deadline, and an update can have 24 times its mean weight.
 In a round with a weight quorum, an update can have 12 / `quorum` of the weight, and before it had at most 12 over the number of updates.

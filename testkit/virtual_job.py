@@ -35,11 +35,7 @@ from rookfl.core.versions.publication import (
     create_initial_version,
     derive_version,
 )
-from rookfl.core.weighting.weight_limit import (
-    find_weight_shortage,
-    should_allow_weight_quorum,
-    sum_correction_weights,
-)
+from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.protocol.encodings import decode_quantized, find_exact_tensors
 from rookfl.simulator.population import Behavior, Phone
 from rookfl.tensors import FloatVector, Tensors
@@ -162,7 +158,7 @@ class VirtualJob:
             accumulator = self.sum_updates(round_id, plan, *selected)
             outliers = {counted[int(key)] for key in accumulator.outliers}
             total_weight = sum_correction_weights(accumulator.entries.values())
-            if find_weight_shortage(plan.weight_quorum, total_weight) and not min_close_time:
+            if total_weight < (plan.weight_quorum or 0) and not min_close_time:
                 # Weights are known only after training. A real round may close earlier.
                 min_close_time = self.config.deadline_seconds
             elif len(accumulator.entries) >= self.config.quorum or outliers <= rejected:
@@ -179,10 +175,7 @@ class VirtualJob:
 
     def plan_round(self, members, budget):
         relaxation = choose_relaxation(self.config, self.manifest, self.last_round)
-        arguments = self.config, self.manifest.learning_state, members, budget, relaxation
-        return plan_round(
-            *arguments, allows_weight_quorum=should_allow_weight_quorum(self.last_round)
-        )
+        return plan_round(self.config, self.manifest.learning_state, members, budget, relaxation)
 
     def create_variants(self, parent, spacing):
         """Return the coarse copies of the latest model that phones train, if any."""

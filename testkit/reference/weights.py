@@ -23,10 +23,14 @@ def check_weights(manifest: Manifest, parent_groups: GroupStatistics) -> list[st
     if not manifest.config.correct_dropout or not all(item.classes for item in strata.values()):
         return errors
     listed = [compute_class_weight(manifest.plan, entry) for entry in manifest.updates]
-    # With a weight quorum, the limit is that of a round with exactly `quorum` updates.
-    count = manifest.config.quorum if manifest.plan.weight_quorum else len(listed)
-    if max(listed) > _MAX_RELATIVE_WEIGHT * (sum(listed) / count + 1):
-        errors.append(f"a weight of {max(listed)} exceeds {_MAX_RELATIVE_WEIGHT} times the mean")
+    limit, mean = _MAX_RELATIVE_WEIGHT, sum(listed) / len(listed)
+    if weight_quorum := manifest.plan.weight_quorum:
+        # A round that reaches it also has the limit of a round with exactly `quorum` updates.
+        limit *= 2
+        if max(listed) * manifest.config.quorum > _MAX_RELATIVE_WEIGHT * weight_quorum:
+            errors.append(f"a weight of {max(listed)} needs a higher weight_quorum")
+    if max(listed) > limit * (mean + 1):
+        errors.append(f"a weight of {max(listed)} exceeds {limit} times the mean")
     planned = [item.correction_weight for s in strata.values() for item in s.classes.values()]
     min_weight, max_weight = min(planned), max(planned)
     max_text_ratio = 4 if manifest.config.format_version == 4 else 8

@@ -286,22 +286,20 @@ def test_old_clients_are_counted_from_the_first_round_without_waiting_for_the_de
 
 
 @pytest.mark.parametrize("is_reached", [True, False])
-def test_round_waits_for_its_weight_quorum_and_its_retry_has_none(monkeypatch, is_reached):
+def test_round_waits_for_its_weight_quorum_and_publishes_without_it(monkeypatch, is_reached):
     add_weights = round_weights.add_weights
 
-    def add_weight_quorum(config, state, plan, cell_counts, allows_weight_quorum):
-        plan = add_weights(config, state, plan, cell_counts, False)
+    def add_weight_quorum(config, state, plan, cell_counts):
+        plan = add_weights(config, state, plan, cell_counts)
         weight = max(item.correction_weight for item in plan.strata.values())
         weight_quorum = (FINISHER_COUNT + (not is_reached)) * weight
-        is_first = allows_weight_quorum and not state.groups
-        return structs.replace(plan, weight_quorum=weight_quorum) if is_first else plan
+        return plan if state.groups else structs.replace(plan, weight_quorum=weight_quorum)
 
     async def check_fleet(fleet):
         fleet.get_work_seconds = lambda round_id, index: 30 if index == 0 else WORK_SECONDS
-        first, second = (await fleet.wait_for_rounds(2))[:2]
+        first = (await fleet.wait_for_rounds(1))[0]
 
-        assert (first.update_count, second.abandon_reason) == (FINISHER_COUNT, None)
-        assert ("weight_quorum is" in (first.abandon_reason or "")) != is_reached
+        assert (first.update_count, first.abandon_reason) == (FINISHER_COUNT, None)
         [open_seconds] = list_open_seconds([first])
         assert open_seconds == pytest.approx(30 if is_reached else 60, abs=2)
 

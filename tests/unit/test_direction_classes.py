@@ -138,12 +138,9 @@ def test_metrics_do_not_depend_on_the_classes(fleet):
     assert fleet.manifest.evaluation["accuracy"].mean == pytest.approx(0.25)
 
 
-def test_limit_without_a_weight_quorum_holds_whichever_classes_arrive(fleet):
+def test_limit_holds_whichever_classes_arrive(fleet):
     config = structs.replace(CONFIG, population_shares={"locale": {"en": 0.1, "de": 0.9}})
-    cell_counts = {("en/0", 0): 995, ("de/0", 0): 5}
-    plan = planning.derive_plan(
-        config, fleet.state, cell_counts, "none", allows_weight_quorum=False
-    )
+    plan = planning.create_plan(config, fleet.state, {"en/0": 995, "de/0": 5})
     light, heavy = (
         [planning.compute_weight(config, plan, name, 1, 0, 0, index) for index in range(8)]
         for name in ("en/0", "de/0")

@@ -1,4 +1,4 @@
-"""No update of a publishable round has more than 12 / `quorum` of the weight."""
+"""No update has over 12 / `quorum` of the weight, or twice that if the weight quorum is missed."""
 
 from collections import Counter
 
@@ -8,14 +8,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import structs
 
-from rookfl import tensors
 from rookfl.core.aggregation import planning
 from rookfl.core.aggregation.accumulator import Accumulator
 from rookfl.core.config import JobConfig, WhitenedConfig
-from rookfl.core.records.manifest import LearningState, decode_manifest, encode_manifest
+from rookfl.core.records.manifest import LearningState, decode_manifest
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.core.versions import publication
-from rookfl.core.versions.verification import VerificationError, verify_version
+from rookfl.core.versions.verification import verify_version
 
 # Each device of the second locale should have about 28 times the weight of the others.
 SETTINGS = {
@@ -27,9 +26,9 @@ CONFIG = JobConfig(**SETTINGS)
 INVITED_COUNTS = {"en/0": 1500, "de/0": 100}
 
 
-def create_plan(config=CONFIG, invited_counts=INVITED_COUNTS, **options):
+def create_plan(config=CONFIG, invited_counts=INVITED_COUNTS):
     cell_counts = {(name, 0): count for name, count in invited_counts.items()}
-    return planning.derive_plan(config, LearningState(1.0), cell_counts, "none", **options)
+    return planning.derive_plan(config, LearningState(1.0), cell_counts, "none")
 
 
 def get_weight_ratio(plan):
@@ -52,9 +51,8 @@ def publish_updates(update_counts):
 
 def test_weight_quorum_allows_weights_that_the_lightest_updates_would_not():
     assert get_weight_ratio(create_plan()) > 20
-    retry = create_plan(allows_weight_quorum=False)
-    assert not retry.weight_quorum
-    assert get_weight_ratio(retry) == pytest.approx(12, rel=0.01)
+    small = create_plan(structs.replace(CONFIG, quorum=999))
+    assert get_weight_ratio(small) == pytest.approx(12, rel=0.01)
 
 
 @pytest.mark.parametrize(
@@ -70,21 +68,16 @@ def test_round_has_no_weight_quorum(changes):
     assert not create_plan(JobConfig(**SETTINGS | changes)).weight_quorum
 
 
-def test_round_with_few_of_its_heavy_updates_is_not_published():
-    with pytest.raises(publication.InvalidRoundError, match="weight_quorum is"):
-        publish_updates({"en/0": 1000, "de/0": 10})
-
-
-def test_verification_checks_the_weight_quorum():
-    parent, child = publish_updates({"en/0": 1000, "de/0": 60})
+@pytest.mark.parametrize(("heavy_count", "limit"), [(0, 1), (1, 24), (10, 24), (60, 12)])
+def test_round_with_its_quorum_of_updates_is_published_whatever_their_weight(heavy_count, limit):
+    parent, child = publish_updates({"en/0": 1000 - heavy_count, "de/0": heavy_count})
     blobs = parent.blobs | child.blobs
     assert verify_version(child.record, parent.record, blobs).is_rederived
 
     manifest = decode_manifest(blobs[child.record.manifest_digest])
-    content = encode_manifest(structs.replace(manifest, updates=manifest.updates[:1010]))
-    record = structs.replace(child.record, manifest_digest=tensors.compute_digest(content))
-    with pytest.raises(VerificationError, match="weight_quorum is"):
-        verify_version(record, parent.record, blobs | {record.manifest_digest: content})
+    weights = [entry.weight // entry.example_count for entry in manifest.updates]
+    assert (sum(weights) >= manifest.plan.weight_quorum) == (heavy_count == 60)
+    assert max(weights) * 1000 <= limit * sum(weights)
 
 
 @settings(derandomize=True, max_examples=100)
@@ -98,7 +91,8 @@ def test_share_is_bounded_and_the_expected_updates_reach_the_weight_quorum(group
     weights = np.sort(
         np.concatenate([[s.correction_weight] * s.invited_count for s in plan.strata.values()])
     )
-    # The lightest publishable round that has the heaviest update.
-    min_total = max(plan.weight_quorum or 0, weights[:999].sum() + weights[-1])
-    assert weights[-1] / min_total <= 12 / 1000
+    # The lightest round that has the heaviest update.
+    min_total = weights[:999].sum() + weights[-1]
+    assert weights[-1] / min_total <= 24 / 1000
+    assert weights[-1] / max(plan.weight_quorum or 0, min_total) <= 12 / 1000
     assert (plan.weight_quorum or 0) <= 0.84 * 1000 * weights.mean()

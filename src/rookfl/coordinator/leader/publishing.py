@@ -9,13 +9,11 @@ from rookfl.coordinator.leader.writer import JobWriter
 from rookfl.coordinator.replication.replicator import BlobReplicator
 from rookfl.core.optimizer_interface import OptimizerError
 from rookfl.core.records import rounds
-from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.blocking import JobBlockedError, format_reason
 from rookfl.core.rounds.jobs import Job, select_summed_heads
 from rookfl.core.rounds.secure_rounds import find_exhausted_base
 from rookfl.core.versions.publication import InvalidRoundError
-from rookfl.core.weighting.weight_limit import find_weight_shortage
 from rookfl.node.key_holders.client import AttemptLostError
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -56,11 +54,7 @@ class RoundPublisher:
                 return await self._writer.fail_round(snapshot, job, active, reason)
             reason = rounds.format_update_shortage(job.config, progress)
             return await self._writer.abandon_round(snapshot, job, active, reason)
-        weight_quorum = (active.budget or RoundBudget()).weight_quorum
-        if shortage := (
-            find_weight_shortage(weight_quorum, progress.total_weight)
-            or await self._select_protocol(job).find_shortage(snapshot, job, active)
-        ):
+        if shortage := await self._select_protocol(job).find_shortage(snapshot, job, active):
             return await self._writer.abandon_round(snapshot, job, active, shortage)
         if not self._deriver.has_version(job, heads):
             if lost_reason := self._closer.find_lost_shard(snapshot, heads):

@@ -21,7 +21,6 @@ from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.jobs import Job, ShardHead
 from rookfl.core.rounds.opening import get_interval_end
-from rookfl.core.weighting.weight_limit import should_allow_weight_quorum
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.versions import format_record_key
 from rookfl.storage.state.view import ClusterView
@@ -58,14 +57,13 @@ class TrainingTask(Task):
     async def plan_round(self, job: Job, latest: Manifest, cohort: TrackedCohort) -> TaskPlan:
         config, state, members = job.config, latest.learning_state, cohort.list_members()
         relaxation = choose_relaxation(config, latest, job.last_training_round)
-        options = relaxation, should_allow_weight_quorum(job.last_training_round)
         if early := await self._classifier.get_result(job, latest, cohort):
             cells = count_cells(members, early.device_classes)
-            plan = await asyncio.to_thread(derive_plan, config, state, cells, *options)
+            plan = await asyncio.to_thread(derive_plan, config, state, cells, relaxation)
             return TaskPlan(plan, early.device_classes, early.budget)
         budget = await self._budgets.choose_budget(job, latest, cohort.list_timed_members())
         plan, device_classes = await asyncio.to_thread(
-            plan_round, config, state, members, budget, *options
+            plan_round, config, state, members, budget, relaxation
         )
         return TaskPlan(plan, device_classes, budget)
 

@@ -49,12 +49,11 @@ def plan_round(
     members: Sequence[Member],
     budget: RoundBudget | None = None,
     relaxation: Relaxation = "none",
-    allows_weight_quorum: bool = True,
 ) -> tuple[RoundPlan, list[int]]:
     """Return the plan and each member's device class."""
     device_classes = classify_members(config, members, budget)
     cell_counts = count_cells(members, device_classes)
-    plan = derive_plan(config, state, cell_counts, relaxation, allows_weight_quorum)
+    plan = derive_plan(config, state, cell_counts, relaxation)
     return plan, device_classes
 
 
@@ -78,11 +77,10 @@ def derive_plan(
     state: LearningState,
     cell_counts: Mapping[Cell, int],
     relaxation: Relaxation,
-    allows_weight_quorum: bool = True,
 ) -> RoundPlan:
     """Fix a round's clip norm, fixed-point scale, outlier rule and weights."""
     plan = create_unweighted_plan(config, state, cell_counts, relaxation)
-    plan = round_weights.add_weights(config, state, plan, cell_counts, allows_weight_quorum)
+    plan = round_weights.add_weights(config, state, plan, cell_counts)
     if config.privacy:
         plan = bound_plan(plan)
     return structs.replace(plan, secure=plan_encoding(config, state, plan))

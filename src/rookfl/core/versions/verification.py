@@ -22,7 +22,6 @@ from rookfl.core.versions.publication import (
     SUM_TENSOR_NAME,
     InvalidRoundError,
 )
-from rookfl.core.weighting.weight_limit import find_weight_shortage, sum_correction_weights
 from rookfl.tensors import compute_digest, decode_tensors
 
 
@@ -262,8 +261,6 @@ def _verify_weights(arithmetic: Arithmetic, manifest: Manifest, parent: Manifest
         )
         cause = find_outlier_cause(plan.outlier_rule, entry)
         _require(cause is None, f"update {entry.pseudonym} is counted, but is an outlier ({cause})")
-    if shortage := find_weight_shortage(plan.weight_quorum, sum_correction_weights(updates)):
-        raise VerificationError(shortage)
     # In a secure round, a device gives the verdict and sends no measurement.
     for outlier in [] if plan.secure else manifest.outliers:
         _require(

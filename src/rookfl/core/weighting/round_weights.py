@@ -21,11 +21,7 @@ from rookfl.core.weighting.weight_limit import (
 
 
 def add_weights(
-    config: JobConfig,
-    state: LearningState,
-    plan: RoundPlan,
-    cell_counts: Mapping[Cell, int],
-    allows_weight_quorum: bool,
+    config: JobConfig, state: LearningState, plan: RoundPlan, cell_counts: Mapping[Cell, int]
 ) -> RoundPlan:
     """Return `plan` with the weight of every cell of the invited devices."""
     cells = sorted(cell_counts)
@@ -36,12 +32,12 @@ def add_weights(
     weights = normalize_weights(measured_weights.compute_weights(config, state, cell_counts, rows))
     floor, cap = find_weight_range(weights, counts, config.quorum)
     # Only a large plain job has updates that are predictable enough, and weights that it can see.
-    can_raise_cap = allows_weight_quorum and direction_classes.has_direction_classes(config)
+    can_raise_cap = direction_classes.has_direction_classes(config)
     missing = (state.groups or GroupStatistics()).missing
     expected_counts = counts / completion.predict_represented_counts(missing, rows)
     max_weight = None
     if can_raise_cap and (raised := raise_cap(cap, weights, expected_counts)) > cap:
-        floor, cap, max_weight = 0.0, raised, MAX_CORRECTION_WEIGHT
+        cap, max_weight = raised, MAX_CORRECTION_WEIGHT
     weights = quantize_weights(weights, floor, cap)
     strata = measured_weights.create_strata(cell_counts, weights.tolist())
     if directions := direction_classes.plan_directions(config, state, strata):

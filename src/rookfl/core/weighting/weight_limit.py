@@ -1,19 +1,18 @@
 """The limit that keeps a few devices from holding most of a round's weight.
 
 No update has more than 12 / `quorum` of the total. Either a cap ensures that for any updates, or
-the round needs a quorum of weight too (journal/weight-quorum.md).
+the round waits for a quorum of weight too. If its deadline comes first, the limit is 24 times the
+mean weight (journal/weight-quorum.md).
 """
 
 import math
 from collections.abc import Iterable
 
 import numpy as np
-from msgspec import UnsetType
 from numpy.typing import NDArray
 
 from rookfl.core.config import MAX_CORRECTION_WEIGHT
 from rookfl.core.records.manifest import UpdateEntry
-from rookfl.core.records.rounds import Phase, Round
 from rookfl.core.weighting.main_effects import Values
 
 _MAX_RELATIVE_WEIGHT = 12.0
@@ -21,6 +20,8 @@ _MAX_RELATIVE_WEIGHT = 12.0
 _MAX_EXPECTED_RELATIVE_WEIGHT = 10.0
 # A round risks missing a weight quorum only if a lower cap would remove this share of its weight.
 _MIN_CAPPED_SHARE = 0.05
+# In multiples of the cap that holds for any updates. It bounds a round without its weight quorum.
+_MAX_CAP_RATIO = 2
 
 
 def find_weight_range(
@@ -65,12 +66,7 @@ def raise_cap(cap: float, weights: Values, expected_counts: Values) -> float:
     denominators = cumulative_counts[-1] - limit * (cumulative_counts[-1] - cumulative_counts)
     is_valid = denominators > 0
     caps = limit * np.cumsum(counts * weights)[is_valid] / denominators[is_valid]
-    return max(cap, min(float(weights[-1]), float(caps.min())))
-
-
-def should_allow_weight_quorum(previous: Round | None) -> bool:
-    """Only a published round corrects the expected updates, so a retry must not depend on them."""
-    return previous is None or previous.phase is not Phase.ABANDONED
+    return max(cap, min(_MAX_CAP_RATIO * cap, float(weights[-1]), float(caps.min())))
 
 
 def compute_weight_quorum(max_weight: int, quorum: int) -> int:
@@ -79,12 +75,6 @@ def compute_weight_quorum(max_weight: int, quorum: int) -> int:
 
 def sum_correction_weights(entries: Iterable[UpdateEntry]) -> int:
     return sum(entry.weight // entry.example_count for entry in entries)
-
-
-def find_weight_shortage(weight_quorum: int | UnsetType, total_weight: int) -> str | None:
-    if weight_quorum and total_weight < weight_quorum:
-        return f"the updates have a weight of {total_weight}; weight_quorum is {weight_quorum}"
-    return None
 
 
 def _solve_cap(ordered: Values, limit: float) -> float:
