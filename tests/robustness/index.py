@@ -132,6 +132,11 @@ class Attempt:
         return next((item[0].reply["model"]["digest"] for item in self.assignments.values()), None)
 
     @property
+    def base_version(self) -> int | None:
+        versions = (item[0].reply["model"]["version"] for item in self.assignments.values())
+        return next(versions, None)
+
+    @property
     def is_abandoned(self) -> bool:
         return self.version is None and self.end < math.inf
 
@@ -255,10 +260,19 @@ class HistoryIndex:
         )
 
     def is_ended_by_excluded_phones(self, attempt: Attempt) -> bool:
-        """Return whether phones of an earlier list of its model were missing from its quorum."""
-        update_count = attempt.report.update_count if attempt.report else math.inf
-        excluded_count = len(attempt.excluded_clients & self.find_listed_clients(attempt))
-        return update_count < self.run.config.quorum <= update_count + excluded_count
+        """Return whether only phones of an earlier list of its model could have filled its quorum.
+
+        Any other phone that began a valid upload in time counts, since a fault may have cost it.
+        """
+        excluded = attempt.excluded_clients & self.find_listed_clients(attempt)
+        senders = {
+            upload.exchange.client
+            for upload in attempt.uploads
+            if not upload.defect and upload.exchange.start < attempt.earliest_deadline
+        }
+        is_sealed = bool(attempt.report and attempt.report.sealed_at)
+        quorum = self.run.config.quorum
+        return is_sealed and len(senders - excluded) < quorum <= len(senders | excluded)
 
     def find_earlier_lists(self, attempt: Attempt) -> list[Attempt]:
         """Return the earlier attempts on the same model that any key holder endorsed."""

@@ -35,8 +35,14 @@ def check_lost_sums(index: HistoryIndex) -> Violations:
         if problem := _find_missing_shortage(index, attempt):
             yield "S5", f"{subject} although {problem}"
         if _is_fleet_blamed(reason):
-            if not index.find_earlier_lists(attempt):
+            versions = {item.base_version for item in index.find_earlier_lists(attempt)}
+            if not versions:
                 yield "S5", f"{subject} although no list of its model was endorsed"
+            # A retry can omit the only endorser of its base's list, but a later version cannot.
+            elif versions == {attempt.base_version} and (
+                problem := _find_usable_quorum(index, attempt)
+            ):
+                yield "S5", f"{subject} although {problem}"
             continue
         if f"rollback --to {attempt.report.base_version}`" not in reason:
             yield "S5", f"{subject} to restore another version than its base"

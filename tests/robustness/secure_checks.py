@@ -22,7 +22,6 @@ from tests.robustness.update_checks import Violations
 
 _METRIC_TOLERANCE = 2.0**-16
 _METRIC_JITTER = 0.2
-_MAX_LIST_COUNT = 100
 _MAX_ROUNDING_ERROR = 0.5 + 1e-9
 # The layout of a tail, from docs/protocol.md.
 _METRIC_OFFSET, _METRIC_WORD_COUNT = 2 + 322 + 32, 70
@@ -82,8 +81,10 @@ def _check_signatures(
 
 def check_released_sums(index: HistoryIndex) -> Violations:
     """S2: no phone is in two lists of one model, in any versions, that three holders endorsed."""
+    endorsed = [e for e in index.history.select_events(Endorsement) if e.job_id == index.run.job_id]
     for manifest in index.round_manifests:
-        if len(index.attempts[manifest.round_id].endorser_names) < 3:
+        key = manifest.version - 1, manifest.round_id
+        if len({e.holder_name for e in endorsed if (e.base_version, e.round_id) == key}) < 3:
             yield "S1", f"fewer than three key holders logged the list of {manifest.version}"
     counts: Counter[tuple[str, str]] = Counter()
     for attempt in index.attempts.values():
@@ -111,7 +112,7 @@ def check_declines(index: HistoryIndex) -> Violations:
     endorsed = [e for e in index.history.select_events(Endorsement) if e.job_id == index.run.job_id]
     for round_id in {item.round_id for item in index.history.select_events(Decline)}:
         attempt = index.attempts[round_id]
-        version = next(iter(attempt.assignments.values()))[0].reply["model"]["version"]
+        version = attempt.base_version
         if not (
             any(e.base_version == version and e.round_id < round_id for e in endorsed)
             or any(index.get_publication_time(version) - 1 < t < attempt.start for t in wipes)

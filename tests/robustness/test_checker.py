@@ -830,6 +830,14 @@ def drop_signature(history):
     return change_manifest(history, 1, secure=replace(record, signatures=signatures))
 
 
+def endorse_every_round_for_one_base(history):
+    events = [
+        replace(event, base_version=0) if isinstance(event, Endorsement) else event
+        for event in history.events
+    ]
+    return dataclasses.replace(history, events=events)
+
+
 def reveal_norm(history):
     first, *others = get_entries(history)
     return replace_entries(history, [replace(first, norm=1.0), *others])
@@ -851,6 +859,7 @@ def decline_first_round(history):
     [
         (mask_other_values, "P1"),
         (drop_signature, "S1"),
+        (endorse_every_round_for_one_base, "S1"),
         (reveal_norm, "S3"),
         (decline_first_round, "S4"),
         (advise_rollback, "S5"),
@@ -984,6 +993,21 @@ def test_refusal_of_a_phone_that_is_in_no_earlier_list_is_caught(secure_history)
     assert "for no earlier list" in run_checks(history, secure_checks.check_repeated_devices)
 
 
+@pytest.mark.parametrize("has_other_quorum", [False, True])
+def test_listed_phones_excuse_no_attempt_whose_other_phones_sent_a_quorum(
+    secure_history, has_other_quorum
+):
+    index = HistoryIndex(secure_history)
+    attempt, quorum = index.attempts[index.manifests[1].round_id], index.run.config.quorum
+    attempt.report = replace(attempt.report, update_count=quorum - 1)
+    uploads = {item.exchange.client: item for item in attempt.uploads if not item.defect}
+    attempt.uploads = list(uploads.values())[: quorum - 1 + has_other_quorum]
+    attempt.excluded_clients, attempt.earliest_deadline = {"listed"}, float("inf")
+    index.find_listed_clients = lambda _: {"listed"}
+
+    assert index.is_ended_by_excluded_phones(attempt) != has_other_quorum
+
+
 FLEET_REASON = "too few devices are left for version 0"
 ROLLBACK_ADVICE = "too many devices decline; `rookfl job rollback --to 0` lets them train it again"
 
@@ -1040,6 +1064,7 @@ def test_unavoidable_block_passes(secure_history, endorsement_count):
     [
         ({"decline_count": 0}, "and 0 excluded phones"),
         ({"decline_count": 4, "update_count": 15}, "and 4 excluded phones"),
+        ({"endorsement_count": 1}, "a quorum was usable"),
         ({"endorsement_count": 0}, "no list of its model was endorsed"),
         ({"invited_count": 40}, "a larger cohort was not tried"),
         ({"invited_count": 40, "update_count": 9}, "a larger cohort was not tried"),
