@@ -22,6 +22,7 @@ from rookfl.simulator.model import create_model
 from rookfl.tensors import encode_tensors
 from testkit.fault_proxy import FaultProxy
 from testkit.jobs import Job
+from testkit.secure_jobs import create_secure_config, wait_for_blocked_reason
 from tests.integration.test_models import run_rounds
 
 SECURE = SecureAggregationConfig()
@@ -95,6 +96,29 @@ async def test_simulated_phones_publish_verified_versions(cluster, transport, tm
     assert all(result.is_rederived for result in results)
     assert counters["accepted_count"] == sum(result.update_count for result in results)
     assert counters["duplicate_upload_count"] > counters["receipt_mismatch_count"] == 0
+
+
+async def test_second_simulation_of_a_model_states_why_it_is_blocked(cluster, transport, tmp_path):
+    scenario = 'population_size = 12\navailable_count = 12\ndeltas = "synthetic"\n'
+    scenario += "time_scale = 100\nramp_up_seconds = 10\n[[groups]]\ndropout = { rate = 0 }"
+    (scenario_file := tmp_path / "scenario.toml").write_text(scenario)
+    config = create_secure_config(12, 8, max_cohort_size=12, max_version=1, deadline_seconds=20)
+    jobs, model = [Job(cluster, transport) for _ in range(2)], create_model("small", 3)
+
+    async def start_simulation(job):
+        await job.create(config, encode_tensors(model))
+        command = [sys.executable, "-m", "rookfl", "simulate", scenario_file, "--processes=1"]
+        command += ["--cluster", cluster.directory, "--job-id", job.job_id, "--duration=120"]
+        return await asyncio.create_subprocess_exec(*command, stderr=subprocess.PIPE)
+
+    assert await (await start_simulation(jobs[0])).wait() == 0
+    process = await start_simulation(jobs[1])
+    try:
+        await wait_for_blocked_reason(jobs[1], "too few devices are left")
+    finally:
+        await jobs[1].operator.stop_job(jobs[1].job_id)
+        _, output = await process.communicate()
+    assert output.decode().count("in an earlier sum of the same model") == 1
 
 
 @pytest.mark.parametrize(

@@ -264,13 +264,18 @@ class AsyncDeviceClient:
                 is_repeat=is_repeat,
             )
         except RefusalError as error:
-            if HTTP_STATUSES.get(cast(ErrorCode, error.code)) != HTTPStatus.CONFLICT:
-                # The ticket is still valid, and the round would wait for it until the deadline.
-                await self._release_assignment(assignment)
+            await self.abort_refused_update(assignment, error)
             return RoundResult(Outcome.REFUSED, assignment, error=error)
         except RetryableError as error:
             return RoundResult(Outcome.UNKNOWN, assignment, error=error)
         return RoundResult(Outcome.ACCEPTED, assignment, receipt)
+
+    async def abort_refused_update(self, assignment: Assignment, error: RefusalError) -> bool:
+        """Abort and return True if `error` leaves the ticket valid, which the round waits for."""
+        is_valid = HTTP_STATUSES.get(cast(ErrorCode, error.code)) != HTTPStatus.CONFLICT
+        if is_valid:
+            await self._release_assignment(assignment)
+        return is_valid
 
     async def check_in(
         self, *, can_evaluate: bool = False, can_prefetch: bool = False

@@ -1,6 +1,7 @@
 """One phone's part in one round: prefetch, download, training and upload, or a dropout."""
 
 import asyncio
+import logging
 import math
 import secrets
 import time
@@ -30,6 +31,8 @@ from rookfl.simulator.devices.shared_model import SharedModel
 from rookfl.simulator.population import DropoutPhase, EarlyPhase, Phone, Population
 from rookfl.system.serialization.hashing import hash_parts
 from rookfl.tensors import Tensors
+
+logger = logging.getLogger(__name__)
 
 # A phone that retries for longer holds a task, and an outage would give every phone one.
 _CHECK_IN_RETRY_TIMEOUT_SECONDS = 10.0
@@ -183,6 +186,9 @@ class Participation:
                 await self._drop_out(DropoutPhase.UPLOAD)
             if isinstance(error, RefusalError):
                 self._counters.refusals[error.code] += 1
+                is_first = self._counters.refusals[error.code] == 1
+                if await self._client.abort_refused_update(assignment, error) and is_first:
+                    logger.warning("job %s refuses an upload: %s", assignment.job_id, error)
             else:
                 self._counters.unknown_outcome_count += 1
 
