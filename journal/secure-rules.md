@@ -38,6 +38,9 @@ Converting 400 lists of 3,600 devices that d4def0b had stored took 0.7 s, so a f
 The job is `blocked` with that cause once a larger cohort has failed too. The leader sees only aborts, so it takes the holders' count of listed devices as their upper bound.
 Clusters for trials have the rule too, although their minimums are 1: an exemption would be a second rule to review.
 
+A tester (a model) found that one round of zero deltas has the same cost, also under `adaptive` and `adam`, because its version is the same model. A rollback does not help, since the fleet
+has trained every earlier model too. Changing the model by one bit would lift the rule although the metrics of both sums could still be subtracted, so this stays a stated limit.
+
 ## No sum is judged after its release
 
 The scale follows from the plan, so the worst rounding error is known before the round opens, as a fraction of the clip norm. What remained was a clip norm far above the norms.
@@ -55,7 +58,7 @@ These four were compared by the error formula, and not run. With `adaptive_clipp
 Otherwise the job is `blocked` before any device trains, with a `clip_norm` that would pass. A stored job meets the same check at its next round.
 
 Two things remain. The first version of a fixed clip norm can have an error of 0.001, which is over 1% of smaller norms. And a sudden fall of the norms makes one version
-less precise before the next plan follows. Both versions are unbiased and are published.
+less precise before the next plan follows. Both versions are unbiased and are published, [with a warning](bugs/imprecise-secure-version-is-unmarked.md).
 
 I first expected a normalized round to be exact at any magnitude. At a norm of 1e-9 with 1 of 1,000 examples, its sum of norms rounds to under 8 units, and the step's length
 comes from the histogram, 4.8% off.
@@ -74,6 +77,9 @@ with a retry, a lowered clip norm, a repeated base, old apps and an upgrade.
 S2 now counts a phone's released lists by model and not by version, which replaces the check of differences between lists. S4 requires an earlier endorsed list for each refusal. S5 requires a cause
 for each blocked job, and a stated cause if all phones of the largest cohort were excluded. C3 no longer excuses a version that no operator asked for. A phone aborts after the new refusal, as the SDK
 does, and is replaced after one or two such rounds. An attempt that lacks its quorum only for listed phones does not count as lost to a fault.
+
+A tester (a model) compared these checks with those of d4def0b, and found three weaker. S1 no longer compared an endorsement's base version. S5 accepted a block after a list that only one holder
+had endorsed, although the retry can omit that holder. And listed phones excused an attempt even if a fault had cost the other phones' quorum, or had ended it before the seal. Each now has a test.
 
 Two runs of `python -m tests.robustness --secure-job first --job-count 1`, each on three cores of a machine with a load average of about 65:
 

@@ -8,7 +8,9 @@ import pytest
 from rookfl.client import Outcome, TrainingResult
 from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.tensors import encode_tensors
+from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, list_update_ids
+from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.secure_jobs import (
     MODEL,
     SIZE,
@@ -125,3 +127,66 @@ async def test_second_job_with_the_same_tensors_gets_no_device_of_the_first(
         "training": {"training": {"learning_rate": 0.05}},
     }
     assert BLOCKED_REASON in await run_job(**arguments[change])
+
+
+async def test_round_without_a_quorum_excludes_no_device(job):
+    await job.create(create_secure_config(4, 4, max_cohort_size=4), MODEL)
+    await job.open_round()
+    await job.report_updates(*create_updates(3))
+    assert (await job.wait_for_round_end())[1].abandon_reason.startswith("3 updates arrived")
+
+    await publish_round(job, 1)
+
+
+async def test_device_in_concurrent_rounds_of_one_model_is_in_one_sum(cluster, transport):
+    jobs = [Job(cluster, transport) for _ in range(2)]
+    for job in jobs:
+        await job.create(create_secure_config(4, 3, max_cohort_size=4), MODEL)
+        job.devices[0] = Device(job, f"{jobs[0].job_id}-shared")
+        await job.open_round()
+        await asyncio.gather(*(d.upload_values({"w": [1] * SIZE}) for d in job.devices[:3]))
+    for job in jobs:
+        await job.devices[3].abort_update()
+        _, ended = await job.wait_for_round_end()
+    assert "in an earlier sum of the same model" in ended.abandon_reason
+
+    results, ended = await run_round(jobs[1])
+
+    assert [item.outcome for item in results] == [Outcome.REFUSED] + [Outcome.ACCEPTED] * 3
+    assert ended.abandon_reason is None
+
+
+async def test_unchanged_model_needs_other_devices(job):
+    await job.create(create_secure_config(3, 3, max_cohort_size=3), MODEL)
+    await job.open_round()
+    await job.report_updates(*[(MODEL, 1)] * 3)
+    assert await job.wait_for_values(1) == MODEL
+
+    assert BLOCKED_REASON in (await run_round(job))[1].abandon_reason
+    job.replace_devices()
+    await publish_round(job, 2)
+
+
+@mark_known_bug("listed-device-trains-before-its-refusal")
+async def test_device_of_an_earlier_sum_does_not_train(job):
+    await job.create(create_secure_config(3, 3, max_cohort_size=3), MODEL)
+    await publish_round(job, 1)
+    await job.operator.roll_back_job(job.job_id, 0)
+
+    results, _ = await run_round(job)
+
+    with expect_bug():
+        assert {result.outcome for result in results} == {Outcome.DECLINED}
+
+
+async def test_imprecise_version_is_published_with_a_warning(job):
+    await job.create(create_secure_config(3, 3), MODEL)
+    await job.open_round()
+    await job.report_updates(*[({"w": [1e-7] * SIZE}, 1)] * 3)
+    await job.wait_for_values(1)
+
+    [warning] = (await job.operator.get_parent_metrics(job.job_id, 1)).warnings
+    assert "the secure sum of version 1 has a rounding error" in warning
+    assert warning in await run_rookfl(
+        "job", "status", job.job_id, "--cluster", job.cluster.directory
+    )

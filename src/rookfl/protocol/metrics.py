@@ -48,7 +48,7 @@ class ParentMetrics(Struct, frozen=True):
     """What the devices of a version's round measured on its parent. A viewer may read it."""
 
     evaluation: Evaluation
-    # One for each metric whose mean omits invalid values.
+    # One for each metric whose mean omits invalid values, and one for an imprecise secure sum.
     warnings: list[str]
 
 

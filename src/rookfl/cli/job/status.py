@@ -64,9 +64,12 @@ async def print_status(
             raise
         for name, count in manifest.invalid_metric_counts.items():
             print(f"Warning: {format_invalid_values(manifest.config, name, count)}")
-        # It loads NumPy, which most operator commands do not need.
+        # They load NumPy, which most operator commands do not need.
+        from rookfl.core.aggregation.precision import list_precision_warnings
         from rookfl.core.aggregation.secure_statistics import list_measured_updates
 
+        for warning in list_precision_warnings(manifest):
+            print(f"Warning: {warning}")
         # A private job is meant to clip most updates.
         measured = list_measured_updates(manifest.config, manifest.updates, manifest.secure)
         norms = [] if job.config.privacy else sorted(entry.norm for entry in measured)

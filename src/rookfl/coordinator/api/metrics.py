@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 
 from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.aggregation.precision import list_precision_warnings
 from rookfl.core.records.evaluation import Evaluation, format_invalid_values
 from rookfl.core.records.manifest import VersionRecord, decode_manifest
 from rookfl.node.http import create_json_response, parse_query
@@ -52,6 +53,7 @@ def create_metrics_routes(view: ClusterView, replicator: BlobReplicator) -> list
         manifest = await asyncio.to_thread(decode_manifest, content)
         counts = manifest.invalid_metric_counts.items()
         warnings = [format_invalid_values(manifest.config, *item) for item in counts]
+        warnings += await asyncio.to_thread(list_precision_warnings, manifest)
         return create_json_response(metrics.ParentMetrics(manifest.evaluation, warnings))
 
     return [

@@ -1,15 +1,21 @@
 """Finds the settings with which a round's sum cannot have its documented precision.
 
-A released secure sum cannot be repeated, so none is judged afterwards (journal/secure-rules.md).
+A released secure sum cannot be repeated, so none is discarded (journal/secure-rules.md).
 """
 
+import math
+
 from rookfl.core.aggregation.secure_scales import (
+    estimate_rounding_error,
     estimate_worst_error,
     has_measured_norms,
     plan_bounded_encoding,
 )
+from rookfl.core.aggregation.secure_statistics import list_measured_updates
 from rookfl.core.config import MAX_FIXED_POINT_BITS, JobConfig
-from rookfl.core.records.manifest import LearningState, RoundPlan, StratumPlan
+from rookfl.core.masking.policy import sum_weights_by_slice
+from rookfl.core.records.manifest import LearningState, Manifest, RoundPlan, StratumPlan
+from rookfl.core.secure.slices import get_slice_index
 
 # An adaptive clip norm is near the norms of the updates, and a fixed one may be far above them.
 _MIN_ADAPTIVE_BIT_COUNT = 24
@@ -19,6 +25,8 @@ _MAX_ERROR_FRACTION = 0.01
 _MIN_NORM_FRACTION = 0.1
 # With a fixed clip norm they must also resolve this norm, until a round has measured the real one.
 _UNMEASURED_NORM = 0.1
+# The quantile of a published round's norms that its error is compared with.
+_NORM_QUANTILE = 0.9
 
 
 def find_precision_violation(config: JobConfig) -> str | None:
@@ -47,6 +55,30 @@ def find_imprecise_plan(config: JobConfig, state: LearningState, plan: RoundPlan
     return _find_weight_violation(config, error, 1.0) or _find_clip_violation(
         config, error, min(config.clip_norm, norm)
     )
+
+
+def list_precision_warnings(manifest: Manifest) -> list[str]:
+    """A plan cannot foresee norms far below the previous round's, or a first round's."""
+    config, plan = manifest.config, manifest.plan
+    if not (plan and plan.secure) or plan.is_normalized or config.privacy:
+        return []
+    measured = list_measured_updates(config, manifest.updates, manifest.secure)
+    norms = sorted(entry.norm for entry in measured)
+    norm = min(plan.clip_norm, norms[int(_NORM_QUANTILE * len(norms))])
+    slices = sum_weights_by_slice(
+        (get_slice_index(entry.pseudonym, plan.secure.slice_count), entry.weight)
+        for entry in manifest.updates
+    )
+    error = math.hypot(
+        *(estimate_rounding_error(plan.secure, s.update_count, s.weight) for s in slices.values())
+    )
+    if not 0 < _MAX_ERROR_FRACTION * norm < error:
+        return []
+    return [
+        f"the secure sum of version {manifest.version} has a rounding error of up to "
+        f"{error / norm:.1%} of the updates' norm, which was far below its clip norm of "
+        f"{plan.clip_norm:.2g}"
+    ]
 
 
 def _find_weight_violation(config: JobConfig, error: float, norm: float) -> str | None:
