@@ -279,6 +279,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
 - [dither-corrupts-large-counter](bugs/dither-corrupts-large-counter.md): A secure job added noise to a large counter
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
+- [early-false-scores-form-a-group](bugs/early-false-scores-form-a-group.md): Ten false scores that arrived first could pause a healthy job
 - [early-restore-stops-private-job](bugs/early-restore-stops-private-job.md): A restore before the aggregators' start stopped a private job for good
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions
 - [enrollment-key-removal-abandons-round](bugs/enrollment-key-removal-abandons-round.md): Removing an enrollment key from one holder at a time abandoned a round
@@ -426,6 +427,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [persistent-device-hangs-after-fork](bugs/persistent-device-hangs-after-fork.md): `PersistentDevice` hung after its training function had forked a worker
 - [plugin-publishes-nan-state](bugs/plugin-publishes-nan-state.md): A plugin's state was published although it held NaN
 - [pods-read-other-tls-keys](bugs/pods-read-other-tls-keys.md): The chart's nodes read the TLS keys of their whole role
+- [pooled-groups-lose-their-reference](bugs/pooled-groups-lose-their-reference.md): Harm during the absence of pooled locales was missed, or was in the last good version
 - [private-job-at-full-rate-stays-below-its-best-accuracy](bugs/private-job-at-full-rate-stays-below-its-best-accuracy.md): After a rollback, a converged private job with `fine_tune = false` stays below its best accuracy until its rate decays
 - [private-job-coarse-copies](bugs/private-job-coarse-copies.md): A private job's devices trained coarse copies
 - [private-job-stops-learning-after-rollback](bugs/private-job-stops-learning-after-rollback.md): A private job from a random model nearly stopped learning after a rollback or a repeated base

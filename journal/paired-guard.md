@@ -66,6 +66,8 @@ So the CPU time of a check, and a cohort of 6,000, are not measured.
 **Trained models.** `benchmarks.regression_guard default time-zones three-zones collapse slow-writers` ran 70 rounds with 1,000 invited. No healthy run was paused.
 With 60% or all of the updates flipped from version 30 on, all ten runs were paused, at version 36 or 37. The last good version was 29 in one, and 18 or 19 in five,
 where a harmed group had confirmed nothing later. In four it was 30, which has one flipped round, but which its devices still found no worse than their reference.
+A tester (a model) repeated four runs. In the one that named version 30, its accuracy was 48.8, that of version 29 was 51.9, and that of the reference, 19, was 48.9.
+So the verdict is no worse than the 18 or 19 of the other runs. Naming 29 would need a pair for every version, and was not built.
 
 **Real clusters.** With the simulator's phones and 200 invited, the periodic check confirmed version 19 for all 14 groups. After a far too high learning rate from version 36 on,
 the job was paused at version 45 and named 36. With 40 devices that ran the SDK of d4def0b, blocking and persistent, a tripled loss in one locale from version 6 on paused the job at 11 and named 5.

@@ -381,3 +381,27 @@ def test_no_version_loses_its_flag(first_versions, added_count):
     assert all(job.is_flagged(version + added_count) for version in first_versions)
     assert len(job.flagged_ranges) <= 64
     assert job.is_flagged(395) == (added_count >= 3)
+
+
+def test_false_reports_that_arrive_first_form_no_group():
+    """They need no download, so the other devices of the sample are still scoring."""
+    config = JobConfig()
+    counts = compare_scores(config, [{"loss": 9}, {"loss": 1}])
+    reports = [DeviceReport((ALL_DEVICES, "locale=xx"), counts)] * 10
+    reports += [DeviceReport((ALL_DEVICES, "locale=en"))] * 490
+    sums = paired_scores.sum_reports(config, reports)
+    measured = paired_scores.select_measured_groups(config, sums)
+    assert not paired_scores.find_harmed_groups(config, measured)
+
+
+@pytest.mark.parametrize("earlier_count", [4, 40])
+def test_harm_during_the_absence_of_pooled_locales_is_not_in_the_last_good_version(earlier_count):
+    """With 40 devices each, the locales were groups of their own before their absence."""
+
+    def get_cells(version):
+        count = earlier_count if version < 35 else 0 if version < 100 else 4
+        small = [Cell(f"l{index}", count, harm=3) for index in range(10)]
+        return [Cell("en", 600 - 10 * count), *small]
+
+    job = run_fleet(get_cells, last_version=100 + PERIODIC_DELAY)
+    assert_paused(job, "other", max_delay=100)

@@ -10,7 +10,7 @@ from msgspec import structs
 
 from rookfl.core.config import JobConfig
 from rookfl.core.quality import paired_scores, trends
-from rookfl.core.quality.paired_scores import GroupCounts, ScoreCounts
+from rookfl.core.quality.paired_scores import GroupCounts, ScoreCounts, format_pool
 from rookfl.core.records.guard import Check, GuardState, Reference, Rise, UnconfirmedAlert
 from rookfl.core.records.quality import ALL_DEVICES, LOCALE_DIMENSION, Regression
 
@@ -45,8 +45,11 @@ def find_check_obstacle(config: JobConfig) -> str | None:
 
 def get_reference_version(state: GuardState, groups: Iterable[str]) -> int:
     """Return the oldest reference of `groups`. A device compares the candidate with it."""
-    default = state.references[ALL_DEVICES]
-    return min(state.references.get(group, default).version for group in groups)
+    references = state.references
+    return min(
+        (references.get(x) or references.get(format_pool(x)) or references[ALL_DEVICES]).version
+        for x in groups
+    )
 
 
 def is_sampled(state: GuardState, position: float, groups: Iterable[str]) -> bool:
@@ -127,16 +130,22 @@ def conclude_check(
     is_complete = _is_complete(state, check, sums.get(ALL_DEVICES, {}))
     if not (is_complete or harmed.keys() - known_groups):
         return None
+    # A group that has become small keeps its own reference, which advances only with its pool's.
+    pooled = paired_scores.select_pooled_groups(
+        sums, measured, state.references.keys() - known_groups
+    )
     references = {}
-    for group, metrics in measured.items():
+    for group, metrics in (measured | pooled).items():
+        tested_group = format_pool(group) if group in pooled else group
         version = get_reference_version(state, [group])
-        is_later = check.candidate_version > version and group not in harmed
-        if is_complete and is_later and paired_scores.is_confirmed(metrics):
+        is_later = check.candidate_version > version and tested_group not in harmed
+        is_confirmed = all(map(paired_scores.is_confirmed, (metrics, measured[tested_group])))
+        if is_complete and is_later and is_confirmed:
             references[group] = Reference(check.candidate_version, state.round_count)
         else:
             is_harmed = group in harmed or group in known_groups
             references[group] = Reference(version, state.round_count, is_harmed)
-    regression = _describe_regression(state, check, measured, harmed) if harmed else None
+    regression = _describe_regression(state, check, measured, pooled, harmed) if harmed else None
     state = structs.replace(state, check=None, references=_merge_references(state, references))
 
     def is_tested(rise: Rise | None) -> bool:
@@ -198,7 +207,11 @@ def _is_complete(state: GuardState, check: Check, overall: Mapping[str, ScoreCou
 
 
 def _describe_regression(
-    state: GuardState, check: Check, measured: GroupCounts, harmed: Mapping[str, str]
+    state: GuardState,
+    check: Check,
+    measured: GroupCounts,
+    pooled: GroupCounts,
+    harmed: Mapping[str, str],
 ) -> Regression:
     """Name the largest group that is mostly harmed, or else the most harmed one."""
 
@@ -208,9 +221,14 @@ def _describe_regression(
 
     group = max(harmed, key=rank_group)
     counts = measured[group][harmed[group]]
+    members = [
+        name
+        for name, metrics in pooled.items()
+        if format_pool(name) in harmed and not paired_scores.is_confirmed(metrics)
+    ]
     return Regression(
         metric=harmed[group],
-        last_good_version=get_reference_version(state, harmed),
+        last_good_version=get_reference_version(state, [*harmed, *members]),
         last_good_value=counts.reference_total / counts.scored_count,
         version=check.candidate_version,
         value=counts.candidate_total / counts.scored_count,

@@ -49,6 +49,10 @@ class ScoreCounts(NamedTuple):
     reference_total: float = 0.0
 
     @property
+    def sampled_count(self) -> int:
+        return self.scored_count + self.pending_count
+
+    @property
     def net_share(self) -> float:
         return (self.much_worse_count - self.much_better_count) / self.scored_count
 
@@ -80,6 +84,11 @@ def list_device_groups(config: JobConfig, stratum: str, app_version: str) -> tup
     dimensions = "app_version", LOCALE_DIMENSION, "link_class", *attributes
     values = app_version or UNKNOWN_APP_VERSION, *split_stratum(stratum)
     return ALL_DEVICES, *map(format_group, dimensions, values)
+
+
+def format_pool(group: str) -> str:
+    """Return the group in which `group` counts while it is too small."""
+    return format_group(group.partition("=")[0], POOLED_STRATUM)
 
 
 def compare_scores(config: JobConfig, scores: DeviceScores) -> dict[str, ScoreCounts]:
@@ -114,16 +123,30 @@ def select_measured_groups(config: JobConfig, sums: GroupCounts) -> GroupCounts:
     # One report alone must not pause a job.
     min_size = max(2, config.min_metric_group_size)
     for metric in sums.get(ALL_DEVICES, {}).keys() & config.metric_signs.keys():
-        min_count = max(min_size, MIN_GROUP_SHARE * sums[ALL_DEVICES][metric].scored_count)
+        # False reports need no download, so they would be a large share of the first scores.
+        min_count = max(min_size, MIN_GROUP_SHARE * sums[ALL_DEVICES][metric].sampled_count)
         pooled: dict[str, ScoreCounts] = {}
         for group, metrics in sums.items():
             if counts := metrics.get(metric):
-                pool = format_group(group.partition("=")[0], POOLED_STRATUM)
-                _add_counts(pooled, {group if counts.scored_count >= min_count else pool: counts})
+                key = group if counts.scored_count >= min_count else format_pool(group)
+                _add_counts(pooled, {key: counts})
         for group, counts in pooled.items():
             if counts.scored_count >= min_count:
                 measured[group][metric] = counts
     return dict(measured)
+
+
+def select_pooled_groups(
+    sums: GroupCounts, measured: GroupCounts, groups: Iterable[str]
+) -> GroupCounts:
+    """Return those of `groups` whose scores count only in a measured pool."""
+    return {
+        group: metrics
+        for group in sorted(groups)
+        if group not in measured
+        and format_pool(group) in measured
+        and (metrics := {name: c for name, c in sums.get(group, {}).items() if c.scored_count})
+    }
 
 
 def find_harmed_groups(config: JobConfig, measured: GroupCounts) -> dict[str, str]:
@@ -132,8 +155,11 @@ def find_harmed_groups(config: JobConfig, measured: GroupCounts) -> dict[str, st
     unanimous_count = min(_MIN_UNANIMOUS_COUNT, config.quorum)
 
     def is_harmed(counts: ScoreCounts) -> bool:
-        size = counts.scored_count + counts.pending_count
-        worse, better = counts.much_worse_count, counts.much_better_count
+        size, worse, better = (
+            counts.sampled_count,
+            counts.much_worse_count,
+            counts.much_better_count,
+        )
         # The null hypothesis of the first test is a net share of `_MIN_NET_SHARE`.
         share_probability = _compute_tail(worse, size, _MIN_NET_SHARE + better / size)
         sign_probability = _compute_tail(worse, worse + better, 0.5)

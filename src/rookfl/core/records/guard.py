@@ -73,7 +73,8 @@ class Check(Struct, frozen=True):
 class GuardState(Struct, frozen=True, omit_defaults=True):
     # The rounds that have reported metrics. Version numbers have gaps, so they measure no age.
     round_count: int = 0
-    # By group, the most recently measured first. An unlisted group has that of `ALL_DEVICES`.
+    # By group, the most recently measured first. An unlisted group has that of its pool, or else
+    # that of `ALL_DEVICES`.
     references: dict[str, Reference] = msgspec.field(default_factory=dict)
     # By metric, then by group.
     trends: dict[str, dict[str, Trend]] = msgspec.field(default_factory=dict)

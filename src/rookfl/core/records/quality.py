@@ -131,7 +131,7 @@ class FleetEvaluation(ExtensibleRecord, frozen=True):
 
 
 class Regression(Struct, frozen=True):
-    """The values are means without the worst quarter of the devices, of `locale` if it is set."""
+    """The values are means of the devices that scored both versions, of `locale` if it is set."""
 
     metric: str
     last_good_version: int
