@@ -49,9 +49,9 @@ class RoundCloser:
 
     async def monitor_round(self, snapshot: Snapshot, job: Job, active: Round) -> None:
         await self.budget_monitor.wait_for_imminent_close(active)
-        leader, snapshot = snapshot.leader, self._view.snapshot
+        leader, snapshot = snapshot.get_job_assignment(job.job_id).leader, self._view.snapshot
         job = snapshot.get_job(job.job_id)
-        if snapshot.leader != leader or job.active_round != active:
+        if snapshot.get_job_assignment(job.job_id).leader != leader or job.active_round != active:
             return
         heads, protocol = snapshot.shard_heads[job.job_id], self._select_protocol(job)
         is_due = await self.budget_monitor.is_close_due(snapshot, job, active)

@@ -142,7 +142,7 @@ class JobDriver:
         return _DRAIN_POLL_SECONDS if active.phase is Phase.DRAINING else _FAST_POLL_SECONDS
 
     async def run_step(self, snapshot: Snapshot, job: Job) -> None:
-        if snapshot.leader.instance != self._view.node.instance:
+        if not snapshot.get_job_assignment(self._job_id).is_led_by(self._view.node):
             return
         self._update_background_tasks(job)
         self._scores.start_if_due(job)
@@ -201,7 +201,7 @@ class JobDriver:
         view = self._view
         while job := view.snapshot.jobs.get(self._job_id):
             delay_seconds = math.inf
-            is_leader = view.snapshot.leader.instance == view.node.instance
+            is_leader = view.snapshot.get_job_assignment(self._job_id).is_led_by(view.node)
             if job.live_rounds and is_leader and not self._is_polling_paused(job):
                 description = f"inviting devices of job {self._job_id}"
                 with isolate_errors(description), contextlib.suppress(UnavailableError):
