@@ -82,6 +82,7 @@ One entry per design decision. An entry names modules and figures as they were w
 ## Coordination and storage
 
 - [consensus](consensus.md): Consensus: heartbeats and compare-by-value on etcd, with no leases or watches
+- [interfaces](interfaces.md): Three interfaces for scale: the check-in decision, a job's assignment, and artifacts
 - [etcd-membership](etcd-membership.md): Bringing back an etcd member with an empty or old disk
 - [etcd-member-proofs](etcd-member-proofs.md): What an etcd member must prove
 - [coordinator-changes](coordinator-changes.md): Adding, moving and removing coordinators
