@@ -156,16 +156,3 @@ def test_keys_of_jobs_that_are_deleted_after_few_commands_expire(monkeypatch):
             await send_command(environment, ("commands", "set_state", "stopped"), "stop 0")
 
     run_scenario(check_cluster)
-
-
-def test_webhook_events_keep_their_sequence_after_a_coordinator_drops_the_count():
-    async def check_cluster(environment):
-        job_key, view = records.JOB_PREFIX + JOB_ID, environment.get_hosts("coordinator")[0].view
-        for index in range(3):
-            await send_command(environment, ("commands", "set_state", "running"), f"run {index}")
-            await send_command(environment, ("commands", "set_state", "paused"), f"pause {index}")
-            job = await view.read_job(JOB_ID)
-            assert job.webhook_event_count == index + 1
-            await view.commit({}, {job_key: msgspec.structs.replace(job, webhook_event_count=0)})
-
-    run_scenario(check_cluster)

@@ -83,9 +83,7 @@ class AddressGuard:
     def _find_conflict(self) -> str | None:
         """etcd cannot tell the first new host of a move from an old host that runs alone."""
         snapshot, name = self._view.snapshot, self._view.node.name
-        # A live coordinator of this table shows that the table is current.
-        live_names = {node.name for node in snapshot.live_nodes.values()} & self._urls.keys()
-        if snapshot.nodes.get(name) == self._view.node or live_names - {name}:
+        if snapshot.nodes.get(name) == self._view.node:
             return None
         for other in sorted(self._urls.keys() & snapshot.nodes.keys()):
             table = snapshot.heartbeats[other].coordinator_urls or {}

@@ -372,9 +372,7 @@ class JobCommands:
             if (heads := await fence.fence_shards(snapshot, changed)) is None:
                 continue
             unix_time = self._view.get_unix_time()
-            changed, events = await enqueue_events(
-                self._view.store, job, changed, unix_time, self._view.clock.get_time()
-            )
+            changed, events = enqueue_events(job, changed, unix_time, self._view.clock.get_time())
             if publication:
                 puts[format_record_key(changed, changed.latest.version)] = changed.latest
             cancellations = list_cancellations(job, changed, unix_time)

@@ -122,7 +122,6 @@ class ActivityMonitor:
             reply = await self._transport.call(node.peer_url, request)
         except UnavailableError:
             self.reachable_instances.discard(node.instance)
-            # A node of the previous release logs a traceback for each of these requests.
             await asyncio.sleep(_RETRY_SECONDS)
             return
         self.reachable_instances.add(node.instance)

@@ -162,8 +162,8 @@ class JobWriter:
     ) -> None:
         job_key, before = records.JOB_PREFIX + job.job_id, snapshot.jobs[job.job_id]
         job = transitions.count_state_change(before, job)
-        job, events = await enqueue_events(
-            self._view.store, before, job, self._view.get_unix_time(), self._view.clock.get_time()
+        job, events = enqueue_events(
+            before, job, self._view.get_unix_time(), self._view.clock.get_time()
         )
         entry = prepare_guard_entry(snapshot, before, job, self._view.get_unix_time())
         audit_head = snapshot.get_expected(*entry.keys() & {HEAD_KEY})

@@ -10,8 +10,7 @@ from rookfl.core.records.quality import Regression
 from rookfl.core.records.releases import describe_release, get_last_release
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.disclosure import can_disclose
-from rookfl.storage.etcd.transactions import MetadataStore, Transaction
-from rookfl.storage.state.records import decode_record, format_outbox_prefix
+from rookfl.storage.state.records import format_outbox_prefix
 
 # Each job has a ring of this many keys, so a later event overwrites an undelivered one.
 OUTBOX_CAPACITY = 128
@@ -24,7 +23,7 @@ class WebhookEvent(Struct, frozen=True):
     type: str
     text: str
     data: dict[str, Any]
-    # A coordinator up to 0.5.0 stores none.
+    # None in an event that release 0.5.0 or earlier has queued.
     cluster_time: float | None = None
 
 
@@ -33,14 +32,13 @@ def format_cursor_key(job_id: str) -> str:
     return format_outbox_prefix(job_id) + "cursor"
 
 
-async def enqueue_events(
-    store: MetadataStore, before: Job, after: Job, unix_time: float, now: float
+def enqueue_events(
+    before: Job, after: Job, unix_time: float, now: float
 ) -> tuple[Job, dict[str, object]]:
     """Return the record to write in place of `after`, and the events to write with it, by key."""
     sequence, puts = before.webhook_event_count, dict[str, object]()
     for event_type, text, data in _describe_changes(before, after):
-        # A coordinator of format 2 drops the count when it writes the record.
-        sequence = 1 + (sequence or await _read_last_sequence(store, after.job_id))
+        sequence += 1
         key = f"{format_outbox_prefix(after.job_id)}{sequence % OUTBOX_CAPACITY:03}"
         text, data = f"Job {after.job_id} {text}", {"job_id": after.job_id, **data}
         puts[key] = WebhookEvent(
@@ -57,12 +55,6 @@ def redact_event(event: WebhookEvent, is_private: bool) -> WebhookEvent:
     text = f"{event.text.partition(': ')[0]}: {msgspec.convert(fields, Regression).summary}"
     fields = {name: fields[name] for name in ("metric", "last_good_version", "version")}
     return structs.replace(event, text=text, data=event.data | {"regression": fields})
-
-
-async def _read_last_sequence(store: MetadataStore, job_id: str) -> int:
-    values = await store.transact(Transaction(format_outbox_prefix(job_id)))
-    values.pop(format_cursor_key(job_id), None)
-    return max((decode_record(item, WebhookEvent).sequence for item in values.values()), default=0)
 
 
 def _describe_changes(before: Job, after: Job) -> Iterator[tuple[str, str, dict[str, object]]]:
