@@ -8,6 +8,7 @@ import tomli_w
 
 from rookfl.cluster.local import LocalCluster
 from rookfl.core.config import FORMAT_VERSION
+from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, encode_values, list_update_ids
 from testkit.released_devices import TARGET
 from testkit.releases import (
@@ -77,6 +78,9 @@ async def test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts(tmp
 
         async with run_released_devices(prefix, job) as receipt_ids:
             await wait_for_versions(job, 2)
+            arguments = "release", "create", job.job_id, "--version=1", "--skip-gate"
+            output = await run_rookfl(*arguments, f"--cluster={cluster.directory}", expected_code=1)
+            assert "every coordinator are upgraded" in output
             leader = (await job.operator.get_cluster()).leader
             follower, last_coordinator = set(cluster.coordinator_names) - {leader}
             *aggregators, last_aggregator = cluster.aggregator_names

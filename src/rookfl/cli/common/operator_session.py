@@ -19,6 +19,7 @@ from rookfl.cli.common.options import (
     resolve_operator_connection,
 )
 from rookfl.cli.common.output import escape_output
+from rookfl.protocol.errors import RefusalError
 from rookfl.protocol.evaluations import FILE_JOB_PATTERN
 
 if TYPE_CHECKING:
@@ -34,6 +35,10 @@ NamedJobArgument = Annotated[str, typer.Argument(help="The job.")]
 
 # Longer than a leader election, and short enough to report a stopped cluster promptly.
 _RETRY_TIMEOUT_SECONDS = 10.0
+# The client builds a request's top-level fields from a struct, so no argument causes this refusal.
+_FIELD_MISMATCH_PATTERN = re.compile(
+    r"the (?:body|backup) is invalid: Object (?:contains unknown|missing required) field (`\w+`)"
+)
 # A coordinator replies once it has checked or replicated a whole blob, of up to 3 GiB. A request
 # ends sooner if another coordinator reports that its server is dead.
 _BLOB_TIMEOUT_SECONDS = 300.0
@@ -102,6 +107,13 @@ def run_operation(
             f"no coordinator answered within {_RETRY_TIMEOUT_SECONDS:g} s; "
             f"check that the cluster is running. Last error: {error.message}"
         ) from error
+    except RefusalError as error:
+        if match := _FIELD_MISMATCH_PATTERN.fullmatch(error.message):
+            raise CommandError(
+                f"the coordinator runs another release, whose request differs in {match[1]}; "
+                "repeat the command once this machine and every coordinator are upgraded"
+            ) from error
+        raise
 
 
 async def resolve_job_id(client: "OperatorClient", job_id: str | None) -> str:
