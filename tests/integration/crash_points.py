@@ -33,7 +33,7 @@ METHOD_STEPS = {
 SECURE_STEPS = {
     "create_attempt_keys": (KeyHolderClient, "create_attempt_keys"),
     "register_report": (KeyHolderClient, "register_report"),
-    "add_masked_update": (Shard, "add_masked_update"),
+    "add_masked_update": (Shard, "add_update"),
     "endorse_list": (KeyHolderClient, "endorse_list"),
     "fetch_mask_sums": (KeyHolderClient, "fetch_mask_sums"),
     "sign_list": (AttemptState, "endorse_list"),

@@ -170,7 +170,7 @@ def test_round_loads_after_a_prefetch_that_preceded_its_opening(monkeypatch):
         loads = [load(JOB_ID, active.round_id) for load in (cache.load_plan, cache.load_round)]
         error, context = await asyncio.gather(*loads, return_exceptions=True)
         assert isinstance(error, UnavailableError)
-        assert len(context.members) == active.invited_count
+        assert len(context.shard_indices) == active.invited_count
 
     run_scenario(check_cluster)
 

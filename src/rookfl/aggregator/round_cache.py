@@ -2,38 +2,22 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
-from functools import cached_property
+from dataclasses import dataclass
 
-import numpy as np
 from async_lru import alru_cache
 
-from rookfl import tensors
-from rookfl.aggregator.uploads.parser import get_max_update_size
-from rookfl.core.aggregation.metric_weights import get_metric_factors
-from rookfl.core.aggregation.outliers import BaseVector, create_base_vector
-from rookfl.core.aggregation.planning import compute_weight
-from rookfl.core.aggregation.tensor_scales import count_sum_values
+from rookfl.aggregator.sum_protocols import MaskedSum, PlainSum, SumProtocol
+from rookfl.aggregator.tasks import EvaluationTask, Task, TrainingTask
+from rookfl.core.aggregation.outliers import create_base_vector
 from rookfl.core.config import JobConfig
-from rookfl.core.legacy.selection import select_arithmetic
-from rookfl.core.masking.descriptor import Descriptor
 from rookfl.core.records.manifest import RoundPlan, VersionRecord
-from rookfl.core.records.quality import FleetEvaluation
 from rookfl.core.records.rounds import Round
 from rookfl.core.rounds.jobs import Job, PlannedRound
 from rookfl.core.rounds.secure_rounds import derive_descriptor
-from rookfl.core.secure.slices import get_slice_index
-from rookfl.core.secure.sums import get_sum_length
-from rookfl.core.secure.tail import MAX_METRIC_FACTOR
 from rookfl.core.tensor_roles import decode_model
-from rookfl.protocol.device import SecureAssignment
-from rookfl.protocol.encodings import find_exact_tensors
 from rookfl.protocol.errors import UnavailableError
-from rookfl.protocol.secure.reports import get_report_size
 from rookfl.storage.state.rounds import read_cohort, read_planned_round
 from rookfl.storage.state.view import ClusterView
-
-MAX_SCORES_SIZE = 8192
 
 # Each invited pseudonym's stratum, in the cohort's order.
 Members = dict[bytes, str]
@@ -43,38 +27,14 @@ Members = dict[bytes, str]
 class RoundContext:
     config: JobConfig
     base: VersionRecord
-    plan: RoundPlan
-    members: Members
-    # Both are by pseudonym.
-    device_classes: dict[bytes, int]
+    # By pseudonym.
     shard_indices: dict[bytes, int]
-    schema: tensors.Schema = field(default_factory=dict)
-    max_update_size: int = MAX_SCORES_SIZE
-    exact_tensors: tuple[str, ...] = ()
-    base_vector: BaseVector | None = None
-    finite_frozen_tensors: tuple[str, ...] = ()
-    evaluation: FleetEvaluation | None = None
-    descriptor: Descriptor | None = None
+    task: Task
+    protocol: SumProtocol
 
     @property
-    def value_count(self) -> int:
-        """The length of a shard's sum."""
-        if self.descriptor:
-            return get_sum_length(self.descriptor)
-        return count_sum_values(self.plan, self.schema)
-
-    @cached_property
-    def _metric_factors(self) -> dict[tuple[str, int], int]:
-        return get_metric_factors(self.plan)
-
-    def create_secure_assignment(self, pseudonym: bytes) -> SecureAssignment | None:
-        if self.descriptor is None:
-            return None
-        stratum, device_class = self.members[pseudonym], self.device_classes[pseudonym]
-        correction = compute_weight(self.config, self.plan, stratum, 1, device_class=device_class)
-        slice_index = get_slice_index(pseudonym.hex(), self.descriptor.slice_count)
-        metric_factor = self._metric_factors.get((stratum, device_class), MAX_METRIC_FACTOR)
-        return SecureAssignment(self.descriptor, slice_index, correction, metric_factor)
+    def plan(self) -> RoundPlan:
+        return self.task.plan
 
 
 class RoundCache:
@@ -133,19 +93,15 @@ class RoundCache:
         members = await self._load_cohort(job_id, round_id)
         classes = dict(zip(members, planned.device_classes, strict=False))
         shards = dict(zip(members, planned.shard_indices, strict=True))
+        task: Task
         if evaluation := job.active_evaluation:
-            return RoundContext(
-                job.config,
-                job.latest,
-                planned.plan,
-                members,
-                classes,
-                shards,
-                evaluation=evaluation,
-            )
-        content = await self._load_model(job_id, job.latest)
-        arguments = job, round_id, planned, members, classes, shards, content
-        return await asyncio.to_thread(_create_context, *arguments)
+            task = EvaluationTask(job.config, planned.plan, classes, evaluation)
+            protocol: SumProtocol = PlainSum(task)
+        else:
+            content = await self._load_model(job_id, job.latest)
+            arguments = job, round_id, planned, classes, content
+            task, protocol = await asyncio.to_thread(_create_training, *arguments)
+        return RoundContext(job.config, job.latest, shards, task, protocol)
 
     def _find_live_round(self, job_id: str, round_id: int) -> Round | None:
         live_rounds = self._view.snapshot.get_job(job_id).live_rounds
@@ -167,34 +123,11 @@ class RoundCache:
                 self.load_round.cache_invalidate(job_id, round_.round_id)
 
 
-def _create_context(
-    job: Job,
-    round_id: int,
-    planned: PlannedRound,
-    members: Members,
-    device_classes: dict[bytes, int],
-    shard_indices: dict[bytes, int],
-    content: bytes,
-) -> RoundContext:
+def _create_training(
+    job: Job, round_id: int, planned: PlannedRound, device_classes: dict[bytes, int], content: bytes
+) -> tuple[Task, SumProtocol]:
     model, roles = decode_model(job.config, content)
-    # The delta of a narrow integer tensor is larger than the tensor.
-    extra_size = sum(tensor.size * max(0, 4 - tensor.itemsize) for tensor in model.values())
-    plan = select_arithmetic(job.config).add_tensor_rules(planned.plan, job.config, model, roles)
-    schema, max_update_size = tensors.get_schema(model), get_max_update_size(content) + extra_size
-    descriptor = derive_descriptor(job, round_id, planned.attempt_keys, plan, schema)
-    return RoundContext(
-        config=job.config,
-        base=job.latest,
-        plan=plan,
-        members=members,
-        device_classes=device_classes,
-        shard_indices=shard_indices,
-        schema=schema,
-        max_update_size=get_report_size(descriptor) if descriptor else max_update_size,
-        exact_tensors=find_exact_tensors(job.config, model, roles, is_download=False),
-        base_vector=None if descriptor else create_base_vector(plan, model),
-        descriptor=descriptor,
-        finite_frozen_tensors=tuple(
-            name for name in plan.frozen_tensors or () if np.isfinite(model[name]).all()
-        ),
-    )
+    task = TrainingTask(job.config, planned.plan, device_classes, content, model, roles)
+    if descriptor := derive_descriptor(job, round_id, planned.attempt_keys, task.plan, task.schema):
+        return task, MaskedSum(task, descriptor)
+    return task, PlainSum(task, create_base_vector(task.plan, model))

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.downloads.models import ModelService
-from rookfl.aggregator.round_cache import MAX_SCORES_SIZE
-from rookfl.aggregator.uploads.handler import Upload, parse_scores
+from rookfl.aggregator.tasks import MAX_SCORES_SIZE, parse_scores
+from rookfl.aggregator.uploads.handler import Upload
 from rookfl.aggregator.urls import format_node_update_url
 from rookfl.auth.tickets import ScoringClaims, Ticket, sign_ticket
 from rookfl.core.devices.selection import format_stratum, hash_device

@@ -1,9 +1,6 @@
 """The replies to the members of a cohort: invitations and assignments."""
 
 import logging
-import re
-
-from msgspec import UNSET, UnsetType
 
 from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.checkin.decision import Membership
@@ -16,16 +13,13 @@ from rookfl.aggregator.downloads.models import ModelService
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog
 from rookfl.aggregator.urls import format_update_url
 from rookfl.auth.tickets import Ticket, sign_ticket
-from rookfl.core.config import JobConfig
 from rookfl.core.devices.readiness import Member
 from rookfl.core.devices.work_plan import ALL_ROWS
 from rookfl.core.records.budgets import RoundBudget
-from rookfl.core.records.outliers import UNKNOWN_APP_VERSION
 from rookfl.core.records.rounds import Round, is_accepting_updates
 from rookfl.core.rounds import pipeline
 from rookfl.core.rounds.jobs import Job
 from rookfl.protocol.device import (
-    APP_VERSION_PATTERN,
     Assignment,
     CheckIn,
     Invitation,
@@ -97,16 +91,17 @@ class MemberReplies:
         context = await self._caches.rounds.load_round(job.job_id, round_.round_id)
         quantized_model, evaluated_models = None, []
         is_quantized = context.config.download_encoding in request.encodings
-        if context.evaluation:
+        task, protocol = context.task, context.protocol
+        if task.evaluated_models:
             # A release serves these values, and quantization could hide their difference.
-            for model in context.evaluation.models:
+            for model in task.evaluated_models:
                 evaluated_models.append(self._models.describe_model(job.job_id, model))
         elif uses_differences(job, round_, request):
             quantized_model = await self.downloads.describe_copy(job, pseudonym, request)
         elif is_quantized:
             quantized_model = await self._models.describe_quantized_model(job.job_id, context.base)
         upload_encoding = context.config.assigned_upload_encoding
-        has_encoding = job.is_secure or upload_encoding in (*request.encodings, "float32")
+        has_encoding = protocol.can_encode_update(request.encodings)
 
         snapshot = await self._view.read_since(transaction_count)
         if not self._is_open(snapshot.get_job(job.job_id), round_):
@@ -125,7 +120,7 @@ class MemberReplies:
             stratum=stratum,
             correction_weight=context.plan.strata[stratum].correction_weight,
             timing_class=budget.classify_device(context.config, member),
-            app_version=_get_ticket_app_version(context.config, request),
+            app_version=protocol.get_ticket_app_version(request.app_version),
         )
         self._arrivals.record_assignment(ticket)
         age_seconds = self._view.clock.get_time() - round_.opened_at
@@ -146,14 +141,14 @@ class MemberReplies:
             quantized_model=quantized_model,
             evaluated_models=tuple(evaluated_models),
             upload_encoding=upload_encoding if has_encoding else "float32",
-            exact_tensors=context.exact_tensors,
+            exact_tensors=task.exact_tensors,
             frozen_tensors=context.plan.frozen_tensors or (),
             metrics=tuple(context.config.metrics),
             metric_ranges=context.config.metrics,
             budget_seconds=seconds and max(0.0, seconds - age_seconds),
             upload_size=budget.upload_size if has_encoding else context.base.model_size,
             row_fractions=budget.row_fractions if has_encoding else ALL_ROWS,
-            secure=context.create_secure_assignment(pseudonym),
+            secure=protocol.create_assignment(pseudonym, stratum),
         )
 
     async def _describe_prefetch(
@@ -175,13 +170,6 @@ class MemberReplies:
     def _is_open(self, job: Job, round_: Round) -> bool:
         now = self._view.clock.get_time()
         return job.active_round == round_ and is_accepting_updates(round_, now)
-
-
-def _get_ticket_app_version(config: JobConfig, request: CheckIn) -> str | UnsetType:
-    if not config.secure_aggregation:
-        return UNSET
-    text = request.app_version.strip()
-    return text if re.fullmatch(APP_VERSION_PATTERN, text) else UNKNOWN_APP_VERSION
 
 
 def _get_waiting_window(job: Job, round_: Round, request: CheckIn) -> RetryWindow:

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 from collections import Counter
-from collections.abc import Awaitable, Callable, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from msgspec import structs
@@ -14,12 +14,10 @@ from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.round_cache import RoundContext
 from rookfl.aggregator.shards.checkpoints import CheckpointStore
 from rookfl.aggregator.shards.refusals import RefusedUpdates
-from rookfl.aggregator.uploads.parser import UpdateParser
+from rookfl.aggregator.tasks import Addition
 from rookfl.auth.tickets import Ticket
 from rookfl.core.aggregation.accumulator import Accumulator
-from rookfl.core.aggregation.masked_updates import MaskedUpdate, sum_slice_weights
-from rookfl.core.aggregation.sketches import create_classifier
-from rookfl.core.quality.scores import DeviceScores
+from rookfl.core.aggregation.masked_updates import sum_slice_weights
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import OutlierCause, OutlierEntry, count_outliers
 from rookfl.core.records.rounds import Phase, is_accepting_updates
@@ -28,7 +26,6 @@ from rookfl.core.rounds.commit_schedule import CommitState, get_commit_delay
 from rookfl.core.rounds.jobs import ShardHead
 from rookfl.core.weighting.weight_limit import sum_correction_weights
 from rookfl.node.peers import ClosedShard, PutCheckpoint
-from rookfl.protocol.device import SCORES_UPDATE_ID
 from rookfl.protocol.errors import UnavailableError
 from rookfl.storage.state.records import (
     decode_record,
@@ -56,7 +53,6 @@ class Shard:
 
     context: RoundContext
     _accumulator: Accumulator
-    _parser: UpdateParser
     _invited_count: int
 
     def __init__(
@@ -124,51 +120,9 @@ class Shard:
     def get_outlier(self, pseudonym: str) -> OutlierEntry | None:
         return self._accumulator.outliers.get(pseudonym)
 
-    def add_update(
-        self,
-        ticket: Ticket,
-        update_id: str,
-        example_count: int,
-        metrics: Mapping[str, float],
-        app_version: str,
-        body: memoryview,
-    ) -> None:
-        """`body` must not change while this shard holds a view of it."""
-        self._accumulator.queue_update(
-            self._parser.parse_update(body),
-            self.context.config,
-            self.context.plan,
-            pseudonym=ticket.pseudonym,
-            update_id=update_id,
-            stratum=ticket.stratum,
-            example_count=example_count,
-            metrics=metrics,
-            app_version=app_version,
-            arrival_seconds=self._get_round_age(),
-            device_class=self.context.device_classes.get(bytes.fromhex(ticket.pseudonym), 0),
-        )
-        self._uploaded_size += len(body)
-        self._mark_uncommitted(ticket.pseudonym)
-
-    def add_masked_update(self, ticket: Ticket, example_count: int, update: MaskedUpdate) -> None:
-        device_class = self.context.device_classes[bytes.fromhex(ticket.pseudonym)]
-        fields = ticket.pseudonym, ticket.stratum, example_count, self._get_round_age()
-        entry = update.create_entry(self.context.config, *fields, device_class)
-        if (
-            ticket.app_version
-            and self.context.plan.outlier_rule
-            and not self.context.config.privacy
-        ):
-            entry = structs.replace(entry, app_version=ticket.app_version)
-        self._accumulator.queue_masked_update(entry, update)
-        self._uploaded_size += update.words.nbytes
-        self._mark_uncommitted(ticket.pseudonym)
-
-    def add_scores(self, ticket: Ticket, scores: DeviceScores) -> None:
-        # The leader weights the scores at the close.
-        fields = ticket.pseudonym, SCORES_UPDATE_ID, ticket.stratum, 1, 1, 0.0, 0.0, 0
-        entry = UpdateEntry(*fields, arrival_seconds=self._get_round_age())
-        self._accumulator.add_scores(self.context.config, entry, scores)
+    def add_update(self, ticket: Ticket, addition: Addition) -> None:
+        """The body of `addition` must not change while this shard holds a view of it."""
+        self._uploaded_size += addition(self._accumulator, self._get_round_age())
         self._mark_uncommitted(ticket.pseudonym)
 
     @contextlib.contextmanager
@@ -199,13 +153,7 @@ class Shard:
         self._registration_failed_at = math.inf
 
     def add_abort(self, ticket: Ticket, cause: OutlierCause | None, app_version: str) -> None:
-        """Only the device of a secure round judges its own update, and gives a `cause`."""
-        if cause and self.context.descriptor and self.context.plan.outlier_rule:
-            app_version = ticket.app_version or app_version
-            fields = ticket.pseudonym, "", ticket.stratum, app_version, cause, 0.0, 0.0, None
-            self._accumulator.add_outlier(OutlierEntry(*fields))
-        else:
-            self._accumulator.add_abort(ticket.pseudonym)
+        self.context.protocol.add_abort(self._accumulator, ticket, cause, app_version)
         self._mark_uncommitted(ticket.pseudonym)
 
     async def commit_refusal(self, pseudonym: str, update_id: str) -> bool:
@@ -278,25 +226,16 @@ class Shard:
     async def _load_state(self) -> None:
         head = self.head
         self.context = await self._caches.rounds.load_round(head.job_id, head.round_id)
-        schema, plan = self.context.schema, self.context.plan
         active = self._view.snapshot.get_job(head.job_id).active_round
         if active and active.budget and active.budget.seconds:
             self._opened_at = self._loop.time() - self._get_round_age()
             self._planned_close_at = self._opened_at + active.budget.planned_close_seconds
-        self._parser = UpdateParser(
-            schema,
-            plan.tensor_scales,
-            plan.frozen_tensors or (),
-            self.context.finite_frozen_tensors,
-            accepts_samples=self.context.config.row_fraction_limit < 1,
-        )
-        self._value_count = self.context.value_count
+        self._value_count = self.context.protocol.value_count
         self._invited_count = list(self.context.shard_indices.values()).count(head.index)
         content = head.digest and await self._checkpoints.fetch_checkpoint(head, head.digest)
 
         def create_accumulator() -> Accumulator:
-            classifier = create_classifier(plan, schema)
-            accumulator = Accumulator(self._value_count, self.context.base_vector, classifier)
+            accumulator = self.context.protocol.create_accumulator()
             # For a large model, these page faults would stall the event loop's heartbeats.
             accumulator.total.fill(0)
             if content:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -10,16 +10,14 @@ from rookfl.aggregator.caches import JobCaches
 from rookfl.aggregator.device_reachability import DeviceReachability
 from rookfl.aggregator.shards.manager import ShardManager
 from rookfl.aggregator.shards.shard import Shard
+from rookfl.aggregator.tasks import Report
 from rookfl.aggregator.timeouts import create_hold_limit
 from rookfl.aggregator.uploads.arrival_log import ArrivalLog, TimedBody
 from rookfl.aggregator.uploads.buffers import UploadBuffers
-from rookfl.aggregator.uploads.masked import register_report
 from rookfl.aggregator.uploads.transfers import Transfer
 from rookfl.aggregator.urls import format_update_url
 from rookfl.auth.tickets import Ticket, parse_retired_ticket, verify_ticket
 from rookfl.core.aggregation.accumulator import NonFiniteUpdateError
-from rookfl.core.outlier_verdicts import format_outlier
-from rookfl.core.quality.scores import DeviceScores
 from rookfl.core.records.manifest import UpdateEntry
 from rookfl.core.records.outliers import UNKNOWN_APP_VERSION, OutlierCause
 from rookfl.core.records.rounds import is_accepting_updates
@@ -27,24 +25,20 @@ from rookfl.core.rounds.jobs import Job
 from rookfl.http_server.bodies import Body, discard_body
 from rookfl.node.key_holders.client import KeyHolderClient
 from rookfl.protocol.device import (
-    METRICS_HEADER,
     NONCE_PARAMETER,
     SCORES_UPDATE_ID,
     Aborted,
     Missing,
     Receipt,
-    Scores,
     UpdateStatus,
 )
 from rookfl.protocol.errors import (
     CONCLUSIVE_CODES,
     ErrorCode,
-    ErrorReply,
     RefusalError,
     RetryableError,
     UnavailableError,
 )
-from rookfl.protocol.messages import decode_message
 from rookfl.storage.state.view import ClusterView
 
 # Deleting spill files stalls other fsyncs on the disk, so it waits until the next round has opened.
@@ -297,16 +291,14 @@ class UpdateService:
 
     async def _receive_update(self, shard: Shard, ticket: Ticket, upload: Upload) -> None:
         """Add the update to `shard`, unless the transfer is interrupted."""
-        context = shard.context
+        protocol = shard.context.protocol
 
         def check_size(size: int) -> None:
-            if size > context.max_update_size:
-                expected = context.descriptor and "a masked report"
-                expected = "JSON scores" if context.evaluation else expected
+            if size > protocol.max_body_size:
                 raise RefusalError(
                     ErrorCode.OVERSIZED_BODY,
-                    f"the body exceeds {context.max_update_size} bytes; "
-                    f"expected {expected or context.base.model_size}",
+                    f"the body exceeds {protocol.max_body_size} bytes; "
+                    f"expected {protocol.expected_body}",
                 )
 
         def is_needed() -> bool:
@@ -314,22 +306,23 @@ class UpdateService:
 
         async def prepare_update(content: memoryview) -> Callable[[], None]:
             check_size(len(content))
-            add = await self._validate_body(shard, ticket, upload, content) if is_needed() else None
+            fields = upload.update_id, upload.example_count, upload.metrics, upload.app_version
+            report = Report(ticket, upload.device_id, *fields, content)
+            use_holders = partial(self._use_key_holders, shard)
+            addition = await protocol.validate_report(report, use_holders) if is_needed() else None
 
             def add_update() -> None:
-                if add and is_needed():
-                    add()
+                if addition and is_needed():
+                    shard.add_update(ticket, addition)
                     self._arrivals.record_update(ticket)
 
             return add_update
 
-        if context.descriptor and upload.metrics:
-            message = f"the job uses secure aggregation, and accepts no {METRICS_HEADER} header"
-            raise RefusalError(ErrorCode.INVALID_REQUEST, message)
+        protocol.check_metrics(upload.metrics)
         declared_size = None if upload.body.size is None else upload.offset + upload.body.size
         check_size(declared_size or 0)
         # One byte beyond the limit tells an oversized body from one that just fits.
-        capacity = (declared_size or context.max_update_size) + 1
+        capacity = (declared_size or protocol.max_body_size) + 1
         transfers = self._transfers.setdefault(shard, {})
         if ticket.pseudonym not in transfers:
             transfers[ticket.pseudonym] = Transfer(self._buffers)
@@ -349,23 +342,10 @@ class UpdateService:
         else:
             self._arrivals.record_interruption(ticket, body)
 
-    async def _validate_body(
-        self, shard: Shard, ticket: Ticket, upload: Upload, content: memoryview
-    ) -> Callable[[], None]:
-        """Return the function that adds `content`. A plain update is parsed only by that."""
-        context, fields = shard.context, (upload.update_id, upload.example_count)
-        if context.evaluation:
-            scores = parse_scores(len(context.evaluation.models), upload.update_id, content)
-            return partial(shard.add_scores, ticket, scores)
-        if context.descriptor:
-            with shard.observe_registration(), self._hold_limit:
-                update = await register_report(
-                    self._key_holders, context, ticket, upload.device_id, *fields, content
-                )
-            return partial(shard.add_masked_update, ticket, upload.example_count, update)
-        return partial(
-            shard.add_update, ticket, *fields, upload.metrics, upload.app_version, content
-        )
+    @contextlib.contextmanager
+    def _use_key_holders(self, shard: Shard) -> Iterator[KeyHolderClient]:
+        with shard.observe_registration(), self._hold_limit:
+            yield self._key_holders
 
     def _get_transfer(self, shard: Shard, ticket: Ticket) -> Transfer | None:
         return self._transfers.get(shard, {}).get(ticket.pseudonym)
@@ -380,7 +360,7 @@ class UpdateService:
             async with asyncio.timeout(None) as timeout:
                 self._discard_timeouts[timeout] = shard
                 try:
-                    await discard_body(body, shard.context.max_update_size)
+                    await discard_body(body, shard.context.protocol.max_body_size)
                 finally:
                     del self._discard_timeouts[timeout]
 
@@ -412,26 +392,11 @@ def _check_base(ticket: Ticket, upload: Upload) -> None:
         raise RefusalError(ErrorCode.WRONG_BASE, message)
 
 
-def parse_scores(model_count: int, update_id: str, body: memoryview) -> DeviceScores:
-    if update_id != SCORES_UPDATE_ID:
-        message = f"the update ID of scores must be {SCORES_UPDATE_ID}"
-        raise RefusalError(ErrorCode.INVALID_REQUEST, message)
-    try:
-        metrics = decode_message(bytes(body), Scores, "the body").metrics
-    except RefusalError as error:
-        raise RefusalError(ErrorCode.MALFORMED_UPDATE, error.message) from error
-    if len(metrics) != model_count:
-        message = f"metrics has {len(metrics)} items; expected {model_count}"
-        raise RefusalError(ErrorCode.MALFORMED_UPDATE, message)
-    return metrics
-
-
 def _get_committed_report(shard: Shard, ticket: Ticket) -> Receipt | Aborted:
     if entry := shard.get_entry(ticket.pseudonym):
         return _create_receipt(ticket, entry)
-    if (outlier := shard.get_outlier(ticket.pseudonym)) and not shard.context.descriptor:
-        message = format_outlier(shard.context.plan.outlier_rule, outlier.cause, outlier)
-        return Aborted(ErrorReply(ErrorCode.OUTLIER_UPDATE, message, retryable=False))
+    if outlier := shard.get_outlier(ticket.pseudonym):
+        return shard.context.protocol.describe_outlier(outlier)
     return Aborted()
 
 
