@@ -53,5 +53,5 @@ It was `_LATE_AVERAGE_FRACTION = 0.95` in `core/optimizers/adaptive.py`, with th
 
 ## Cost
 
-More cells double the plan, and a `device_class` has 13 decimal digits instead of 6. A persistent call writes its state once more in Python, and twice in Kotlin.
-A fleet that reports no rate has the weights of format 5. The simulator's phones report none.
+More cells double the plan, and a `device_class` has 32 bits, [which the largest cohort needs](bugs/interruption-rates-overflow-the-plan.md). A persistent call writes its state once more in Python, and twice in Kotlin.
+A fleet that reports no rate has the weights of format 5. The simulator's phones report none, and some of the fault test's do.

@@ -22,3 +22,5 @@ So a default that damps the tie slows a deep model that already misses its limit
 Devices now [report their interruption rate](../interruption-rates.md). Apps that report none, and private jobs, keep this limit.
 
 Test: `test_groups_with_overlapping_speeds_regain_their_shares` in `tests/unit/test_measured_weights.py`, with its limit unchanged. Its devices now report the interruptions of 8 earlier periods.
+Those follow the group's exact dropout rate. A tester (a model) gave the same fleet the noisier reports of the journal entry: the group then had 42.9% for its 50%,
+against 39.2% without reports, which is outside the test's limit of 3.5 points.

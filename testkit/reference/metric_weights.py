@@ -29,8 +29,8 @@ def compute_metric_factors(invited: Counter[Cell], completed: Counter[Cell]) -> 
     """Return the number of invited devices, in 1,024ths, that an update of each cell represents."""
     missing = _count_missing_devices(invited | completed, completed)
     levels = {cell: _list_levels(*cell) for cell in completed | invited}
-    if any(device_class >> 40 for _, device_class in levels):
-        levels = {cell: [f"interruptions={cell[1] >> 40}", *row] for cell, row in levels.items()}
+    if any(device_class >> 28 for _, device_class in levels):
+        levels = {cell: [f"interruptions={cell[1] >> 28}", *row] for cell, row in levels.items()}
     overall_odds = sum(missing.values()) / completed.total()
     odds = dict.fromkeys(levels, overall_odds)
     factors, sizes = defaultdict(lambda: 1.0), {}

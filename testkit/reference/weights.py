@@ -5,7 +5,7 @@ An update's weight is its capped example count times the `correction_weight` of
 expected total per level, such as `upload=3`. A level's factor is their ratio, after adding 5 to
 both for `missing` and 50 otherwise. The level with an empty name has the overall odds.
 From format 5 on, `missing` also has pairs of levels, such as `&=locale=de/upload=3`.
-From format 6 on, it has the class of the interruption rate, the eleventh hexadecimal digit.
+From format 6 on, it has the class of the interruption rate, the eighth hexadecimal digit.
 """
 
 import math
@@ -62,7 +62,7 @@ def compute_represented_count(groups: GroupStatistics, stratum: str, device_clas
     singles = _list_levels(stratum, device_class)
     missing_count, completed_count = groups.missing.get("", (0, 1))
     pairs = [f"&={declared}/{measured}" for declared in singles[4:-1] for measured in singles[:4]]
-    interruptions = [f"interruptions={device_class >> 40}"]
+    interruptions = [f"interruptions={device_class >> 28}"]
     odds = _multiply_factors(groups.missing, singles + pairs + interruptions, _PRIOR_MISSING_COUNT)
     return 1 + min(odds * missing_count / completed_count, _MAX_ODDS)
 

@@ -11,13 +11,16 @@ from hypothesis import strategies as st
 from msgspec import Struct
 
 from rookfl.core.aggregation import planning
-from rookfl.core.config import MAX_CORRECTION_WEIGHT, JobConfig, WhitenedConfig
+from rookfl.core.config import MAX_COHORT_SIZE, MAX_CORRECTION_WEIGHT, JobConfig, WhitenedConfig
 from rookfl.core.devices.readiness import Member, ReadyReport
 from rookfl.core.devices.selection import select_cohort
 from rookfl.core.records.budgets import RoundBudget
 from rookfl.core.records.manifest import GroupStatistics, LearningState, UpdateEntry
+from rookfl.core.rounds.jobs import PlannedRound
 from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.core.settings.secure import SecureAggregationConfig
 from rookfl.core.weighting.completion import estimate_completion_rates
+from rookfl.storage.state.records import encode_record
 from testkit.reference.weights import check_weights
 
 PRIVATE = {
@@ -272,3 +275,21 @@ def test_no_quorum_has_an_update_above_12_times_its_mean(cohorts, shares, quorum
         state, earlier = planning.advance_learning_state(config, state, plan, entries), state
         assert state == planning.advance_learning_state(config, earlier, plan, entries[::-1])
         assert msgspec.json.decode(msgspec.json.encode(state), type=LearningState) == state
+
+
+def test_plan_of_the_largest_cohort_fits_one_etcd_request():
+    """With every feature reported, nearly each device has a cell of its own."""
+    generator, size = np.random.default_rng(0), MAX_COHORT_SIZE
+    config = JobConfig(cohort_size=size, secure_aggregation=SecureAggregationConfig())
+    values = generator.lognormal(0, 1, (size, 4)) * [1e6, 1e6, 50, 100]
+    members = [
+        Member(f"l{index % 30}/{index // 30 % 3}", True, ReadyReport(*row, int(count), True, rate))
+        for index, ((*row, count), rate) in enumerate(
+            zip(values.tolist(), generator.random(size).tolist(), strict=True)
+        )
+    ]
+    plan, device_classes = planning.plan_round(config, LearningState(1.0), members)
+    assert len(plan.cell_counts) > 0.95 * size
+    # The limit is 1.5 MiB, and the request also holds the job and the shard heads.
+    content = encode_record(PlannedRound(None, plan, device_classes, bytes(size)))
+    assert len(content) < 1.25 * 2**20

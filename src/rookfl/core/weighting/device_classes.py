@@ -2,8 +2,9 @@
 
 A class is an integer with one hexadecimal digit per feature. The lowest three are the quantile
 classes of the download, upload and training speeds, and the fourth is the bit length of the example
-count. The next six hold the step count, if the time budget changes it, and the last is the quantile
-class of the interruption rate. An unknown value is 0.
+count. The next three hold the step count, if the time budget changes it, and the last is the
+quantile class of the interruption rate. An unknown value is 0. With more than 32 bits, the plan of
+the largest cohort would exceed the size of an etcd request.
 """
 
 from bisect import bisect_left
@@ -19,7 +20,7 @@ OLD_CLIENT_CLASS = 0
 UNREPORTED_CLASS = 15
 
 _DIGIT_BITS, _DIGIT_MASK = 4, 15
-_STEP_SHIFT, _INTERRUPTION_SHIFT = 4 * _DIGIT_BITS, 10 * _DIGIT_BITS
+_STEP_SHIFT, _INTERRUPTION_SHIFT = 4 * _DIGIT_BITS, 7 * _DIGIT_BITS
 _MEASURED_SHIFTS = (*range(0, _STEP_SHIFT, _DIGIT_BITS), _INTERRUPTION_SHIFT)
 _SHIFTS = (*_MEASURED_SHIFTS, _STEP_SHIFT)
 _MAX_STEP_COUNT = 2 ** (_INTERRUPTION_SHIFT - _STEP_SHIFT) - 1
