@@ -9,9 +9,15 @@ from tests.robustness.history import Exchange
 from tests.robustness.index import Attempt, HistoryIndex
 from tests.robustness.update_checks import Violations
 
-# These are the lowest hexadecimal digits of a class. The next is the example count's bit length,
-# and the rest is the step count of a reduced work plan.
-_SPEED_KEYS = ("download_bytes_per_second", "upload_bytes_per_second", "examples_per_second")
+# By hexadecimal digit of a class. Digit 3 is the example count's bit length, and digits 4 to 6 are
+# the step count of a reduced work plan.
+_RATE_POSITION = 7
+_QUANTILE_KEYS = {
+    0: "download_bytes_per_second",
+    1: "upload_bytes_per_second",
+    2: "examples_per_second",
+    _RATE_POSITION: "interruption_rate",
+}
 _OLD_CLIENT_CLASS, _UNREPORTED_CLASS = 0, 15
 _PRIVATE_CLASS_LIMIT = 16**2
 _BATCH_SIZE = 16
@@ -42,7 +48,7 @@ def check_device_classes(index: HistoryIndex) -> Violations:
                 yield "P2", f"{subject} has device_class {entry.device_class:#x} for {reports}"
             elif entry.device_class not in (_OLD_CLIENT_CLASS, _UNREPORTED_CLASS):
                 reported.append((entry.device_class, reports))
-        for position, key in enumerate(_SPEED_KEYS):
+        for position, key in _QUANTILE_KEYS.items():
             if not _are_classes_ordered(reported, position, key):
                 yield "P2", f"the classes of version {manifest.version} are not ordered by {key}"
 
@@ -117,11 +123,15 @@ def _get_digit(device_class: int, position: int) -> int:
     return device_class // 16**position % 16
 
 
+def _get_planned_step_count(device_class: int) -> int:
+    return device_class % 16**_RATE_POSITION // 16**4
+
+
 def _compute_step_count(manifest: Manifest, entry: UpdateEntry, example_count: int) -> int:
     if manifest.format_version >= 4 and manifest.config.privacy:
         return 1
     max_step_count = manifest.config.assigned_training["max_step_count"]
-    planned_count = entry.device_class // 16**4 or max_step_count
+    planned_count = _get_planned_step_count(entry.device_class) or max_step_count
     step_limit = manifest.config.training.get("max_step_count", _MAX_EXTENDED_STEP_COUNT)
     return min(math.ceil(example_count / _BATCH_SIZE), planned_count, step_limit)
 
@@ -134,21 +144,25 @@ def _is_class_possible(
     if device_class in (_OLD_CLIENT_CLASS, _UNREPORTED_CLASS):
         # A report may be late or lost, but the selection knows whether a phone can report.
         return device_class == _UNREPORTED_CLASS or False in prefetch_flags
-    return any(
+    # Formats before 6 ignore the interruption rate.
+    uses_rate = manifest.format_version >= 6
+    has_rate = _get_digit(device_class, _RATE_POSITION) > 0
+    return device_class < 16 ** (_RATE_POSITION + 1) and any(
         _get_digit(device_class, 3) == min((item.get("example_count") or 0).bit_length(), 15)
-        and (item.get("follows_plan") or device_class < 16**4)
+        and (item.get("follows_plan") or not _get_planned_step_count(device_class))
+        and (uses_rate and item.get("interruption_rate") is not None) == has_rate
         for item in reports
     )
 
 
 def _are_classes_ordered(reported: list[tuple[int, list[dict]]], position: int, key: str) -> bool:
-    """A phone that revised its speed may be classed by either value."""
+    """A phone that revised its report may be classed by either value."""
     ranges: dict[int, list[tuple[float, float]]] = defaultdict(list)
     for device_class, reports in reported:
         if digit := _get_digit(device_class, position):
-            if not (speeds := [item[key] for item in reports if item.get(key)]):
+            if not (values := [item[key] for item in reports if item.get(key) is not None]):
                 return False
-            ranges[digit].append((min(speeds), max(speeds)))
+            ranges[digit].append((min(values), max(values)))
     return all(
         max(low for low, _ in ranges[slower]) < min(high for _, high in ranges[faster])
         for slower, faster in itertools.combinations(sorted(ranges), 2)

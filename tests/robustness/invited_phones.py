@@ -15,6 +15,7 @@ from rookfl.protocol.errors import ProtocolError
 _LATE_DELAY_RANGE = (1.0, 6.0)
 _PREFETCH_TIMEOUT_SECONDS = 5.0
 _EXTREME_REPORT_PROBABILITY = 0.02
+_INTERRUPTION_RATES = (None, None, None, 0.0, 0.125, 0.25, 0.5, 0.75, 1.0)
 
 
 class ReportStyle(enum.StrEnum):
@@ -55,6 +56,8 @@ def _declare_speeds(client: AsyncDeviceClient, generator: random.Random) -> None
         example_count=example_count,
         examples_per_second=generator.choice([speeds[2]] * 9 + [None]),
     )
+    # A generator of its own leaves the load's other draws as they are for each seed.
+    client.interruption_rate = random.Random(link_speed).choice(_INTERRUPTION_RATES)
 
 
 async def wait_for_assignment(

@@ -582,12 +582,21 @@ def test_close_before_the_budget_needs_every_report(history, has_every_report):
     assert ("P11: round 1 closed" in get_messages(history)) != has_every_report
 
 
+def swap_rate_class(entry):
+    """Exchange the classes 1 and 2 of the interruption rate."""
+    return entry.device_class ^ (3 * 16**7 if entry.device_class >= 16**7 else 0)
+
+
 @pytest.mark.parametrize(
     ("change", "message"),
     [
         (lambda entry: {"step_count": entry.step_count + 1}, "should have step_count"),
         (lambda entry: {"device_class": entry.device_class ^ 0x1000}, "has device_class"),
         (lambda entry: {"device_class": entry.device_class ^ 0x3}, "not ordered by download"),
+        (lambda entry: {"device_class": entry.device_class % 16**7}, "has device_class"),
+        (lambda entry: {"device_class": entry.device_class | 16**7}, "has device_class"),
+        (lambda entry: {"device_class": entry.device_class | 16**8}, "has device_class"),
+        (lambda entry: {"device_class": swap_rate_class(entry)}, "not ordered by interruption"),
     ],
 )
 def test_class_that_contradicts_the_ready_report_is_caught(history, change, message):
