@@ -490,6 +490,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [returning-node-ends-round-early](bugs/returning-node-ends-round-early.md): A node that had missed an outage advanced the cluster clock, which ended the open round
 - [reused-metrics-dictionary](bugs/reused-metrics-dictionary.md): A reused metrics dictionary let a gate release a worse model
 - [reverted-disk-keeps-its-vote](bugs/reverted-disk-keeps-its-vote.md): A disk that reverted under a running coordinator kept its vote
+- [rise-check-starves-selection](bugs/rise-check-starves-selection.md): The checks of a worse mean took a small job's candidates, once per aggregator
 - [risen-norms-isolate-unclipped-device](bugs/risen-norms-isolate-unclipped-device.md): After a sudden rise of norms, a rollback revealed the one unclipped device
 - [rollback-after-upgrade-raises-private-rate](bugs/rollback-after-upgrade-raises-private-rate.md): After the upgrade, a rollback gave the full rate to a private job that had had `fine_tune = true`
 - [rollback-ages-young-model](bugs/rollback-ages-young-model.md): After a rollback to a young version with a high number, a job rejected every honest update

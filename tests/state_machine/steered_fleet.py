@@ -2,15 +2,27 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections import Counter
 
+import msgspec
 from msgspec import structs
 
+from rookfl.aggregator.uploads.handler import Upload
 from rookfl.core.devices.readiness import ReadyReport
-from rookfl.protocol.device import Assignment, CheckIn, Invitation, Rejection
+from rookfl.protocol.device import (
+    SCORES_UPDATE_ID,
+    Assignment,
+    CheckIn,
+    Invitation,
+    Rejection,
+    Scores,
+)
 from rookfl.protocol.errors import ProtocolError
+from tests.state_machine.devices import SlowBody
 from tests.state_machine.test_invited_rounds import JOB_ID, Fleet
+from tests.state_machine.test_round_gap import BODY
 
 
 class SteeredFleet(Fleet):
@@ -63,3 +75,42 @@ class SteeredFleet(Fleet):
             return request
         report = request.ready or ReadyReport(file.size / self.slow_prefetch_seconds)
         return structs.replace(request, ready=report, prefetched_digest=file.digest)
+
+
+class LeavingFleet(SteeredFleet):
+    """Each phone leaves after one assignment, and a new one replaces it."""
+
+    def __init__(self, environment, work_seconds):
+        super().__init__(environment, work_seconds, slow_prefetch_seconds=2.0)
+        self.assignment_counts = Counter()
+        self.metrics = {"loss": 2.0}
+
+    async def run_phones(self, name, delay_seconds):
+        await asyncio.sleep(delay_seconds)
+        for number in itertools.count():
+            with contextlib.suppress(ProtocolError):
+                await self._run_phone(f"{name}/{number}")
+
+    async def _run_phone(self, device_id):
+        request = CheckIn(can_prefetch=True, can_evaluate=True)
+        host = self.environment.rng.choice(self.environment.get_hosts("aggregator"))
+        while True:
+            await asyncio.sleep(0.05)
+            reply = await host.service.check_ins.check_in(JOB_ID, device_id, request)
+            if isinstance(reply, Assignment):
+                break
+            if isinstance(reply, Invitation):
+                request = await self._prefetch(reply, request)
+            if isinstance(reply, Invitation | Rejection):
+                await asyncio.sleep(reply.retry.max_seconds)
+        self.assignment_counts["scoring" if reply.evaluated_models else "training"] += 1
+        await asyncio.sleep(self.work_seconds)
+        service = self.environment.hosts[reply.update_url.split("/")[0]].service
+        ticket = await service.updates.check_ticket(JOB_ID, reply.round_id, device_id, reply.ticket)
+        fields = SCORES_UPDATE_ID, reply.model.version, reply.model.digest, 1, 0
+        if ticket.scoring:
+            body = SlowBody(msgspec.json.encode(Scores([self.metrics] * 2)), 0)
+            await service.check_ins.scoring.upload_scores(ticket, Upload(*fields, body))
+        else:
+            upload = Upload(*fields, SlowBody(BODY, 0), self.metrics)
+            await service.updates.upload_update(ticket, upload)

@@ -32,8 +32,9 @@ from rookfl.protocol.device import (
 from rookfl.protocol.errors import ErrorCode, ProtocolError, RefusalError
 from rookfl.storage.state.view import ClusterView
 
-# Of the expected sample of a round. It bounds the traffic if far more devices check in than needed.
-_MAX_SAMPLE_FACTOR = 2
+# Of the expected sample of a round, over all aggregators. It bounds the traffic if far more devices
+# check in than needed, and a selection's wait while every new candidate is sampled.
+_MAX_SAMPLE_FACTOR = 1.5
 
 
 @dataclass
@@ -63,7 +64,10 @@ class ScoringService:
         if not job.is_running or job.pending_evaluations:
             return False
         log, tag = self._get_log(job), self._compute_tag(job, check, device_id)
-        max_count = _MAX_SAMPLE_FACTOR * check.fraction * job.config.cohort_size
+        aggregator_count = max(1, len(self._view.snapshot.get_job_aggregators(job.job_id)))
+        share = _MAX_SAMPLE_FACTOR * check.fraction * job.config.cohort_size / aggregator_count
+        # The few devices of a small job may all use one aggregator.
+        max_count = max(share, job.config.min_metric_group_size)
         if tag in log.reports or log.assignment_counts[check.elapsed_round_count] >= max_count:
             return False
         position = int(tag, 16) / 16 ** len(tag)
