@@ -90,3 +90,6 @@ Two runs of `python -m tests.robustness --secure-job first --job-count 1`, each 
 
 The lost attempt had 28 updates during a fault, and no excluded phone. In each run, one more attempt lacked its quorum for the phones that were refused after a rollback,
 because that fleet has only 2.1 cohorts. Neither run blocked the job or lost a released sum, so only the integration tests cover those.
+
+The tester ran seed 4401 twice more, with 0 violations each time. On three cores that other tests shared, it lost 2 attempts: downloads lasted until the deadline, and even refusals took 2 to 3 s.
+Alone on four cores, which were still under 2% idle, it lost none. A lack of CPU time is therefore the likely cause of the attempt with 28 updates, whose history was not kept.
