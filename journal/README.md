@@ -342,6 +342,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [incomplete-census-is-trusted](bugs/incomplete-census-is-trusted.md): A gate overlooks offline devices after a restore, or after two kinds of fault at once
 - [installed-apps-limit-secure-statistics](bugs/installed-apps-limit-secure-statistics.md): A secure round with an app of release 0.5.0 has a coarse step length and biased metrics
 - [interrupted-backup-keeps-sums](bugs/interrupted-backup-keeps-sums.md): The sums of an interrupted backup never expired
+- [interruption-rates-overflow-the-plan](bugs/interruption-rates-overflow-the-plan.md): With interruption rates, a large cohort's plan exceeds an etcd request
 - [isolated-aggregator-refuses-valid-ticket](bugs/isolated-aggregator-refuses-valid-ticket.md): An aggregator without etcd refused a valid ticket and a valid download
 - [isolated-member-keeps-nospace-alarm](bugs/isolated-member-keeps-nospace-alarm.md): One isolated etcd member kept the NOSPACE alarm for the whole cluster
 - [isolated-node-keeps-work](bugs/isolated-node-keeps-work.md): A node kept work for which it lacked devices or key holders
@@ -586,6 +587,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [waiting-job-holds-shared-devices](bugs/waiting-job-holds-shared-devices.md): A job that could not continue held another job's devices
 - [webhook-omits-skipped-withdrawal](bugs/webhook-omits-skipped-withdrawal.md): The webhook omitted the releases that a withdrawal skips
 - [weight-drift-isolates-device](bugs/weight-drift-isolates-device.md): A small change of the dropout weights let a second sum isolate a device
+- [weight-quorum-abandons-a-full-round](bugs/weight-quorum-abandons-a-full-round.md): A fault-free round with its quorum of updates is abandoned for its weight
 - [wide-metric-range-gives-wrong-mean](bugs/wide-metric-range-gives-wrong-mean.md): A wide metric range gives a wrong mean
 - [withdrawal-forgets-passed-gate](bugs/withdrawal-forgets-passed-gate.md): Withdrawals forget that the full release passed a gate
 - [withdrawal-misses-flag](bugs/withdrawal-misses-flag.md): A withdrawal serves a flagged copy, or fails, if its search for flags fails
