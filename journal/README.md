@@ -165,6 +165,7 @@ One entry per design decision. An entry names modules and figures as they were w
 
 - [package-layout](package-layout.md): The package layout, and a light client
 - [shared-harness](shared-harness.md): One harness for tests, benchmarks and experiments
+- [tasks-and-sums](tasks-and-sums.md): A round selects its task and its sum protocol once
 - [test-disk-use](test-disk-use.md): Disk space of the test suite
 - [test-threads](test-threads.md): Threads and workers of the test suite
 
