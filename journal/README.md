@@ -395,6 +395,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [mixed-apps-amplify-secure-step](bugs/mixed-apps-amplify-secure-step.md): Old and current apps that all sent controls made a secure step 43 times too long
 - [moved-coordinator-never-rejoins](bugs/moved-coordinator-never-rejoins.md): A coordinator that moved with its data never rejoined after minutes of downtime
 - [mutual-releases-prevent-restore](bugs/mutual-releases-prevent-restore.md): Jobs that had released each other's models could not be restored
+- [new-cli-calls-a-backup-invalid](bugs/new-cli-calls-a-backup-invalid.md): During an upgrade, the CLI called a release or an intact backup invalid
 - [new-client-repeats-open-round](bugs/new-client-repeats-open-round.md): A new `DeviceClient` for each call trained one round again and again
 - [new-leader-restarts-selection-timeout](bugs/new-leader-restarts-selection-timeout.md): Each new leader restarted `selection_timeout_seconds`
 - [new-unit-in-one-group-pauses-job](bugs/new-unit-in-one-group-pauses-job.md): One group's new app version with another unit can pause a healthy job

@@ -156,7 +156,16 @@ an update, a pause and a release, after which d4def0b verified every version. Op
 with the key holders upgraded first or last.
 
 Those runs found one fault. The old leader asks for the deleted census twice a second, and new aggregators logged a traceback for each request. They now refuse it.
-By the old leader's code, an evaluation needs that census, so it blocks its job once every aggregator is upgraded, until the upgrade ends.
+An evaluation needs that census, so it blocks its job with `no aggregator answered` once every aggregator is upgraded, until it is cancelled or the upgrade ends.
+An empty reply would let it run, but only d4def0b's leader would ask for one.
+
+A tester (a model) then ran three upgrades of six jobs each under load from d4def0b's SDK: plain, private, secure, an entry job with a routed one, and one with harmful updates.
+Two ended with a coordinator, and one began with the coordinators. The last old leader was killed at open and sealed rounds, and once came back with its old release.
+All 742 versions re-derived, and each training receipt was in its version. Pending evaluations, a staged release and a regression's flags survived.
+After the migration, an aggregator, a coordinator and a key holder each ran d4def0b again, and training continued. Two limits remain:
+
+- An old leader rewrites a job's releases without the fields of format 6, so a release from the mixed cluster no longer shows that its gate was skipped.
+- An old coordinator that returns after the migration can create a job of format 5, which is `blocked` until that coordinator is upgraded.
 
 ### Formats 1 to 4
 
@@ -190,5 +199,14 @@ The first guess was that the recorded tests would suffice. They had 12 versions 
 
 `benchmarks.released_clients`, the `format-2` and `format-3` arms of `generality`, the `release` arm of `real_text`, and the
 experiments `warm_start`, `torch_models` and `resumed_transfers` needed rounds of old formats. They are in d4def0b. The FedAdam controls of
-`generality` and `real_text` keep their settings and full work, and now run in current rounds. On two cases, with and without a goal count,
-the first has the same final accuracy as in d4def0b, to the last digit. The second now has the current dropout correction, and was not measured again.
+`generality` and `real_text` keep their settings, and now run in current rounds. On two cases, with and without a goal count,
+the first has the same final accuracy as in d4def0b, to the last digit. The second now has the current dropout correction,
+and full work in its first 15 rounds, which were short. It is no weaker per round, which is what the benchmark compares. For `lstm-small`, seeds 1 and 2
+(the transformer and the rounds to the target were not measured):
+
+| Control | Mean accuracy, rounds 6 to 15 | Rounds 16 to 20 | Round 25 | Simulated seconds per round, up to round 15 and after |
+|---|---|---|---|---|
+| d4def0b | 12.31, 12.05 | 14.43, 14.32 | 15.2, 15.2 | 24 to 39, 48 to 56 |
+| Format 6 | 13.06, 12.62 | 14.73, 14.48 | 15.4, 15.2 | About 65 in both |
+
+So its times are not comparable with earlier ones.
