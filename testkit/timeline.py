@@ -191,7 +191,7 @@ class VirtualRound:
         ]
         level, history = get_work_level(config, parent), timeline.get_history()
         sizes = download.slow_size, upload_size
-        slow_arguments = should_cover_slow_groups(parent), plain_size
+        slow_arguments = should_cover_slow_groups(parent.version), plain_size
         budget = choose_budget(config, self.members, level, history, *sizes, *slow_arguments)
         self.budget = add_copy_spacing(config, budget, self.members, level, download.model_size)
         for phone in self._phones:

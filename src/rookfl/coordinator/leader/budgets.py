@@ -121,7 +121,7 @@ class BudgetPlanner:
             history,
             download_size,
             upload_size,
-            should_cover_slow_groups(parent),
+            should_cover_slow_groups(job.numbering.get_index(parent.version)),
             prefetch_size=plain_size,
             unsampled_size=unsampled_size,
         )

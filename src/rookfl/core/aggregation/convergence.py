@@ -53,6 +53,6 @@ def get_work_level(config: JobConfig, parent: Manifest) -> float:
     return min(1.0, max(0.0, level))
 
 
-def should_cover_slow_groups(parent: Manifest) -> bool:
+def should_cover_slow_groups(parent_index: int) -> bool:
     """The loss cannot decide this, because it omits the devices that a short round leaves out."""
-    return parent.version >= _FAST_STEP_COUNT
+    return parent_index >= _FAST_STEP_COUNT
