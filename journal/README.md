@@ -45,6 +45,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [step-size-control](step-size-control.md): Step sizes from the devices' updates
 - [measured-step-bounds](measured-step-bounds.md): A step exceeds the devices' own only where it was measured to be too short
 - [device-penalties](device-penalties.md): One fit for every penalty on the devices
+- [penalized-fine-tuning](penalized-fine-tuning.md): Fine-tuning with a penalty on the devices, against the devices' own objective
 - [declared-ties](declared-ties.md): A private job declares its ties
 - [private-averaging](private-averaging.md): A private job at the full rate publishes an average of its iterates
 - [preconditioner-choice](preconditioner-choice.md): Shampoo, SOAP, Muon and averaging
@@ -175,6 +176,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [deep-model-misses-accuracy-limit](bugs/deep-model-misses-accuracy-limit.md): A deep model is still over 3 points behind after 180 rounds
 - [fault-test-stalls-on-busy-cores](bugs/fault-test-stalls-on-busy-cores.md): The fault test's seed 9415 publishes nothing for too long on busy cores
 - [listed-device-trains-before-its-refusal](bugs/listed-device-trains-before-its-refusal.md): A device of an earlier sum is invited and trains before it is refused
+- [local-adam-bias-is-amplified](bugs/local-adam-bias-is-amplified.md): The default optimizer amplifies the bias of devices that train with Adam
 - [polling-gains-invitations](bugs/polling-gains-invitations.md): A device that polls gets more invitations in a steered job
 - [scattered-unused-values-are-amplified](bugs/scattered-unused-values-are-amplified.md): The default optimizer amplifies the penalty of unused values that no fit recognizes
 - [sleeping-devices-delay-rounds](bugs/sleeping-devices-delay-rounds.md): Rounds are slow for minutes after the fleet shrinks at once, or an overload ends

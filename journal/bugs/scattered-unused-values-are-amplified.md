@@ -17,6 +17,9 @@ A tester (a model) measured the harm on a pretrained logistic regression with a 
 In the last row the penalty of a large weight exceeds the typical gradient, so [even that bound is lifted](scattered-unused-values-are-erased.md).
 Few unused values of a vector changed by up to 26% in 100 rounds, which cost no accuracy. Unused embeddings, input features and output classes fill whole slices, and are not affected.
 
+Centralized training with the same penalty [loses 23 points](../penalized-fine-tuning.md) on such features, so the amplification only reaches that result early.
+With a penalty of 4e-4 per round and 20 updates, the accuracy on the *used* features also dips, from 75.5 to 72.4 at round 80 (format 5: 77.1). Both have 78.5 at round 320.
+
 **What was tried.** Every delta of a value without evidence of data was applied unamplified. Unused values then moved by exactly their penalty, except in the last row, and four small networks lost 0 to 2.4 points.
 But a trained value with a small, steady gradient toward 0 then stalls, also without any penalty: `test_lasting_rise_of_the_reported_loss_does_not_stall_training` kept an error of 0.24 (limit 0.15).
 Sums alone cannot tell the two apart. The variance of a value's deltas between devices could, but needs a second sum.
