@@ -283,6 +283,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [distant-key-holder-is-omitted](bugs/distant-key-holder-is-omitted.md): A key holder with a long round trip joined no round, so another holder's crash lost the round
 - [dither-corrupts-large-counter](bugs/dither-corrupts-large-counter.md): A secure job added noise to a large counter
 - [documents-contradict-each-other](bugs/documents-contradict-each-other.md): The documents contradicted each other
+- [early-check-names-damaged-version](bugs/early-check-names-damaged-version.md): A check that ends early lets a damaged version become the last good one
 - [early-false-scores-form-a-group](bugs/early-false-scores-form-a-group.md): Ten false scores that arrived first could pause a healthy job
 - [early-restore-stops-private-job](bugs/early-restore-stops-private-job.md): A restore before the aggregators' start stopped a private job for good
 - [emptied-disk-is-ready-without-versions](bugs/emptied-disk-is-ready-without-versions.md): A coordinator that lost its disk while running became ready without its versions

@@ -127,7 +127,7 @@ def conclude_check(
     measured = paired_scores.select_measured_groups(config, sums)
     harmed = paired_scores.find_harmed_groups(config, measured)
     known_groups = {group for group, item in state.references.items() if item.is_harmed}
-    is_complete = _is_complete(state, check, sums.get(ALL_DEVICES, {}))
+    is_complete = _is_complete(state, check, sums.get(ALL_DEVICES, {}), ALL_DEVICES in measured)
     if not (is_complete or harmed.keys() - known_groups):
         return None
     # A group that has become small keeps its own reference, which advances only with its pool's.
@@ -197,11 +197,14 @@ def _start_check(config: JobConfig, state: GuardState, latest_version: int) -> G
     )
 
 
-def _is_complete(state: GuardState, check: Check, overall: Mapping[str, ScoreCounts]) -> bool:
+def _is_complete(
+    state: GuardState, check: Check, overall: Mapping[str, ScoreCounts], has_verdict: bool
+) -> bool:
     """Devices that vanish stay pending until their deadline, for which no later check waits."""
     scored_count = max((counts.scored_count for counts in overall.values()), default=0)
     pending_count = max((counts.pending_count for counts in overall.values()), default=0)
-    if (state.due_versions or _is_period_over(state)) and scored_count > pending_count:
+    is_next_due = state.due_versions or _is_period_over(state)
+    if is_next_due and has_verdict and scored_count > pending_count:
         return True
     return not (check.is_sampling or pending_count)
 
