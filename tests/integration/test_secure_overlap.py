@@ -10,7 +10,6 @@ from rookfl.core.settings.privacy import PrivacyConfig
 from rookfl.tensors import encode_tensors
 from testkit.deployment import run_rookfl
 from testkit.jobs import Device, Job, list_update_ids
-from testkit.known_bugs import expect_bug, mark_known_bug
 from testkit.secure_jobs import (
     MODEL,
     SIZE,
@@ -65,10 +64,15 @@ async def test_equal_list_cannot_isolate_the_device_whose_data_changed(job):
     assert (await job.operator.get_job(job.job_id)).state == "running"
 
 
-async def test_round_after_a_rollback_publishes_without_the_repeated_devices(job):
+async def test_key_holders_refuse_repeated_devices_if_their_manifest_is_unreadable(job):
     await job.create(create_secure_config(6, 4), MODEL)
     await publish_round(job, 1)
+    digest = (await job.operator.get_job(job.job_id)).latest.manifest_digest
     await job.operator.roll_back_job(job.job_id, 0)
+    paths = list(job.cluster.directory.rglob(f"*{digest}*"))
+    assert paths
+    for path in paths:
+        path.unlink()
     job.devices[:4] = [Device(job, f"{job.job_id}-{index}") for index in range(4)]
 
     results, ended = await run_round(job)
@@ -167,16 +171,21 @@ async def test_unchanged_model_needs_other_devices(job):
     await publish_round(job, 2)
 
 
-@mark_known_bug("listed-device-trains-before-its-refusal")
-async def test_device_of_an_earlier_sum_does_not_train(job):
-    await job.create(create_secure_config(3, 3, max_cohort_size=3), MODEL)
-    await publish_round(job, 1)
-    await job.operator.roll_back_job(job.job_id, 0)
-
-    results, _ = await run_round(job)
-
-    with expect_bug():
-        assert {result.outcome for result in results} == {Outcome.DECLINED}
+@pytest.mark.parametrize("privacy", [None, PrivacyConfig(50, 1e-8, 9, min_separation=1)])
+async def test_device_of_an_earlier_sum_does_not_train(job, privacy):
+    await job.create(create_secure_config(9, 3, max_cohort_size=9, privacy=privacy), MODEL)
+    fleet = job.devices
+    for sum_count in range(3):
+        summed, job.devices = fleet[: 3 * sum_count], fleet[3 * sum_count :]
+        # The selection needs all 9 candidates.
+        waits = [asyncio.create_task(device.join_round()) for device in summed]
+        await job.open_round()
+        assert all(wait.cancel() for wait in waits)
+        receipts = await job.report_updates(*create_updates(3))
+        assert (await job.wait_for_round_end())[1].invited_count == len(job.devices)
+        assert await job.get_update_ids(2 * sum_count + 1) == list_update_ids(receipts)
+        # The second rollback restores the version of the first.
+        await job.operator.roll_back_job(job.job_id, 2 * sum_count)
 
 
 async def test_imprecise_version_is_published_with_a_warning(job):

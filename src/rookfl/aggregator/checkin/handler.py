@@ -15,6 +15,7 @@ from rookfl.aggregator.checkin.decision import (
     is_finished,
 )
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
+from rookfl.aggregator.checkin.earlier_sums import EarlierSums
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
 from rookfl.aggregator.checkin.invitees import InviteeRegistry
 from rookfl.aggregator.checkin.masking_support import check_masking_support
@@ -69,6 +70,7 @@ class CheckInService:
         self._view = view
         self._caches = caches
         self._models = models
+        self._earlier_sums = EarlierSums(view, caches)
         self._replies = MemberReplies(view, caches, models, arrivals)
         self.scoring = ScoringService(view, caches, models)
         self.redirector = DeviceRedirector(view)
@@ -237,10 +239,15 @@ class CheckInService:
                 job_key = self._caches.get_job_key(job)
                 seconds = self.pacer.get_finished_delay(job, job_key, device_id)
                 raise JobFinishedError(f"job {job.job_id!r} starts no more rounds", seconds)
+            case Action.HOLD_CANDIDATE if not self._earlier_sums.is_loaded(job):
+                await self._earlier_sums.load_sums(job)
+                return progress
             case Action.HOLD_CANDIDATE:
                 self._record_slot(target, job, device)
+                job_key = self._caches.get_job_key(job)
+                is_summed = self._earlier_sums.has_device(job, device_id)
                 is_candidate = await self.candidates.hold_candidate(
-                    job, self._caches.get_job_key(job), device_id, request, device, target.route
+                    job, job_key, device_id, request, device, target.route, is_summed
                 )
                 return Pending() if is_candidate else structs.replace(progress, has_waited=True)
             case Action.INVITE:

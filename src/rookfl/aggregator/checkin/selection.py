@@ -125,6 +125,7 @@ class CandidateService:
         request: CheckIn,
         device: DeviceState,
         route: Route | None,
+        is_summed: bool,
     ) -> bool:
         """Wait while the device is a candidate. Return True if it still is one after the hold."""
         assert device.slots
@@ -136,7 +137,9 @@ class CandidateService:
         routed_job_id = route.job.job_id if route else ""
         tag = device.slots.tag if device.has_usable_slot else 0
         member_round_id = device.membership.round.round_id if device.membership else 0
-        profile = Candidate(stratum, request.can_prefetch, request.app_version, routed_job_id, tag)
+        profile = Candidate(
+            stratum, request.can_prefetch, request.app_version, routed_job_id, tag, is_summed
+        )
         poll_count = pool.poll_count
         self._waiting_job_ids[job.job_id] = None
         if await pool.wait_for_release(

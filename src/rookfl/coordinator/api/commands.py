@@ -298,6 +298,9 @@ class JobCommands:
             )
             if job.is_flagged(version):
                 job = guard.flag_versions(job, record.version, record.version)
+            if job.is_secure:
+                # These cohorts were selected without regard to the model's earlier sums.
+                job = structs.replace(job, invited_rounds=())
             return transitions.add_version(guard.reset_guard(job), record)
 
         description = f"version {parent.version + 1} restores version {version}"

@@ -26,6 +26,7 @@ from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
     are_devices_pending,
 )
+from rookfl.core.rounds.secure_rounds import omit_summed_candidates
 from rookfl.core.rounds.shortage_timer import ShortageTimer
 from rookfl.protocol.device import CANDIDATE_HOLD_SECONDS
 from rookfl.storage.state import records
@@ -96,6 +97,7 @@ class CohortSelector:
         if reason:
             await self.report_wait(snapshot, job, selecting, reason)
             return None
+        candidates = omit_summed_candidates(job, candidates)
         return await self._create_compared_cohort(snapshot, job, candidates)
 
     async def invite_ahead(self, snapshot: Snapshot, job: Job) -> float:
@@ -110,6 +112,8 @@ class CohortSelector:
             return delay_seconds
         if not (job.next_evaluation and find_evaluation_failure(snapshot, job)):
             candidates = await self._gather_candidates(snapshot, job, selecting)
+            if job.retrained_version:
+                candidates = {key: item for key, item in candidates.items() if not item.is_summed}
             if len(candidates) < job.cohort_size:
                 return math.inf
             if job.next_evaluation:

@@ -44,6 +44,8 @@ class Candidate(Struct, frozen=True, array_like=True, gc=False):
     routed_job_id: str = ""
     # The `Slots.tag` of the slot that the device uses, or 0 if slots are not used up.
     slot_tag: int = 0
+    # Whether the device is in an earlier sum of the model of `Job.retrained_version`.
+    is_summed: bool = False
 
 
 class Cohort(Struct, frozen=True, omit_defaults=True):

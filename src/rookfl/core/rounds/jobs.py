@@ -161,14 +161,20 @@ class Job(ExtensibleRecord, frozen=True, kw_only=True):
         return self.config.secure_aggregation is not None
 
     @property
+    def retrained_version(self) -> int:
+        """The latest version if a secure job got it from a rollback or a restore, or else 0."""
+        is_retrained = self.latest.sum_digest is None and self.is_secure and self.is_upgraded
+        return self.latest.version if is_retrained else 0
+
+    @property
     def targeting(self) -> TargetingConfig | None:
         """A change applies at once, because the next selection overlaps the active round."""
         return (self.next_config or self.config).targeting
 
     @property
     def candidate_limit(self) -> int:
-        """How many candidates an aggregator offers. Only the leader knows the excluded ones."""
-        return MAX_COHORT_SIZE if self.is_private else self.cohort_size
+        """How many candidates an aggregator offers. Only the leader omits the excluded ones."""
+        return MAX_COHORT_SIZE if self.is_private or self.retrained_version else self.cohort_size
 
     @property
     def max_period_seconds(self) -> float:

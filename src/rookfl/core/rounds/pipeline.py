@@ -1,6 +1,7 @@
 """How far ahead cohorts are invited, and when an invited round opens (journal/invite-ahead.md).
 
 A cohort does not depend on the model, so an abandoned round or a rollback cancels no invitation.
+The exception is a secure job's rollback, after which a cohort omits the devices of earlier sums.
 """
 
 import math
@@ -60,6 +61,7 @@ class SelectionPurpose(Struct, frozen=True):
     evaluation_id: int | None
     stratum_attributes: tuple[str, ...]
     targeting: TargetingConfig | None
+    retrained_version: int = 0
 
 
 def get_next_evaluation_id(job: Job) -> int | None:
@@ -68,7 +70,10 @@ def get_next_evaluation_id(job: Job) -> int | None:
 
 def get_selection_purpose(job: Job) -> SelectionPurpose:
     return SelectionPurpose(
-        get_next_evaluation_id(job), job.config.stratum_attributes, job.targeting
+        get_next_evaluation_id(job),
+        job.config.stratum_attributes,
+        job.targeting,
+        job.retrained_version,
     )
 
 
@@ -166,6 +171,7 @@ def is_same_selection(before: Job, after: Job) -> bool:
         before.selecting_round == after.selecting_round
         and before.next_evaluation == after.next_evaluation
         and before.cohort_size == after.cohort_size
+        and after.retrained_version in (0, before.retrained_version)
         and not _has_other_selection(before.config, after.config)
     )
 
