@@ -188,6 +188,22 @@ async def test_device_of_an_earlier_sum_does_not_train(job, privacy):
         await job.operator.roll_back_job(job.job_id, 2 * sum_count)
 
 
+async def test_rollback_cancels_the_cohort_that_was_invited_ahead(job):
+    await job.create(create_secure_config(3, 3, max_cohort_size=3), MODEL)
+    await publish_round(job, 1)
+    summed = job.devices
+    job.replace_devices()
+    await job.open_round()
+    for device in summed:
+        device.client.completed_round_id = device.assignment.round_id
+    await asyncio.gather(*(device.client.check_in(can_prefetch=True) for device in summed))
+    assert (await job.operator.get_job(job.job_id)).invited_rounds
+
+    status = await job.operator.roll_back_job(job.job_id, 0)
+
+    assert (status.active_round, status.invited_rounds) == (None, ())
+
+
 async def test_imprecise_version_is_published_with_a_warning(job):
     await job.create(create_secure_config(3, 3), MODEL)
     await job.open_round()
