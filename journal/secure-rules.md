@@ -22,7 +22,7 @@ so the rule survives one holder that lies or has lost its disk. The veto of a si
 | Where to refuse | Result |
 |---|---|
 | Only the list | Not built. After a rollback, a cohort of 6,000 from 800,000 devices has about 16 of the earlier 3,600 among its updates. Nearly every list would be refused. |
-| The leader excludes them at selection | Not built. Pseudonyms differ by round and job, and the leader knows no device ID. |
+| The leader excludes them at selection | [Added for a job's own published sums](bugs/listed-device-trains-before-its-refusal.md), to save training. It is no guarantee, because pseudonyms differ by job and a lost sum has no manifest. |
 | The device remembers its models | Not built. It would save the device's training, but installed apps remember only their last version. |
 | **The report, and again the list** | Chosen. The report is checked against the tags at the key's creation, and the list against the database, which covers concurrent jobs. |
 

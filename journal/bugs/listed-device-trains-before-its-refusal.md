@@ -1,9 +1,9 @@
 # A device of an earlier sum is invited and trains before it is refused
 
-Status: open
+Status: limit
 
 A tester (a model) ran `python -m tests.robustness --script tests/robustness/scripts/replaced_disks.toml` at commit 74cea65b. It failed P18, because the secure job
-published nothing for 49.9 s. It was not run again.
+published nothing for 49.9 s.
 
 | Round | Seconds | Invited | Phones that uploaded | Refused as repeated | Updates, of a quorum of 20 | End |
 |---|---|---|---|---|---|---|
@@ -12,13 +12,30 @@ published nothing for 49.9 s. It was not run again.
 | 13 | 105 to 115 | 80 | 78 | 28 | 44 | A rollback |
 | 14 | 118 to 135 | 80 | 64 | 14 | 47 | Published |
 
-**Cause.** Only key holders know who is in [an earlier sum](../secure-rules.md), and they first learn a device's ID from its report. Round 12 was one in which the test lets
+**Cause.** Only key holders knew who is in [an earlier sum](../secure-rules.md), and they first learn a device's ID from its report. Round 12 was one in which the test lets
 exactly a quorum upload and the others abort, and listed phones used up part of that quorum. A phone that declines before it trains does not.
 Without the loss of that round the gap is within the limit. A real fleet loses the training and the upload of those devices, and their share of the cohort.
 
-Two fixes are possible, and neither is built.
+**Fix.** While a secure job's latest version is a rollback or a restore, each aggregator reads the manifests that were trained from the same model, and marks a candidate whose
+pseudonym of such a round is in one. The leader omits those candidates. Other jobs and versions read nothing. The search covers 2,000 versions and 5 s, and skips a manifest that it cannot read.
+The rollback also cancels the cohorts that were invited ahead, which were selected for another model.
 
-- An aggregator asks the holders at the assignment, while the model has a list, and the SDK declines before it trains. Installed apps would still train, and holders would answer for any device ID.
-- The test does not count a phone with a receipt for the same model toward that quorum. That changes its workload, and saves no device's work.
+The options were compared by reasoning, and only the last was built.
 
-The test is `test_device_of_an_earlier_sum_does_not_train`.
+| Option | Result |
+|---|---|
+| An aggregator asks the holders at the assignment | Installed apps would still train, and holders would answer for any device ID. |
+| The test does not count such a phone toward its quorum | It changes the workload, and saves no device's work. |
+| An aggregator rejects the device at once | The other devices of a small fleet never fill the cohort, so each attempt waits for `selection_timeout_seconds`. |
+| The leader never invites it | A small fleet's job would wait instead of being `blocked`. The fault test would stall, since it replaces a phone only after a refusal, and one sum can leave under 20 of its 84 phones. |
+| **The leader counts it toward the end of the selection, and invites it only to fill the cohort of a fleet that lacks its quorum** | Chosen. No selection takes longer, and `blocked` keeps one rule for all causes. |
+
+**Limit.** Such a device still trains in vain in these cases:
+
+- The other candidates do not fill the cohort, and they are fewer than the quorum or an attempt on this version has lacked it. A `blocked` job doubles its delay between rounds, up to 600 s.
+- The earlier sum is another job's, was lost, has no readable manifest, or left the model unchanged.
+
+With the fix, one run of the same command had 0 violations and no refusal as repeated. Its secure job had one rollback, to a model with a sum of 20 phones, so it did not repeat the two rollbacks above.
+
+The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/test_summed_candidates.py`. The first used to have a fleet without other devices, which is now the limit,
+and `test_equal_list_cannot_isolate_the_device_whose_data_changed` covers that.
