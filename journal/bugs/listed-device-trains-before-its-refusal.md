@@ -36,6 +36,8 @@ The options were compared by reasoning, and only the last was built.
 - The earlier sum is another job's, was lost, has no readable manifest, or left the model unchanged.
 
 With the fix, one run of the same command had 0 violations and no refusal as repeated. Its secure job had one rollback, to a model with a sum of 20 phones, so it did not repeat the two rollbacks above.
+A run with `--secure-job first --job-count 1 --seed 4402 --small-model --duration 150` had two rollbacks, 0 violations and no such refusal.
+Two earlier runs (seed 4401, and 4402 with `scripts/key_holders.toml`) shared eight busy cores with each other and with tests. They failed P18 before version 1, so before any rollback, and were stopped.
 
 The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/test_summed_candidates.py`. The first used to have a fleet without other devices, which is now the limit,
 and `test_equal_list_cannot_isolate_the_device_whose_data_changed` covers that.
