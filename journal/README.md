@@ -503,6 +503,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [rollback-inherits-full-rate](bugs/rollback-inherits-full-rate.md): A rollback gave a pretrained tensor the full rate of a discarded round
 - [rolling-restart-abandons-round](bugs/rolling-restart-abandons-round.md): A rolling restart abandoned the open round if one of its shards had no report yet
 - [rounded-decay-is-amplified](bugs/rounded-decay-is-amplified.md): The default optimizer amplifies a weight decay that the uploads' rounding has made noisy
+- [routed-device-scores-its-entry-job](bugs/routed-device-scores-its-entry-job.md): A routed device could get a scoring assignment of its entry job
 - [routed-gate-ignores-lost-entry-census](bugs/routed-gate-ignores-lost-entry-census.md): A new routed job's gate ignores that its entry job's census is lost
 - [routed-gate-undercounts-offline-devices](bugs/routed-gate-undercounts-offline-devices.md): A narrow route's gate undercounted the devices that had not returned
 - [routed-rounds-are-trained-again](bugs/routed-rounds-are-trained-again.md): Kotlin and JavaScript trained completed rounds in a loop

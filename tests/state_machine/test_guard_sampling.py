@@ -3,7 +3,8 @@
 import asyncio
 import itertools
 
-from rookfl.core.config import JobConfig
+from rookfl.core.config import JobConfig, TargetingConfig
+from rookfl.protocol.device import Assignment, CheckIn
 from tests.state_machine.schedule import create_job
 from tests.state_machine.steered_fleet import LeavingFleet
 from tests.state_machine.test_invited_rounds import JOB_ID
@@ -27,5 +28,34 @@ def test_checks_of_a_rise_do_not_take_a_sample_per_aggregator():
         assert job.guard.references["all"].version > 4
         increases = [after - before for before, after in itertools.pairwise(scorer_counts)]
         assert max(increases) <= 2 * COHORT_SIZE
+
+    run_scenario(check_cluster)
+
+
+def test_device_does_not_score_its_entry_job_after_an_arm_is_created():
+    async def check_cluster(environment):
+        await create_job(environment, JOB_ID, JobConfig(COHORT_SIZE, check_in_period_seconds=0))
+        fleet = LeavingFleet(environment, work_seconds=7.5)
+        for index in range(2 * COHORT_SIZE):
+            fleet.tasks[index] = asyncio.create_task(fleet.run_phones(str(index), index / 8))
+        await fleet.wait_for_version(1)
+        host = environment.get_hosts("aggregator")[0]
+        while not ((guard := host.view.snapshot.jobs[JOB_ID].guard) and guard.check):
+            await host.view.events.changed.wait()
+        for task in fleet.tasks.values():
+            task.cancel()
+        targeting = TargetingConfig(entry_job=JOB_ID, locales=("hi",))
+        await create_job(environment, "arm", JobConfig(COHORT_SIZE, targeting=targeting))
+        assert "arm" not in host.view.snapshot.jobs
+
+        async def count_scorers(locale):
+            request = CheckIn(locale, can_evaluate=True, routed_round_ids={})
+            check_in = host.service.check_ins.check_in
+            calls = (check_in(JOB_ID, f"{locale}/{index}", request) for index in range(30))
+            replies = await asyncio.gather(*calls)
+            return sum(isinstance(r, Assignment) and bool(r.evaluated_models) for r in replies)
+
+        routed_count, entry_count = await asyncio.gather(count_scorers("hi"), count_scorers("en"))
+        assert routed_count == 0 < entry_count
 
     run_scenario(check_cluster)

@@ -260,6 +260,10 @@ class CheckInService:
                 reply = await self._assign_member(target, job, device, transaction_count)
             case Action.SCORE:
                 assert device.slots
+                # The read precedes `create_assignment`, which counts the device in the sample.
+                await self._view.read_since(transaction_count)
+                if self._is_rerouted(target):
+                    return Pending()
                 retry = self.pacer.get_assigned_retry_window(job, device.slots)
                 reply = await self.scoring.create_assignment(
                     job, device_id, request, retry, transaction_count
@@ -289,9 +293,12 @@ class CheckInService:
         )
         if assignment is None or device.membership.round.evaluation_id:
             return assignment
-        # The request may predate a routed job, which its next check-in reaches.
-        job_id, _ = self._router.route_check_in(entry_id, target.device_id, request)
-        return assignment if job_id == target.job_id else Pending()
+        return Pending() if self._is_rerouted(target) else assignment
+
+    def _is_rerouted(self, target: Target) -> bool:
+        """The request may predate a routed job, which its next check-in reaches."""
+        job_id, _ = self._router.route_check_in(target.entry_id, target.device_id, target.request)
+        return job_id != target.job_id
 
     async def _answer_invitee(
         self,
