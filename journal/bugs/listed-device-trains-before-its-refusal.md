@@ -1,6 +1,6 @@
 # A device of an earlier sum is invited and trains before it is refused
 
-Status: limit
+Status: open
 
 A tester (a model) ran `python -m tests.robustness --script tests/robustness/scripts/replaced_disks.toml` at commit 74cea65b. It failed P18, because the secure job
 published nothing for 49.9 s.
@@ -30,7 +30,7 @@ The options were compared by reasoning, and only the last was built.
 | The leader never invites it | A small fleet's job would wait instead of being `blocked`. The fault test would stall, since it replaces a phone only after a refusal, and one sum can leave under 20 of its 84 phones. |
 | **The leader counts it toward the end of the selection, and invites it only to fill the cohort of a fleet that lacks its quorum** | Chosen. No selection takes longer, and `blocked` keeps one rule for all causes. |
 
-**Limit.** Such a device still trains in vain in these cases:
+**What remains.** Such a device still trains in vain in these cases:
 
 - The other candidates do not fill the cohort, and they are fewer than the quorum or an attempt on this version has lacked it. A `blocked` job doubles its delay between rounds, up to 600 s.
 - The earlier sum is another job's, was lost, has no readable manifest, or left the model unchanged.
@@ -39,5 +39,9 @@ With the fix, one run of the same command had 0 violations and no refusal as rep
 A run with `--secure-job first --job-count 1 --seed 4402 --small-model --duration 150` had two rollbacks, 0 violations and no such refusal.
 Two earlier runs (seed 4401, and 4402 with `scripts/key_holders.toml`) shared eight busy cores with each other and with tests. They failed P18 before version 1, so before any rollback, and were stopped.
 
-The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/test_summed_candidates.py`. The first used to have a fleet without other devices, which is now the limit,
+**It still fails the fault test.** At commit 93667f5e, on six cores of its own, `--secure-job first --job-count 1 --seed 4401 --duration 150` failed P18 with a gap of 79.5 s, and lost no update.
+The operator rolled back four times in 61 s, three times to a model that already had two sums. The first attempt on it took 18 s and had 18 updates of 50, and rollbacks cancelled the next three.
+The run had 150 refusals of repeated devices. Whether the leader invited them to fill a cohort, or had not marked them, was not examined. Seed 4402 with `scripts/key_holders.toml` passed beside it.
+
+The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/test_summed_candidates.py`. The first used to have a fleet without other devices, which remains,
 and `test_equal_list_cannot_isolate_the_device_whose_data_changed` covers that.
