@@ -41,7 +41,8 @@ Two earlier runs (seed 4401, and 4402 with `scripts/key_holders.toml`) shared ei
 
 **It still fails the fault test.** At commit 93667f5e, on six cores of its own, `--secure-job first --job-count 1 --seed 4401 --duration 150` failed P18 with a gap of 79.5 s, and lost no update.
 The operator rolled back four times in 61 s, three times to a model that already had two sums. The first attempt on it took 18 s and had 18 updates of 50, and rollbacks cancelled the next three.
-The run had 150 refusals of repeated devices. Whether the leader invited them to fill a cohort, or had not marked them, was not examined. Seed 4402 with `scripts/key_holders.toml` passed beside it.
+Its history shows that 157 of the 210 phones were in those sums. That attempt had 21 of the other 53, and the leader filled it with 79 summed phones, so it could not succeed.
+All 53 would hardly have reached the quorum either, and the test replaces a phone only after a refusal. A fix must make that refusal immediate, instead of costing a round. Seed 4402 with `scripts/key_holders.toml` passed beside it.
 
 The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/test_summed_candidates.py`. The first used to have a fleet without other devices, which remains,
 and `test_equal_list_cannot_isolate_the_device_whose_data_changed` covers that.
