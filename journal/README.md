@@ -159,6 +159,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [library-review](library-review.md): The code against its libraries and specifications
 - [remaining-limits](remaining-limits.md): Limits that may have no fix
 - [runs-after-fixes](runs-after-fixes.md): The fault test and the populations on format 5
+- [format-6-runs](format-6-runs.md): Generated cases and the fault test on format 6
 - [faults-found](faults-found.md): Faults that the checks found
 - [ambiguous-input](ambiguous-input.md): Input that was silently misread
 

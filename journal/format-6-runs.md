@@ -1,0 +1,25 @@
+# Generated cases and the fault test on format 6
+
+## Generated cases
+
+These are the default arms of `benchmarks.generality --rounds 180 --arms '' --omit-link-class`, one run each. [The table](format-6-generality.tsv) has every case's final accuracy.
+Only `run_arm` was called, except for d4def0b on seed 8821, because the centralized baselines take about half of the time and are equal for both versions.
+Format 6 is commit 53a68a4d, or 74cea65b for 24 cases of seed 8821 that start at chance level, whose steps the commits between them do not change. Later changes to rounds with a weight quorum were not run.
+
+| Seed | Mean change against d4def0b | Over 0.5 points worse | Over 0.5 points better |
+|---|---|---|---|
+| 8821, on which the optimizer was tuned | +0.08 | None of 65. The worst is `slow-text-3-residual`, with -0.48. | `pretrained-3-transformer` +2.88, `heavy-typists-2-transformer` +1.22 |
+| 6173, untouched | +0.05 | **`converged-0-bigram`, -0.73** | `time-zones-1-transformer` +1.95, `scale-4-residual` +1.83, `mixed-writers-1-lstm` +0.56 |
+
+That case starts at 54.48, and ends at 54.32 instead of 55.05. Its run on 0.5.0 was stopped after 200 s, so whether it trails that release too is unknown.
+
+## The fault test
+
+Each run had six cores, beside other work. None lost an update.
+
+| `python -m tests.robustness` | Commit | Violations | Longest gap between publications, s |
+|---|---|---|---|
+| `--seed 6101` | 9490976e | 0 | 18.3 |
+| `--seed 6102 --backups` | 9490976e | 0 | 13.0 |
+| `--secure-job first --job-count 1 --seed 4402`, `key_holders.toml` | 93667f5e | 0 | 35.7 |
+| `--secure-job first --job-count 1 --seed 4401 --duration 150` | 93667f5e | **1, [P18](bugs/listed-device-trains-before-its-refusal.md)** | 79.5 |
