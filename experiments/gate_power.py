@@ -5,7 +5,12 @@ import numpy as np
 from rookfl.core.config import JobConfig
 from rookfl.core.quality.gate import list_gate_failures
 from rookfl.core.records.releases import Gate
-from tests.unit.evaluation_fleet import DEVICE_COUNT, draw_values, generate_fleet, run_evaluation
+from tests.unit.core.quality.evaluation_fleet import (
+    DEVICE_COUNT,
+    draw_values,
+    generate_fleet,
+    run_evaluation,
+)
 
 FLEET_COUNT = 150
 IS_IN_GROUP = np.arange(DEVICE_COUNT) % 20 == 0

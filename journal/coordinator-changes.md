@@ -34,7 +34,7 @@ witnesses that detect an old disk ([etcd membership](etcd-membership.md)).
 
 ## Result
 
-`tests/integration/test_coordinator_changes.py` adds one coordinator, removes one, moves one with its
+`tests/integration/coordinator/test_coordinator_changes.py` adds one coordinator, removes one, moves one with its
 disk and one without, and then rolls a disk back, while 12 devices train. No original address remains.
 No round is abandoned, no aggregator restarts, and every version matches the devices' receipts.
 

@@ -20,7 +20,7 @@ The two cases above now change by 0.15% and 0.23%.
 
 ## What failed
 
-The numbers count cases of a draft of `tests/unit/test_device_penalties.py` in which unused values moved by under 0.5 or over 1.5 times their penalty.
+The numbers count cases of a draft of `tests/unit/core/optimizers/test_device_penalties.py` in which unused values moved by under 0.5 or over 1.5 times their penalty.
 
 | Draft | Failed |
 |---|---|

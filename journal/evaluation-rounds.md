@@ -21,7 +21,7 @@ replaced its weights and sums.
   The remaining bias was not measured.
 - **Sums.** A variance needs the sum of (weight × value)², which exceeds int64 at any useful
   precision. Checkpoints hold unbounded integers as JSON.
-- **Coverage.** `tests/unit/test_scores.py` draws 500 rounds in which 90% and 30% of two locales finish,
+- **Coverage.** `tests/unit/core/quality/test_scores.py` draws 500 rounds in which 90% and 30% of two locales finish,
   and requires 92.5% to 97.5% overall and per locale. If all devices of a group report the same value,
   its interval has no width, which overstates the precision of a small group.
 - **Failure.** The first round with several shards never ended: the leader divided its fetch budget by

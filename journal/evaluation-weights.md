@@ -23,7 +23,7 @@ therefore stores one compressed byte per device and dimension.
 
 ## Each part alone
 
-Coverage of the overall 95% interval of a difference, in 400 fleets of `tests/unit/evaluation_fleet.py`
+Coverage of the overall 95% interval of a difference, in 400 fleets of `tests/unit/core/quality/evaluation_fleet.py`
 (seeds 1000 to 1399, 6,000 invited). The difference depends on every group, on the link speed, and on a hidden
 slowness that delays the report. Columns are the share of the devices that the deadline cuts off.
 

@@ -15,7 +15,7 @@ would have no reason to poll.
 
 Found by the demo on 2 shared cores: no round opened in 3 minutes. A phone that was told `pending`
 stayed a candidate for a fixed 2 s, and the phones needed longer to come back. The period is now ten
-times `node_timeout_seconds` (`tests/unit/test_candidates.py`).
+times `node_timeout_seconds` (`tests/unit/aggregator/test_candidates.py`).
 
 ## A leader that can write but not read stayed leader
 
@@ -51,7 +51,7 @@ and the worst gaps are 3.7 to 5.4 s.
 ## etcd logged a warning for every request
 
 Only with TLS: "ignoring common name in gRPC-gateway proxy request", about 260 bytes per transaction,
-into a log that is not rotated. The line is dropped (`tests/integration/test_local_cluster.py`).
+into a log that is not rotated. The line is dropped (`tests/integration/cluster/test_local_cluster.py`).
 
 ## A sealed round could wait forever
 
@@ -66,7 +66,7 @@ aggregators: about three times what they can complete handshakes for, as after a
 aggregator accepted 16,000 connections, which then took turns, so every handshake outlasted the
 phone's 5 s timeout and was wasted. No round opened in 4 minutes. The listener now takes turns like
 a connection, and its backlog with TLS is 512, so the excess waits in the phones' SYN retries
-(`tests/unit/test_device_http.py`). With that change and 7 aggregators, failures stopped within two
+(`tests/unit/http_server/test_device_http.py`). With that change and 7 aggregators, failures stopped within two
 minutes and the first round published. With 4 the overload did not end in 4 minutes: rounds opened,
 but 44% of the check-ins on the sampled machine failed, and the first round got 439 updates. Four
 are too few for this load even without a storm. Transfers have no priority over handshakes; that is open.
@@ -87,7 +87,7 @@ its etcd transaction fails (`tests/state_machine/test_stale_work.py`).
 
 ## The SDK failed over slowly within one failure domain
 
-Found in the same runs (`tests/unit/test_client_device.py`). A probe listed two dead aggregators, and
+Found in the same runs (`tests/unit/client/test_client_device.py`). A probe listed two dead aggregators, and
 the SDK left one for the other: 5.9 s. And it slept a growing backoff between entry URLs that answered
 `unavailable` at once: 7.1 s. It now avoids every listed origin, and tries all URLs before it sleeps.
 
@@ -141,14 +141,14 @@ is, uvloop closes the socket without telling its TLS layer. If the server's hand
 the same loop iteration, which takes a descheduled process, that layer then writes to the closed socket.
 Forcing this order gave the error 3 times of 3, with the same frames as 4 errors of a fault run. If the
 server closes instead, the error is "Future exception was never retrieved". The request is already
-cancelled in both cases, so neither is logged now (`tests/unit/test_logs.py`).
+cancelled in both cases, so neither is logged now (`tests/unit/node/test_logs.py`).
 
 ## The SDK raised `wrong_node`
 
 The 6,000-device quorum test failed once with it on an overloaded machine. That failure did not recur.
 With an aggregator paused for 4 s of every 8, one run timed out in its check-ins, and another passed
 after 6,238 redirects. Aborts with `retry_timeout_seconds=1` on a local cluster showed two ways to get
-the error, both only after that timeout (`tests/unit/test_client_device.py`):
+the error, both only after that timeout (`tests/unit/client/test_client_device.py`):
 
 | Case | Before | After |
 |---|---|---|

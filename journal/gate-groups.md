@@ -18,7 +18,7 @@ have twenty large groups and two metrics, so more of the same tests would refuse
   overall means and 1.5% for the groups.
 - A group with 5% of the fleet has fewer invitations than that in half of the cohorts, so 4.25% counts.
 
-In 450 generated fleets (`tests/unit/test_gate_accuracy.py`, seeds 2000 to 2449, noise of 3% to 15%), it
+In 450 generated fleets (`tests/unit/core/quality/test_gate_accuracy.py`, seeds 2000 to 2449, noise of 3% to 15%), it
 released 93.3% of equal and 99.6% of better candidates, 0.7% of those that are 5% worse for one of the three
 smallest large groups, and none that fails on a fifth of such a group.
 

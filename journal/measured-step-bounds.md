@@ -59,6 +59,6 @@ With one pooled gradient per round and no reported metrics, the prototype took `
 A job from format 2 with a customized `whitened` optimizer ran `RelativeStepOptimizer` up to format 5. It restarts as `adaptive`, whose first rate is safe for a trained model.
 The old optimizers are in `core/legacy/optimizers/`. Their tests pin digests that d4def0b computed, in place of a second reference implementation.
 
-`test_pretrained_job_has_the_bounds` asserted the slowness itself, and is now `test_pretrained_job_keeps_learning`. `tests/unit/test_step_bounds.py` still checks what the bounds protect.
+`test_pretrained_job_has_the_bounds` asserted the slowness itself, and is now `test_pretrained_job_keeps_learning`. `tests/unit/core/optimizers/test_step_bounds.py` still checks what the bounds protect.
 
 A step of the three 8 MB models takes 0.67 to 0.74 CPU-seconds instead of 0.62 to 0.69 (`experiments.optimizer_cost`, on busy cores).

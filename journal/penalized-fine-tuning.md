@@ -60,5 +60,5 @@ None removes the bias, so the arithmetic is unchanged. The first two are in the 
 | No gain exceeds 1 | 72.7 / 34.3 | | | |
 | No step bound is ever lifted | 73.4 / 45.4 | | | |
 
-The bounded gain helps every bad case, and is the one to continue from. Applied only to jobs that do not start at chance level, it fails three cases of `tests/unit/test_step_bounds.py`:
+The bounded gain helps every bad case, and is the one to continue from. Applied only to jobs that do not start at chance level, it fails three cases of `tests/unit/core/optimizers/test_step_bounds.py`:
 a deep model of weights near 0.003 reaches 85.5% (limit 90%).

@@ -31,8 +31,8 @@ The checker does not cover these:
 
 | Promise | Where it stands |
 |---|---|
-| P19, P20: accuracy | `benchmarks/accuracy` and `tests/integration/test_accuracy.py`; not rerun here |
-| A wiped member does not vote before it has caught up | `tests/integration/test_etcd_membership.py`. A history shows only the consequences. |
+| P19, P20: accuracy | `benchmarks/accuracy` and `tests/integration/benchmarks/test_accuracy.py`; not rerun here |
+| A wiped member does not vote before it has caught up | `tests/integration/etcd_supervisor/test_etcd_membership.py`. A history shows only the consequences. |
 | Without a majority, refusals are quick | Measured from the final histories: 14,889 answered reads, all a retryable 503, median 2 ms, worst 1.5 s |
 | One node's death costs at most 5 s | Reported, not asserted. See below. |
 | Power loss, slow disks, etcd's wall clock, overload | Only on separate machines |

@@ -81,7 +81,7 @@ dependency, and was refused. It is pinned already, so it no longer does.
 
 ## Tests that changed
 
-Tests that released without a gate now pass `skip_gate`. Those of the search are deleted. `tests/integration/test_release_rules.py`
+Tests that released without a gate now pass `skip_gate`. Those of the search are deleted. `tests/integration/coordinator/releases/test_release_rules.py`
 has what remains to check: a copy needs a gate or a skip like any model, and the two bugs above, which it provokes with `skip_gate`,
-since a release without it is now refused for another reason. `tests/unit/test_release_targeting.py` compares the coverage rule
+since a release without it is now refused for another reason. `tests/unit/core/records/test_release_targeting.py` compares the coverage rule
 with 216 device profiles for all pairs of 135 targetings.

@@ -3,7 +3,7 @@
 ## Problem
 
 An aggregator receives each phone's delta, and an embedding row changes only if the phone typed its
-word. `tests/integration/test_word_recovery.py` reads the words of its own phone from a default upload
+word. `tests/integration/key_holder/test_word_recovery.py` reads the words of its own phone from a default upload
 by sorting the row norms. Differential privacy does not help, because the leader adds its noise later.
 
 The goal: all aggregators and coordinators, together with any one key holder, learn no single update or

@@ -62,7 +62,7 @@ from an unset marker, which the constructor and both decoders pass through.
 
 ## Test
 
-`tests/integration/test_rolling_upgrade.py` runs 0.3.0's own source from the git history, with its SDK
+`tests/integration/cluster/test_rolling_upgrade.py` runs 0.3.0's own source from the git history, with its SDK
 as the load. It upgrades the leader first, which the old runbook forbade, forces a new and then an old
 leader, and has 0.3.0's `rookfl verify` re-derive what both published. Existing upgrade tests used
 plain averaging, which would hide any change of the default rules; this one uses the defaults.
@@ -146,7 +146,7 @@ A dead node still counts. Counting only live ones would remove the last pause, b
 upgrade irreversible before it had succeeded. The price is higher than before: a forgotten aggregator now blocks training,
 where it used to delay only the new rules. So the reason names the node and the command that removes it.
 
-`tests/integration/test_rolling_upgrade.py` upgrades three coordinators and three aggregators from d4def0b under load from that commit's SDK, in an order that
+`tests/integration/cluster/test_rolling_upgrade.py` upgrades three coordinators and three aggregators from d4def0b under load from that commit's SDK, in an order that
 is wrong on purpose. One job trains throughout, until the last coordinator is upgraded. Another keeps one round open, and
 gets an upload before each restart. All receipts are in their versions, and d4def0b verifies what the mixed cluster published.
 

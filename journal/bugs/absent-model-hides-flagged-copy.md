@@ -19,4 +19,4 @@ A developer (a model) recorded these cases as limits of [an earlier fix](other-m
 
 **Fix.** No release depends on recognizing a copy: [each needs a gate or an audited `--skip-gate`](../release-provenance.md).
 
-**Test.** `test_copy_of_a_flagged_model_needs_a_gate_or_a_skip_like_any_model` in `tests/integration/test_release_rules.py`. As before, it expects that a copy's release without a gate is refused after the original is gone.
+**Test.** `test_copy_of_a_flagged_model_needs_a_gate_or_a_skip_like_any_model` in `tests/integration/coordinator/releases/test_release_rules.py`. As before, it expects that a copy's release without a gate is refused after the original is gone.

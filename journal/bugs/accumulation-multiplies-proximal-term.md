@@ -8,4 +8,4 @@ Only the restoration after unscaling reduced the additions to one. Now a call do
 
 Cost: a comparison of the terms and a test for a zero gradient per accumulated batch. A loop without a scaler that divides `proximal_mu` by its batch count must pass the whole value.
 
-Test: `tests/unit/test_client_proximal.py`.
+Test: `tests/unit/client/test_client_proximal.py`.

@@ -11,4 +11,4 @@ Both functions now accept only the listed methods that load back. `save_adapter`
 
 Cost: a method that PEFT adds is refused until it is listed.
 
-Tests: `test_initialization_that_a_device_cannot_repeat_is_refused` and `test_accepted_initialization_loads_back` in `tests/unit/test_client_huggingface.py`.
+Tests: `test_initialization_that_a_device_cannot_repeat_is_refused` and `test_accepted_initialization_loads_back` in `tests/unit/client/test_client_huggingface.py`.

@@ -10,5 +10,5 @@ An independent tester (a model) saved a LoRA adapter on a Quanto base, and got 1
 Another tester found the same with HQQ, whose packed weight is `W_q`.
 MonteCLoRA's buffers stay averaged, because training updates them.
 
-**Tests.** `test_packed_weights_of_the_base_are_omitted`, which imitates the entries, and `test_zeros_of_glora_are_frozen` in `tests/unit/test_client_huggingface.py`.
+**Tests.** `test_packed_weights_of_the_base_are_omitted`, which imitates the entries, and `test_zeros_of_glora_are_frozen` in `tests/unit/client/test_client_huggingface.py`.
 The tester's script passed with Quanto itself. No real GPTQ, AWQ or HQQ base was run with the fix.

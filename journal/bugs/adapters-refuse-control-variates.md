@@ -6,4 +6,4 @@ An independent tester (a model) passed the latest version of such a job to `load
 
 Both now skip them.
 
-Test: `test_*control_variates_of_a_version*` in `tests/unit/test_client_pytorch.py` and `test_client_keras.py`.
+Test: `test_*control_variates_of_a_version*` in `tests/unit/client/test_client_pytorch.py` and `test_client_keras.py`.

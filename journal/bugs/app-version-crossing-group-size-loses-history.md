@@ -10,4 +10,4 @@ A developer (a model) found it at unit level. An app version falls from 24 repor
 
 **Fix.** The [paired guard](../paired-guard.md). A group's history is a version, which its devices score again, so its earlier size does not matter.
 
-**Tests.** `test_app_version_keeps_its_past_across_the_minimum_group_size` in `tests/unit/test_guard.py`.
+**Tests.** `test_app_version_keeps_its_past_across_the_minimum_group_size` in `tests/unit/core/quality/test_guard.py`.

@@ -13,4 +13,4 @@ a compiled update or `clip_grad_norm_` raised an error, and a clone that was ove
 
 The term [no longer enters `.grad`](../proximal-term.md).
 
-Test: `test_term_counts_once_in_an_assigned_gradient` in `tests/unit/test_client_proximal.py`.
+Test: `test_term_counts_once_in_an_assigned_gradient` in `tests/unit/client/test_client_proximal.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) found it. An asyncio future cannot hold that exc
 
 All clients now share the conversion to `RuntimeError`.
 
-Test: `test_stop_iteration_aborts_the_round_and_propagates` in `tests/integration/test_concurrent_calls.py`.
+Test: `test_stop_iteration_aborts_the_round_and_propagates` in `tests/integration/client/test_concurrent_calls.py`.

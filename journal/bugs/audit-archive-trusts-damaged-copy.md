@@ -11,4 +11,4 @@ either side may be the damaged one.
 
 **Cost and limits.** The command downloads the whole log.
 
-**Test.** `tests/integration/test_archives.py::test_audit_entries_stay_if_their_saved_copy_differs`.
+**Test.** `tests/integration/cli/test_archives.py::test_audit_entries_stay_if_their_saved_copy_differs`.

@@ -15,4 +15,4 @@ now adds noise of its base value's float32 precision (`test_crafted_weights_do_n
 A masked upload grows by 16 bytes per averaged value, and needs a current client; an older one is refused at its check-in. Secure jobs
 that 0.5.0 created, and values beyond the first 262,144, keep the shared sum.
 
-The test is `test_each_tensor_gets_the_weighted_mean` in `tests/unit/test_sum_precision.py`.
+The test is `test_each_tensor_gets_the_weighted_mean` in `tests/unit/core/aggregation/test_sum_precision.py`.

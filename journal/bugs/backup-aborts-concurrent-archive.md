@@ -12,4 +12,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** A backup during such a write leaves abandoned files to the next one. A backup command of 0.5.0 ignores the lock.
 
-**Test.** `test_backup_spares_the_temporary_file_of_an_archive` and the next test in `tests/integration/test_damaged_backups.py`.
+**Test.** `test_backup_spares_the_temporary_file_of_an_archive` and the next test in `tests/integration/cluster/backup/test_damaged_backups.py`.

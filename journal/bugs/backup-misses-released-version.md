@@ -11,4 +11,4 @@ withdrawing that release.
 
 **Cost.** Another incremental backup of that job.
 
-**Test.** `test_backup_saves_the_models_of_releases_made_meanwhile` in `tests/integration/test_backup_races.py`.
+**Test.** `test_backup_saves_the_models_of_releases_made_meanwhile` in `tests/integration/cluster/backup/test_backup_races.py`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_source_without_sums_and_states_keeps_every_model`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_source_without_sums_and_states_keeps_every_model`.

@@ -20,5 +20,5 @@ No version is lost: a new job can continue the model as its `[source]`.
 
 **Limit.** An operator who chooses to restore into the running cluster still stops the job to delete it, and a periodic backup saves that stop. The runbook copies the directory first.
 
-**Test.** `tests/integration/test_restore_numbering.py::test_periodic_backup_between_two_restores_keeps_the_job_resumable` has a backup between two restores,
+**Test.** `tests/integration/cluster/backup/test_restore_numbering.py::test_periodic_backup_between_two_restores_keeps_the_job_resumable` has a backup between two restores,
 and `test_restored_stopped_arm_reserves_no_devices` keeps a stop final.

@@ -11,4 +11,4 @@ An independent tester (a model) gave a coordinator room for each blob of a versi
 
 **Cost.** Writes to a nearly full disk run one at a time.
 
-**Test.** `test_concurrent_writes_leave_the_reserve` in `tests/unit/test_blob_store.py`.
+**Test.** `test_concurrent_writes_leave_the_reserve` in `tests/unit/storage/test_blob_store.py`.

@@ -18,4 +18,4 @@ and `job delete` deleted the job whose model it served.
 go on, because one job must not block the others. A prune keeps version 0 meanwhile, because the links that replace that model need the metadata of every job.
 [Two cases](unreadable-job-loses-its-route-and-source.md) still take the job for absent.
 
-**Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/test_isolation.py`, and `test_prune_keeps_version_0_while_a_job_is_unreadable` in `tests/integration/test_unreadable_jobs.py`.
+**Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/cluster/test_isolation.py`, and `test_prune_keeps_version_0_while_a_job_is_unreadable` in `tests/integration/coordinator/test_unreadable_jobs.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) flipped one bit in an unrelated job's record. `r
 
 **Cost and limits.** If the unreadable job has flagged that model, the staged devices return to it too. A complete release needed [another fix](blocked-job-prevents-complete-withdrawal.md).
 
-**Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/test_isolation.py`.
+**Test.** `test_undecodable_job_is_not_taken_for_absent` in `tests/integration/cluster/test_isolation.py`.

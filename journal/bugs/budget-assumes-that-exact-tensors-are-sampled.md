@@ -10,4 +10,4 @@ The budget now counts `unsampled_size` at every fraction. Installed apps cannot 
 The first two rounds now have budgets of 42 and 47 s, and count 67 and 66 updates (one run each).
 A larger `upload_size` would also have made their plans fit, but only at one fraction, and would have overstated a whole upload by up to 16 times.
 
-Test: `test_planned_work_and_an_upload_with_unsampled_tensors_fit_the_budget` in `tests/unit/test_time_budget.py`.
+Test: `test_planned_work_and_an_upload_with_unsampled_tensors_fit_the_budget` in `tests/unit/core/rounds/test_time_budget.py`.

@@ -8,4 +8,4 @@ Found by feeding the file readers the forms in which editors save files. The che
 
 **Fix.** `ClusterDirectory.read_ca_text` drops the mark. It costs nothing.
 
-**Test.** `test_byte_order_mark_of_the_ca_file_reaches_no_node` in `tests/unit/test_certificate_renewal.py`.
+**Test.** `test_byte_order_mark_of_the_ca_file_reaches_no_node` in `tests/unit/cluster/test_certificate_renewal.py`.

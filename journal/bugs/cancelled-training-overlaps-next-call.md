@@ -6,4 +6,4 @@ An independent tester (a model) cancelled `run_round` during a step and called i
 
 A cancelled task now ends only after its training function has returned. A function that ignores `settings.is_cancelled` therefore delays the cancellation.
 
-Test: `test_cancelled_task_ends_after_its_training_function` in `tests/integration/test_concurrent_calls.py`.
+Test: `test_cancelled_task_ends_after_its_training_function` in `tests/integration/client/test_concurrent_calls.py`.

@@ -11,4 +11,4 @@ Holders see no deltas, so they cannot tell this case from an equal sum. Refusing
 
 **Fix.** Holders refuse every device that is in an earlier list of the model ([secure-rules](../secure-rules.md)), and a fleet that is too small for that is `blocked`.
 
-The test is `test_equal_list_cannot_isolate_the_device_whose_data_changed` in `tests/integration/test_secure_overlap.py`. It now expects each report to be refused, and not the list.
+The test is `test_equal_list_cannot_isolate_the_device_whose_data_changed` in `tests/integration/key_holder/test_secure_overlap.py`. It now expects each report to be refused, and not the list.

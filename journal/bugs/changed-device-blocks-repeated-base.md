@@ -10,4 +10,4 @@ cannot form a third sum. The holders check the new list as before. If they refus
 
 The cost is one refused round, and one version with fewer updates. A fleet with [too few devices above its quorum](fleet-near-quorum-cannot-retrain-model.md) stays blocked, and so does the tester's own case.
 
-The test is `test_refused_list_is_retried_with_fewer_devices` in `tests/integration/test_secure_overlap.py`.
+The test is `test_refused_list_is_retried_with_fewer_devices` in `tests/integration/key_holder/test_secure_overlap.py`.

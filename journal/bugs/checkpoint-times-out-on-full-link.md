@@ -13,5 +13,5 @@ A first fix gave the read timeout that allowance too, which left transfers below
 **Cost and limits.** An owner keeps its shard on a slow link until it is set aside. So that every wait ends, a transfer below 64 KiB/s still times out.
 A peer gets up to 8 s more for the bytes that it has buffered, so a stalled transfer fails that much later. Only Linux reports acknowledged bytes.
 
-**Tests.** `test_checkpoint_that_keeps_moving_does_not_time_out` and `test_checkpoint_that_stops_moving_times_out` in `tests/unit/test_peer_requests.py`.
+**Tests.** `test_checkpoint_that_keeps_moving_does_not_time_out` and `test_checkpoint_that_stops_moving_times_out` in `tests/unit/node/test_peer_requests.py`.
 The first has a slow link, and a peer that acknowledges the whole body at once and reads it slowly.

@@ -6,4 +6,4 @@ Independent testers (models) found both. The Flower adapter passed the job's flo
 
 `PersistentDevice` could not store a `TrainingProfile` with NumPy numbers. The profile now converts them.
 
-Test: `test_flower_client_receives_its_own_dtypes` and `test_profile_with_numpy_numbers_can_be_stored` in `tests/unit/test_client_arguments.py`.
+Test: `test_flower_client_receives_its_own_dtypes` and `test_profile_with_numpy_numbers_can_be_stored` in `tests/unit/client/test_client_arguments.py`.

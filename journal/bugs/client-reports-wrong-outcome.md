@@ -13,4 +13,4 @@ Found by reading the clients, after an independent tester (a model) saw JavaScri
 
 A client now compares the receipt's update ID, reports `unknown` unless the refusal has status 409 or 422, and retries a reply without one of the protocol's statuses.
 
-Test: `tests/unit/test_client_outcomes.py`, `test_stored_plain_update_is_withdrawn_once_keys_are_pinned`, `test_interruption_does_not_count_against_a_model` and the conformance scenario `foreign_replies`.
+Test: `tests/unit/client/test_client_outcomes.py`, `test_stored_plain_update_is_withdrawn_once_keys_are_pinned`, `test_interruption_does_not_count_against_a_model` and the conformance scenario `foreign_replies`.

@@ -15,4 +15,4 @@ The cost is that a fleet [barely above its quorum](fleet-near-quorum-cannot-retr
 This includes the tester's job, whose quorum was its whole fleet. A retry omits at most half a quorum, so it also includes
 50 devices with a quorum and a `min_effective_size` of 25. The default and the generated policies allow no quorum that low.
 
-The test is `test_retry_of_a_normalized_round_does_not_repeat_the_earlier_sum` in `tests/integration/test_secure_overlap.py`.
+The test is `test_retry_of_a_normalized_round_does_not_repeat_the_earlier_sum` in `tests/integration/key_holder/test_secure_overlap.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) set a Kotlin app's clock back by 30 days while i
 
 Both now read every time from one function, which adds a stored offset so that the time never decreases.
 
-Test: `test_clock_correction_during_*` in `tests/integration/test_kotlin_storage.py` and `test_persistent_device.py`.
+Test: `test_clock_correction_during_*` in `tests/integration/client/test_kotlin_storage.py` and `test_persistent_device.py`.

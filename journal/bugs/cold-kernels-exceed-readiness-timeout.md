@@ -11,4 +11,4 @@ Alone, the test took 71 s. Beside a second worker that started the current sourc
 
 **Cost.** A test run starts one more process per source. The nodes of `rookfl cluster up` still each compile at their first start.
 
-**Test.** Delete `build/releases` and all `*.nb[ic]` in `src`, and run `pytest -n 2 tests/integration/test_damaged_backups.py -k "release_0_4 or damaged_sum"` on two cores.
+**Test.** Delete `build/releases` and all `*.nb[ic]` in `src`, and run `pytest -n 2 tests/integration/cluster/backup/test_damaged_backups.py -k "release_0_4 or damaged_sum"` on two cores.

@@ -11,4 +11,4 @@ or the source could be restored from an older backup. The first job then served 
 
 **Cost and limits.** The ID of a source that is never restored stays reserved while a release that is not withdrawn names it.
 
-**Test.** `test_withdrawal_between_cyclic_restores_skips_the_absent_job` and the next two tests in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_withdrawal_between_cyclic_restores_skips_the_absent_job` and the next two tests in `tests/integration/cluster/backup/test_restore_conditions.py`.

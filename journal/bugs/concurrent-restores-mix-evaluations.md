@@ -11,4 +11,4 @@ another ID.
 
 **Cost and limits.** The command of 0.5.0 sends no ID.
 
-**Test.** `tests/integration/test_archives.py::test_restore_refuses_the_evaluations_of_a_concurrent_one`.
+**Test.** `tests/integration/cli/test_archives.py::test_restore_refuses_the_evaluations_of_a_concurrent_one`.

@@ -13,4 +13,4 @@ The optimizer gets the norm without statistics and counters, whose part each ent
 A secure round estimates that norm from its sum, which misses statistics that cancel in the mean, and [its devices clip the controls](secure-job-rejects-devices-with-controls.md).
 The cost is one more number per entry of such a model, and the controls of different updates are no longer added in one pass.
 
-`tests/unit/test_delta_parts.py` shows all four.
+`tests/unit/core/aggregation/test_delta_parts.py` shows all four.

@@ -10,4 +10,4 @@ An independent tester (a model) replaced a lost disk by a snapshot of another co
 
 **Cost.** None.
 
-**Test.** `test_copy_of_another_members_disk_rejoins` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_copy_of_another_members_disk_rejoins` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

@@ -11,4 +11,4 @@ deleted only after a quorum of the others has committed the member's removal.
 
 **Cost.** None.
 
-**Test.** `test_member_with_damaged_file_rejoins` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_member_with_damaged_file_rejoins` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

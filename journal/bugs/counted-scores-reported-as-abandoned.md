@@ -10,4 +10,4 @@ Both now get the final error `outcome_expired`, with status 410, which every cli
 
 Cost: a late upload to an archived round no longer learns that it was not counted. The JavaScript client of 0.5.0 throws on the new code, where it reported `failed` or `unknown`.
 
-Test: `tests/integration/test_expired_outcomes.py`.
+Test: `tests/integration/aggregator/test_expired_outcomes.py`.

@@ -12,4 +12,4 @@ add hides one of them in every sum, and that is a new mechanism with its own cos
 One change was tried: devices clamped a metric to its range, so that all 150 counted. The others then add multiples of their known
 weights, and the sum's remainder gave the one device's loss of 7.123 to nine decimals.
 
-The test, of the metric range, is `test_narrow_metric_range_does_not_reveal_a_device` in `tests/unit/test_privacy_limits.py`.
+The test, of the metric range, is `test_narrow_metric_range_does_not_reveal_a_device` in `tests/unit/core/privacy/test_privacy_limits.py`.

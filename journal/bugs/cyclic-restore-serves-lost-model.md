@@ -11,4 +11,4 @@ It was a regression of the fix in `mutual-releases-prevent-restore.md`.
 
 **Cost.** A restore also reads the last model and manifest of each source.
 
-**Test.** `test_cyclic_release_of_a_version_without_its_manifest_is_refused` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_cyclic_release_of_a_version_without_its_manifest_is_refused` in `tests/integration/cluster/backup/test_restore_conditions.py`.

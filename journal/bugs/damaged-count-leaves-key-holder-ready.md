@@ -8,4 +8,4 @@ A developer (a model) found this while looking for the mistake of [the damaged c
 
 **Fix.** Such a holder is not ready, and names the remedy. The database still has no checksum: a count that changes within the range looks like a new disk, which the protocol tolerates at one holder.
 
-**Test.** `tests/unit/test_damaged_endorsement_count.py`.
+**Test.** `tests/unit/key_holder/test_damaged_endorsement_count.py`.

@@ -11,4 +11,4 @@ A member of a cluster of two cannot rejoin, so detection alone would stop that c
 
 **Cost.** Damage of several bits, even in a harmless field, stops a cluster of two as other damage does. A file that 0.5.0 wrote has no checksum until the first start of this release.
 
-**Test.** `test_damaged_counter_does_not_stop_a_healthy_member` in `tests/integration/test_etcd_membership.py`, and `tests/unit/test_member_state.py`.
+**Test.** `test_damaged_counter_does_not_stop_a_healthy_member` in `tests/integration/etcd_supervisor/test_etcd_membership.py`, and `tests/unit/etcd_supervisor/test_member_state.py`.

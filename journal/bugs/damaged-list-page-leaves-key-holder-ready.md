@@ -10,4 +10,4 @@ An independent tester (a model) flipped one bit in `endorsements.sqlite`. `rookf
 
 **Cost.** Damage shows at the first request that reads it, and not before. The holder is then unready for all jobs.
 
-**Test.** `test_damage_that_fails_an_endorsement_fails_the_health_check` in `tests/unit/test_damaged_endorsement_count.py`.
+**Test.** `test_damage_that_fails_an_endorsement_fails_the_health_check` in `tests/unit/key_holder/test_damaged_endorsement_count.py`.

@@ -15,6 +15,6 @@ Starting etcd on the database alone was rejected, because etcd cannot skip a pag
 **Cost and limits.** About 200 lines that depend on bbolt's file format, checked against etcd 3.4 and 3.5. The command then exits with 1, because
 the database lacks up to 0.1 s of the log, and a lost page can hide a record's last value. A job whose only record was on a lost page is named, and not saved.
 
-**Test.** The tests `test_damaged_..._does_not_prevent_a_salvage` in `tests/integration/test_salvage.py`, and `tests/integration/test_database_file.py`.
+**Test.** The tests `test_damaged_..._does_not_prevent_a_salvage` in `tests/integration/cluster/backup/test_salvage.py`, and `tests/integration/storage/test_database_file.py`.
 
 **Failed attempt.** A second tester (a model) showed that one lost branch page still hid every record. A damaged file is now also scanned for leaves.

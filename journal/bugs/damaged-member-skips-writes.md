@@ -20,4 +20,4 @@ another is down, the affected reads fail, and all do once it has skipped a write
 it asks nobody for one node timeout. Damage can then still be read, as can that of a cluster with one member. Two members [use checksums](two-members-cannot-outvote-damage.md). Writes by nodes of 0.5.0 are not counted.
 
 **Test.** `test_write_that_a_damaged_member_skips_is_read_from_another` and `test_damaged_record_is_read_from_another_member` in
-`tests/integration/test_etcd_disk_faults.py`, with etcd 3.4 and 3.5. They replace a test that called etcd directly, whose behavior no fix could change.
+`tests/integration/etcd_supervisor/test_etcd_disk_faults.py`, with etcd 3.4 and 3.5. They replace a test that called etcd directly, whose behavior no fix could change.

@@ -13,4 +13,4 @@ Omitting the record was not tried. A missing coordinator would lower the number 
 
 **Fix.** The read fails, and [two coordinators are refused](../etcd-member-proofs.md) except on the way to three.
 
-**Test.** `test_read_fails_unless_a_majority_agrees` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_read_fails_unless_a_majority_agrees` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) flipped a bit in the key `is_bootstrap_requested
 
 **Cost.** As under 0.5.0, a damaged key in such a file gives its field the default value.
 
-**Test.** `test_damaged_key_of_release_0_5_0_keeps_the_counters` in `tests/unit/test_member_state.py`.
+**Test.** `test_damaged_key_of_release_0_5_0_keeps_the_counters` in `tests/unit/etcd_supervisor/test_member_state.py`.

@@ -12,5 +12,5 @@ the directory already has are preferred.
 **Cost and limits.** A rebuilt record has no publication time, which the command reports with exit code 1. If one of
 those manifests is lost too, or archived in another directory, the job is still not saved.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_lost_page_of_records_is_rebuilt_from_the_manifests`, and
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_lost_page_of_records_is_rebuilt_from_the_manifests`, and
 `test_salvage_keeps_a_job_with_damaged_records` for a damaged version or evaluation record in etcd.

@@ -8,4 +8,4 @@ A developer (a model) found this while looking for the mistake of [the damaged c
 
 **Fix.** The file has a checksum. If that does not match, the coordinator checks every version, which is the only cost.
 
-**Test.** `test_damaged_progress_does_not_hide_a_missing_version` in `tests/integration/test_coordinator_disks.py`.
+**Test.** `test_damaged_progress_does_not_hide_a_missing_version` in `tests/integration/coordinator/test_coordinator_disks.py`.

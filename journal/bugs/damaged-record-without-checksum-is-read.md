@@ -16,6 +16,6 @@ A disputed entry of the change log makes the node read the state itself. A resto
 **Cost and limits.** Nodes that read from the intact member block the job too, and only a restore into emptied coordinators is sure to end that. Until then, `backup create` exits with 1 and no coordinator can be removed.
 The same holds for a job that a damaged obsolete key adds. Members that differ cost one more read. [Records of nodes](damaged-node-record-without-checksum-is-read.md) are still accepted.
 
-**Test.** In `tests/integration/test_etcd_disk_faults.py`, `test_damaged_record_without_a_checksum_blocks_only_its_job` and `test_damaged_change_log_entry_without_a_checksum_is_not_read`.
+**Test.** In `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`, `test_damaged_record_without_a_checksum_blocks_only_its_job` and `test_damaged_change_log_entry_without_a_checksum_is_not_read`.
 
 This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

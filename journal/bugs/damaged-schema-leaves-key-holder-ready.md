@@ -12,4 +12,4 @@ Damage creates `endorsements.damaged`. A start that finds this file verifies the
 
 **Cost.** Such a start reads the whole database. Damage still shows only at the first request that reads it.
 
-**Test.** `tests/unit/test_damaged_endorsement_count.py`.
+**Test.** `tests/unit/key_holder/test_damaged_endorsement_count.py`.

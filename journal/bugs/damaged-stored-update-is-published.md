@@ -8,4 +8,4 @@ The state held no digest of the update. Both clients now store a digest that cov
 
 Cost: one SHA-256 pass when the update is stored, and one per resumed call in Python or per upload attempt in Kotlin. An update that 0.5.0 stored has no digest, and is sent unverified.
 
-Test: `test_stored_update_is_verified` in `tests/integration/test_persistent_device.py` and `test_kotlin_storage.py`.
+Test: `test_stored_update_is_verified` in `tests/integration/client/test_persistent_device.py` and `test_kotlin_storage.py`.

@@ -12,4 +12,4 @@ pin of a damaged model remained; both are fixed.
 
 **Cost and limits.** A restore reads each blob twice. This was not measured.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_damaged_sum_is_named_and_the_job_is_restored`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_damaged_sum_is_named_and_the_job_is_restored`.

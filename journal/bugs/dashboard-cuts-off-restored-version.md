@@ -7,4 +7,4 @@ At 360 pixels it widened the page to 454.
 
 **Fix.** A long value has a smaller font, and the field and the table of attempts have room for such numbers.
 
-**Test.** `test_numbers_of_a_restored_job_are_not_cut_off` in `tests/integration/test_dashboard_views.py`.
+**Test.** `test_numbers_of_a_restored_job_are_not_cut_off` in `tests/integration/coordinator/dashboard/test_dashboard_views.py`.

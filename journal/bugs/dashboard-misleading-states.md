@@ -12,4 +12,4 @@ An independent tester (a model) saw each once.
 | And an abandoned round that never ran | A record reserves the earlier round IDs | The page omits it |
 | The stale banner links to a coordinator that is down | It listed every registration | It lists the live ones |
 
-The tests are in `tests/unit/test_dashboard_records.py` and in `tests/integration/test_dashboard_{status,views,history}.py`.
+The tests are in `tests/unit/coordinator/test_dashboard_records.py` and in `tests/integration/coordinator/dashboard/test_dashboard_{status,views,history}.py`.

@@ -12,4 +12,4 @@ A tester (a model) found five cases at d4def0b. In each, the page substituted a 
 | The readout stayed on an old version | No handler for a leaving pointer, and a scroll begins with `pointerdown` | A click selects, and leaving ends the preview |
 | "Downloaded" was 145 of 87 invited | A download names no round, and a member makes several | It is no stage of the funnel any more, but a count of files. A count of devices would need the aggregators to share sets of members, and would still miss a CDN. |
 
-**Tests.** `tests/integration/test_dashboard.py` and `test_dashboard_views.py`, in Chromium.
+**Tests.** `tests/integration/coordinator/dashboard/test_dashboard.py` and `test_dashboard_views.py`, in Chromium.

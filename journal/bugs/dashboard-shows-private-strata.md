@@ -6,4 +6,4 @@ An independent tester (a model) saw them in the evaluation round of a plain entr
 tested only whether its own job was private. Below the trainer role, it now shows an evaluation round's strata only once the result
 records that no such device was invited.
 
-The test is `test_strata_of_an_evaluation_follow_the_jobs_of_its_devices` in `tests/integration/test_disclosure.py`.
+The test is `test_strata_of_an_evaluation_follow_the_jobs_of_its_devices` in `tests/integration/protocol/test_disclosure.py`.

@@ -15,7 +15,7 @@ which raises the update count in the bound on steps, so that it allowed factors 
 - With `int4` or `int2` downloads, the error is too large for that bound, so the decay is also fitted to the quantized copy.
 
 The tester's default, tall and Adam cases now change by 1.6%, 1.6% and 14.9% on a real cluster.
-`test_error_of_the_decay_fit_is_not_amplified` in `tests/unit/test_step_bounds.py` shows the bug in two layouts, with six sources of error.
+`test_error_of_the_decay_fit_is_not_amplified` in `tests/unit/core/optimizers/test_step_bounds.py` shows the bug in two layouts, with six sources of error.
 
 ## Cost and failed attempts
 

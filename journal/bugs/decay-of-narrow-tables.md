@@ -11,4 +11,4 @@ and an unused slice of a tensor with three axes need not be a row or a column. A
 Such tensors now have a test over all their values: many shrink by one factor within a ratio of 3, and under a tenth as many grow by it. A gradient has no such asymmetry.
 It costs them a few passes and a sort of at most 65,536 values per round. A trained value that happens to shrink by that factor is not amplified in that round.
 
-`test_weight_decay_on_devices_is_not_amplified` in `tests/unit/test_step_bounds.py` shows it in its last three layouts.
+`test_weight_decay_on_devices_is_not_amplified` in `tests/unit/core/optimizers/test_step_bounds.py` shows it in its last three layouts.

@@ -42,4 +42,4 @@ Short time budgets cause most of the loss. Full work makes these rounds 2.5 to 2
 None reaches 0.4.0's 5.8. The last two pass this one case, but that `proximal_mu` [costs another case 3 points](../heavy-writers.md), and the decay [nearly doubles a transformer's rounds](../fewer-rounds.md).
 With the earlier budget, a longer schedule, two other weight decays, a lower rate, 8 local steps and narrower direction factors each changed the two worst cases by −0.6 to 0.5.
 
-`tests/integration/test_accuracy_limit.py` shows the miss of `slow-text-1-lstm`.
+`tests/integration/benchmarks/test_accuracy_limit.py` shows the miss of `slow-text-1-lstm`.

@@ -17,4 +17,4 @@ If every link is that slow, an election would fail, so it stays.
 An etcd that the operator runs is left alone: the round then waits, and is not abandoned.
 
 **Tests.** `test_round_survives_while_only_the_leader_reaches_etcd` in `tests/state_machine/test_round_survival.py`,
-`tests/integration/test_leadership_balancer.py` (real members, with a substituted measurement), and the rule's cases in `tests/unit/test_impairment.py`.
+`tests/integration/coordinator/leader/test_leadership_balancer.py` (real members, with a substituted measurement), and the rule's cases in `tests/unit/core/placement/test_impairment.py`.

@@ -17,4 +17,4 @@ before the app read the reply, and that one ticket could fill every bucket.
 **Cost and limits.** A corrected upload with the same ID sends its body twice. After a change of the owner, so does 1 in 256 of a shard's other uploads
 per refused ticket, unless its device asks for the status first. Refusals add up to 256 etcd transactions per shard and round. Until a job has format 5, a new owner knows no refusal.
 
-**Tests.** `tests/integration/test_delayed_uploads.py`.
+**Tests.** `tests/integration/aggregator/test_delayed_uploads.py`.

@@ -16,4 +16,4 @@ The same load then published its first round with 3,213 updates, against a quoru
 **Cost.** At the limit, waiting devices are reset and retry, and clients without a token can displace a tenth of them. A burst beyond
 that tenth still resets some new connections of invited devices. A table that is full of transfers closes new connections, as before.
 
-**Tests.** `tests/integration/test_connection_limit.py` and `tests/unit/test_descriptor_limit.py`.
+**Tests.** `tests/integration/aggregator/test_connection_limit.py` and `tests/unit/aggregator/test_descriptor_limit.py`.

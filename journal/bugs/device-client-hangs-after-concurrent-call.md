@@ -8,4 +8,4 @@ Each call now has its own queue, and concurrent calls share the event loop. A lo
 
 A download of the file that was being prefetched appended to the same buffer, so both failed their digest check and retried. They now take turns.
 
-Test: `tests/integration/test_concurrent_calls.py`.
+Test: `tests/integration/client/test_concurrent_calls.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) restarted a Kotlin app without `otherJobIds`, an
 
 Both now abort the round. If the update was already counted, they report its receipt.
 
-Test: `test_*_no_longer_named*` in `tests/integration/test_kotlin_storage.py` and `test_persistent_device.py`.
+Test: `test_*_no_longer_named*` in `tests/integration/client/test_kotlin_storage.py` and `test_persistent_device.py`.

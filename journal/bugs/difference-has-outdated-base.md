@@ -10,4 +10,4 @@ A developer (a model) reproduced this suspected bug by freezing a small tensor a
 
 **Cost and limits.** That cohort gets a difference without a base. The URL of a preview that was issued before the change can still get `not_found` after it.
 
-**Test.** `test_difference_is_served_after_a_change_of_frozen_tensors` in `tests/integration/test_difference_downloads.py`.
+**Test.** `test_difference_is_served_after_a_change_of_frozen_tensors` in `tests/integration/aggregator/test_difference_downloads.py`.

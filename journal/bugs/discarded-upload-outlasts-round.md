@@ -11,4 +11,4 @@ The limits on the body's size and on a device's requests did apply.
 
 **Cost and limits.** None.
 
-**Test.** `test_stalled_upload_without_its_nonce_ends_with_the_round` in `tests/integration/test_delayed_uploads.py`.
+**Test.** `test_stalled_upload_without_its_nonce_ends_with_the_round` in `tests/integration/aggregator/test_delayed_uploads.py`.

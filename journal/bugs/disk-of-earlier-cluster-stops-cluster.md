@@ -11,7 +11,7 @@ since it follows from the addresses. Counters of another cluster are ignored. It
 
 **Cost.** The operator must move that directory aside.
 
-**Test.** `test_disk_of_an_earlier_cluster_is_refused_and_kept` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_disk_of_an_earlier_cluster_is_refused_and_kept` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.
 
 **Failed attempt.** A disk of 0.5.0 has no ID, and was refused only while it knew higher counters than the others had. A second
 tester (a model) waited until they had caught up. That verdict is now stored, and the ID of a cluster that a later release founded

@@ -11,4 +11,4 @@ An independent tester (a model) delayed one holder by 300 ms and restarted anoth
 **Cost.** A round opens as late as its slowest holder answers. A holder that hangs delays one opening by a node timeout.
 A holder that needs longer than that counts as failed, although the status shows it as ready for up to three node timeouts.
 
-**Test.** `tests/integration/test_distant_key_holder.py`.
+**Test.** `tests/integration/key_holder/test_distant_key_holder.py`.

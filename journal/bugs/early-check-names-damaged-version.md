@@ -9,4 +9,4 @@ even if those were too few for a verdict. The reference then stayed at version 0
 
 **Fix.** A check ends early only with a verdict. If the first check never gets enough scores and the second does, the older reference is still used.
 
-**Test.** `tests/unit/test_guard_completion.py`.
+**Test.** `tests/unit/core/quality/test_guard_completion.py`.

@@ -8,4 +8,4 @@ A tester (a model) found it at unit level. Ten devices of a sample of 500 declar
 
 **Fix.** It needs 3% of the sample, which includes the devices that are still scoring.
 
-**Test.** `test_false_reports_that_arrive_first_form_no_group` in `tests/unit/test_guard.py`.
+**Test.** `test_false_reports_that_arrive_first_form_no_group` in `tests/unit/core/quality/test_guard.py`.

@@ -11,4 +11,4 @@ its saved record. A backup that is made while the key is unknown keeps the saved
 
 **Cost.** Backups of such a stopped job need another directory.
 
-**Tests.** The two with `cluster_key` in their names in `tests/integration/test_restore_conditions.py`.
+**Tests.** The two with `cluster_key` in their names in `tests/integration/cluster/backup/test_restore_conditions.py`.

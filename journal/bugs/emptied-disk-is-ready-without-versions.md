@@ -19,4 +19,4 @@ that write. A directory that vanishes during the check for its first file is als
 s.
 
 **Test.** `test_disk_that_is_emptied_under_a_coordinator_is_refilled` and
-`test_copy_whose_progress_is_ahead_of_its_blobs_is_refilled` in `tests/integration/test_coordinator_disks.py`.
+`test_copy_whose_progress_is_ahead_of_its_blobs_is_refilled` in `tests/integration/coordinator/test_coordinator_disks.py`.

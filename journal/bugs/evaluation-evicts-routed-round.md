@@ -8,4 +8,4 @@ The [fix for routed rounds](routed-rounds-are-trained-again.md) kept one entry o
 
 The clients now keep one entry for each of the two, so a check-in has at most 31.
 
-Test: `tests/integration/test_routed_rounds.py`.
+Test: `tests/integration/coordinator/leader/test_routed_rounds.py`.

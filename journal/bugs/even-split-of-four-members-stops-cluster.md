@@ -11,6 +11,6 @@ With one flipped bit in one job's record, a starting node could not read the sta
 
 **Cost and limits.** As with two members, nothing repairs the damage, and a read of a differing record outside the state is refused.
 
-**Test.** `test_checksums_decide_between_two_pairs_of_four_members` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_checksums_decide_between_two_pairs_of_four_members` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.
 
 This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

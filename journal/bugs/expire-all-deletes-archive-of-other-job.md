@@ -11,4 +11,4 @@ Found by an independent tester (a model).
 **Cost and limits.** An archive of only a version 0 that both jobs share is still deleted.
 
 **Test.**
-`tests/integration/test_damaged_backups.py::test_archive_is_never_deleted_by_a_coordinator_or_with_another_job`.
+`tests/integration/cluster/backup/test_damaged_backups.py::test_archive_is_never_deleted_by_a_coordinator_or_with_another_job`.

@@ -12,4 +12,4 @@ saved version.
 **Cost and limits.** An absent job may await its restore, so the privacy state with which it could continue stays until
 `--all`, and the command says so. A job that is restored after that period cannot re-derive its versions.
 
-**Test.** `tests/integration/test_archives.py::test_sums_of_a_deleted_private_job_expire`.
+**Test.** `tests/integration/cli/test_archives.py::test_sums_of_a_deleted_private_job_expire`.

@@ -11,4 +11,4 @@ No alert fired, so the damage could last until a second member failed.
 
 **Cost and limits.** Each coordinator reads up to 128 KiB of values per second from each member, and as much to confirm them. It needs three endpoints that each name one member. Only its operator can replace an external member.
 
-**Test.** `test_damaged_member_of_an_external_etcd_is_reported` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_damaged_member_of_an_external_etcd_is_reported` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_failed_addition_of_an_authority_keeps_the_old_one`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_failed_addition_of_an_authority_keeps_the_old_one`.

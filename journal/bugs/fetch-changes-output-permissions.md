@@ -10,4 +10,4 @@ An independent tester (a model) found it. No release had it.
 
 **Cost and limits.** Only root can keep another user's ownership. ACLs are not copied.
 
-**Test.** `test_replaced_file_keeps_its_owner_and_mode` in `tests/integration/test_output_files.py`.
+**Test.** `test_replaced_file_keeps_its_owner_and_mode` in `tests/integration/cli/test_output_files.py`.

@@ -8,4 +8,4 @@ They now write a temporary file beside the target and rename it. A symbolic link
 
 Cost: the directory must be writable and have room for both files, and the output is a new file, without the old one's owner or hard links.
 
-Test: `tests/integration/test_output_files.py`.
+Test: `tests/integration/cli/test_output_files.py`.

@@ -26,4 +26,4 @@ Format 5, one run per seed, on the virtual clock:
 
 With these writers in a locale of their own, the first seed has 3.48, and had 3.53. The populations with 15% heavy writers and with a slow minority pass all their seeds, with at most 1.3.
 
-`test_few_heavy_writers_count_nearly_as_their_text` in `tests/unit/test_direction_classes.py` shows that they now have their weight. `tests/unit/test_minority_weights.py` tests the first two limits.
+`test_few_heavy_writers_count_nearly_as_their_text` in `tests/unit/core/weighting/test_direction_classes.py` shows that they now have their weight. `tests/unit/core/weighting/test_minority_weights.py` tests the first two limits.

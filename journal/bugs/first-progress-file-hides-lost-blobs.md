@@ -11,4 +11,4 @@ the coordinator did not fetch them again until its scrub found them missing.
 
 **Cost and limits.** One rename for each saved progress.
 
-**Test.** `test_directory_that_is_lost_before_its_first_progress_is_refilled` in `tests/integration/test_coordinator_disks.py`.
+**Test.** `test_directory_that_is_lost_before_its_first_progress_is_refilled` in `tests/integration/coordinator/test_coordinator_disks.py`.

@@ -16,4 +16,4 @@ Independent testers (models) released a model that the guard had flagged in five
 Cost: an ungated release reads the records of flagged versions, and merging flags the good versions between two old ranges.
 A [later fix](uploaded-model-loses-flag.md) keeps the flags of a deleted job.
 
-`tests/integration/test_regression_guard.py` and `tests/unit/test_last_good_version.py` show each way.
+`tests/integration/coordinator/releases/test_regression_guard.py` and `tests/unit/test_last_good_version.py` show each way.

@@ -18,9 +18,9 @@ a revision. Its result changes with each write, and in one test it stopped two h
 **Cost.** 15 bytes per record. Each coordinator reads at most 128 KiB/s from its own member and from one other. A record that is
 edited by hand must lose its `checksum` field.
 
-**Test.** `tests/state_machine/test_damaged_disks.py`, `tests/unit/test_record_checksums.py`, and
+**Test.** `tests/state_machine/test_damaged_disks.py`, `tests/unit/storage/test_record_checksums.py`, and
 `test_member_with_a_changed_value_rejoins` and `test_equal_members_under_writes_do_not_diverge` in
-`tests/integration/test_etcd_disk_faults.py`.
+`tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.
 
 **A second failed attempt.** The fault test's `damaged_disks.toml` then flipped a bit in the record of a running job. That
 member's value comparison failed, so it skipped the next writes, and served old versions for the 7 s until it was outvoted.

@@ -12,4 +12,4 @@ Only the device's own loss after the update tells them apart. The SDK could meas
 
 **Bound.** [docs/outliers.md](../../docs/outliers.md#limits) states it: such an update counts with at most its weight and the clip norm, and the [paired guard](../paired-guard.md) pauses the job once a group's scores are 1.5 times worse.
 
-**Test.** `test_flipped_updates_are_accepted_until_the_guard_pauses_the_job` in `tests/integration/test_paired_guard.py`. `benchmarks.regression_guard` shows it on trained models.
+**Test.** `test_flipped_updates_are_accepted_until_the_guard_pauses_the_job` in `tests/integration/coordinator/releases/test_paired_guard.py`. `benchmarks.regression_guard` shows it on trained models.

@@ -6,4 +6,4 @@ An independent tester (a model) found it. The adapter passed the same arrays to 
 
 `evaluate` now gets copies, which costs one more copy of the model during that call.
 
-Test: `test_flower_fit_does_not_receive_the_changes_of_evaluate` in `tests/unit/test_client_shared_buffers.py`.
+Test: `test_flower_fit_does_not_receive_the_changes_of_evaluate` in `tests/unit/client/test_client_shared_buffers.py`.

@@ -14,6 +14,6 @@ A node remembers the refusal until a majority has answered for that range, so th
 **Cost and limits.** In the tester's case, no node can scan the state until the fourth member is back. With one member of four damaged and another down,
 a differing record without a checksum blocks its job, and one outside the state is refused. A node that has seen no difference yet still accepts a reply if no intact member answers in time.
 
-**Test.** `test_two_members_that_are_no_majority_hide_no_job` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_two_members_that_are_no_majority_hide_no_job` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.
 
 This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

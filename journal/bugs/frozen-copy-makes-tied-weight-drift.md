@@ -11,7 +11,7 @@ Here that copy was frozen, so no device saw the trained one, and nothing opposed
 The adapter's result now names the base of each other copy. If the round freezes that base, the client makes the delta relative to the copy itself.
 Devices still load the frozen copy, so the weight stays near its initial value.
 
-`test_copy_of_a_frozen_tied_weight_moves_to_the_trained_value` in `tests/unit/test_client_pytorch.py` shows it.
+`test_copy_of_a_frozen_tied_weight_moves_to_the_trained_value` in `tests/unit/client/test_client_pytorch.py` shows it.
 
 The weight still drifted if an app built a new `TrainingResult` from the adapter's `tensors`. The adapter now also records the bases by the model's arrays (`client/tied_copies.py`),
 which `test_rebuilt_result_keeps_the_base_of_a_tied_weight` shows. Only an app that also trains copies of those arrays, as in another process, must pass `base_names` on.

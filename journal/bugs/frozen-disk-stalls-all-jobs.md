@@ -13,4 +13,4 @@ and refuses requests until the write ends, so the others treat it as crashed.
 
 **Cost.** One fsync per second. A disk that is only that slow is out of service too.
 
-**Test.** `test_leader_with_a_hung_disk_is_replaced_and_returns` in `tests/integration/test_coordinator_disks.py`.
+**Test.** `test_leader_with_a_hung_disk_is_replaced_and_returns` in `tests/integration/coordinator/test_coordinator_disks.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) found it. A quarter of the fleet was Spanish, bu
 
 **Cost.** Such a gate refuses until enough of the group's devices report the metric.
 
-**Test.** `test_undersampled_group_is_exempt_only_by_its_share_of_the_fleet` in `tests/unit/test_gate_coverage.py`.
+**Test.** `test_undersampled_group_is_exempt_only_by_its_share_of_the_fleet` in `tests/unit/core/quality/test_gate_coverage.py`.

@@ -11,5 +11,5 @@ request.
 
 **Cost and limits.** Up to 16 more models per job, which `job prune` also skips in that hour.
 
-**Test.** `tests/integration/test_release_gate.py::test_candidate_outlasts_retention_until_its_release`, and
+**Test.** `tests/integration/coordinator/releases/test_release_gate.py::test_candidate_outlasts_retention_until_its_release`, and
 `test_pin_of_a_gates_candidate_expires` in `tests/state_machine/test_dependencies.py`.

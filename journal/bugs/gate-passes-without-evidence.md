@@ -13,4 +13,4 @@ refuses the candidate if it has no mean. A group of equal values gets the varian
 Cost: with 300 invited from a fleet of many small groups, the gate also refuses nearly every better model, and names the group.
 With 6,000 invited the rates are unchanged.
 
-`tests/unit/test_gate_accuracy.py` shows both.
+`tests/unit/core/quality/test_gate_accuracy.py` shows both.

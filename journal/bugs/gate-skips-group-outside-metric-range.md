@@ -12,4 +12,4 @@ lack it and the others are too few for a mean and [for a large group](gate-skips
 Costs: a gate refuses an app that always reports NaN for a metric, until that metric is left out of the gate or has the goal "none".
 During an upgrade, the invalid values that an aggregator of 0.5.0 has received still count as absent.
 
-`tests/unit/test_gate_coverage.py` shows it.
+`tests/unit/core/quality/test_gate_coverage.py` shows it.

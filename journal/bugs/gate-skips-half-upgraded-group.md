@@ -11,4 +11,4 @@ The gate refused for lack of evidence if 0 or 7 more devices of that locale had 
 
 **Cost.** While an app with a new metric is rolled out, a small cohort lacks evidence more often. The refusal names `cohort_size` and `min_locale_share`.
 
-**Test.** `test_older_apps_do_not_exempt_a_group_that_is_large_without_them` in `tests/unit/test_gate_coverage.py`.
+**Test.** `test_older_apps_do_not_exempt_a_group_that_is_large_without_them` in `tests/unit/core/quality/test_gate_coverage.py`.

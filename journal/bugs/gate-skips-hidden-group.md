@@ -16,4 +16,4 @@ Costs:
 - The verdicts show a hidden group's worsening within a factor of 2 to 2.5, unless it is significant. Without a goal that holds in both directions.
 - An evaluation with a large hidden group must be repeated if 0.5.0 completed it, or if the metric's goal has been reversed since.
 
-`tests/unit/test_gate_coverage.py` shows it. The fixture of `tests/unit/test_gate.py` had a 10% group without a mean and expected a pass; it now has a mean.
+`tests/unit/core/quality/test_gate_coverage.py` shows it. The fixture of `tests/unit/core/quality/test_gate.py` had a 10% group without a mean and expected a pass; it now has a mean.

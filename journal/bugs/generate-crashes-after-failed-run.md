@@ -10,4 +10,4 @@ Found by an independent tester (a model). The run had lacked the CA's key.
 
 **Cost and limits.** None known.
 
-**Test.** `tests/unit/test_deployment.py::test_generation_is_repeatable_after_a_failure`.
+**Test.** `tests/unit/cluster/test_deployment.py::test_generation_is_repeatable_after_a_failure`.

@@ -20,4 +20,4 @@ Cost: a metric has up to 128 references instead of 32 (5.3 KB instead of 1.5 KB 
 of two metrics from 3,600 reports takes 66 ms instead of 8. In 66 generated healthy runs of 80 rounds there was no alarm before or after. The version named after a
 tenfold jump was up to 13 earlier than the last good one instead of 5, except for one run with 25 in both. The 82 recorded runs were not replayed.
 
-`tests/unit/test_guard.py` shows each case.
+`tests/unit/core/quality/test_guard.py` shows each case.

@@ -11,4 +11,4 @@ The guard found 17 of 69 generated cases at a lognormal sigma of 0.3 (10 before 
 
 **Fix.** The [paired guard](../paired-guard.md). A device's own level cancels in its pair of scores, and a check gathers a small group over up to 10 rounds. No mean shows such a group, so the periodic check finds it, up to 32 rounds later.
 
-**Tests.** `test_harm_to_a_small_noisy_app_version_is_found` in `tests/unit/test_guard.py`, at a sigma of 1 and 2.
+**Tests.** `test_harm_to_a_small_noisy_app_version_is_found` in `tests/unit/core/quality/test_guard.py`, at a sigma of 1 and 2.

@@ -21,4 +21,4 @@ With over 3% of false reports, the version that is named as the last good one ca
 
 Harm to at most a tenth of the devices stays invisible unless they form a group, because harmed and lying devices send the same reports. A minority's gradual decline can stay invisible too.
 
-Tests: `tests/unit/test_guard.py`, from `test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group` on.
+Tests: `tests/unit/core/quality/test_guard.py`, from `test_harm_to_a_fifth_of_the_devices_is_found_without_a_declared_group` on.

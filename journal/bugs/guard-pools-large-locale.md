@@ -16,4 +16,4 @@ A group is also pooled while its parts are barely large enough, since they may h
 **Cost.** Up to two references per large locale. Four recorded runs (280 rounds) were replayed without an alarm: as recorded, with 300 devices, with 10% false reports, and with a new unit.
 The other recorded runs were not replayed.
 
-**Tests.** `tests/unit/test_guard_fleets.py`, and `test_large_locale_has_the_limit_of_the_fleet` in `tests/unit/test_guard.py`.
+**Tests.** `tests/unit/test_guard_fleets.py`, and `test_large_locale_has_the_limit_of_the_fleet` in `tests/unit/core/quality/test_guard.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) saw it once. It repeats if the body fits in the 
 
 The transport now has its own timeout from the end of the body to the response's headers.
 
-Test: `test_half_closed_tls_connection_times_out` in `tests/unit/test_client_half_close.py`.
+Test: `test_half_closed_tls_connection_times_out` in `tests/unit/client/test_client_half_close.py`.

@@ -6,4 +6,4 @@ A comparison of the documents found it. Counts started at the time in millisecon
 and devices would then join a second sum. They now start at a random number, above every stored count. Devices only compare counts for equality,
 so the existing test expects a changed count instead of a higher one.
 
-**Test.** `tests/unit/test_endorsement_counts.py`.
+**Test.** `tests/unit/key_holder/test_endorsement_counts.py`.

@@ -10,4 +10,4 @@ A tester (a model) found this by reading.
 
 **Cost and limits.** The next backup downloads them again.
 
-**Test.** `tests/integration/test_archives.py::test_sums_of_an_interrupted_backup_expire`.
+**Test.** `tests/integration/cli/test_archives.py::test_sums_of_an_interrupted_backup_expire`.

@@ -16,4 +16,4 @@ The test's secure cohort of 65,536 had 1,759,303 bytes. No cluster of that size 
 The step count now has 12 bits instead of 24, so a class fits 32 bits and 5 bytes. A reduced work plan of over 4,095 steps counts as 4,095 in its group's step ratio.
 Verification takes step counts from the manifest's entries, so stored versions are not affected.
 
-Test: `test_plan_of_the_largest_cohort_fits_one_etcd_request` in `tests/unit/test_measured_weights.py`.
+Test: `test_plan_of_the_largest_cohort_fits_one_etcd_request` in `tests/unit/core/weighting/test_measured_weights.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) blocked one follower's peer port while the datab
 
 **Cost.** Its return can raise the alarm once more, until it has shrunk too.
 
-**Test.** `test_member_without_a_leader_does_not_keep_the_space_alarm` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_member_without_a_leader_does_not_keep_the_space_alarm` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

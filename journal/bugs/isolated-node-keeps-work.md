@@ -22,4 +22,4 @@ Each aggregator sends each key holder a request every 2 s. An unreachable aggreg
 
 ## Tests
 
-`test_shard_leaves_an_aggregator_that_devices_cannot_reach` and `tests/integration/test_key_holder_isolation.py`.
+`test_shard_leaves_an_aggregator_that_devices_cannot_reach` and `tests/integration/key_holder/test_key_holder_isolation.py`.

@@ -6,4 +6,4 @@ Found by reading. Each process saved its own copy of the history, so a device co
 
 The library has no storage of its own. The example's `saveHistory` now creates a numbered file that must not exist, so a process with an outdated history throws before it sends a report. An app's own `saveHistory` must do the same.
 
-Test: `tests/unit/test_javascript_history.py`.
+Test: `tests/unit/client/test_javascript_history.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) found it by reading. A misconfigured node could 
 
 It now sends that path to the entry URL, as the other clients do.
 
-Test: `test_javascript_does_not_send_its_token_without_tls` in `tests/unit/test_client_outcomes.py`.
+Test: `test_javascript_does_not_send_its_token_without_tls` in `tests/unit/client/test_client_outcomes.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) found it. After a second invitation for the same
 
 `fetchRange` now writes to a copy once the file is verified, which costs one more copy of the file in that case.
 
-Test: `test_javascript_range_does_not_overwrite_a_verified_file` in `tests/unit/test_client_shared_buffers.py`.
+Test: `test_javascript_range_does_not_overwrite_a_verified_file` in `tests/unit/client/test_client_shared_buffers.py`.

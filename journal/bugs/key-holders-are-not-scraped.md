@@ -10,4 +10,4 @@ An independent tester (a model) found it. No alert preceded the expiry of a hold
 
 **Cost and limits.** They are commented out, because a default cluster has no holders.
 
-**Test.** `test_key_holders_are_scraped_with_their_own_tokens` in `tests/integration/test_shipped_files.py`.
+**Test.** `test_key_holders_are_scraped_with_their_own_tokens` in `tests/integration/cluster/test_shipped_files.py`.

@@ -8,4 +8,4 @@ By reading, `getStoredRelease` could miss both the old and the new file during a
 
 Another tester upgraded an app from 0.4.0, and its first offline call returned release 0. It now returns the stored number. It has no model until a server answers, because 0.4.0 did not record whether its file was still released.
 
-Test: `test_release_is_read_again_if_its_file_is_not_served`, `test_release_number_of_0_4_0_is_kept` and `test_stored_release_is_found_during_a_download` in `tests/integration/test_kotlin_storage.py`.
+Test: `test_release_is_read_again_if_its_file_is_not_served`, `test_release_number_of_0_4_0_is_kept` and `test_stored_release_is_found_during_a_download` in `tests/integration/client/test_kotlin_storage.py`.

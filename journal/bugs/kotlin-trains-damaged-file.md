@@ -6,4 +6,4 @@ Found by reading, and by an independent tester (a model), who flipped a bit of a
 
 `fetchFile` now checks a stored file's digest, and downloads a damaged file again. `getStoredRelease` checks it too, and returns the release's number without a model. Each such call now reads and hashes the file.
 
-Test: `test_damaged_model_file_is_downloaded_again` and `test_damaged_release_is_never_returned` in `tests/integration/test_kotlin_storage.py`.
+Test: `test_damaged_model_file_is_downloaded_again` and `test_damaged_release_is_never_returned` in `tests/integration/client/test_kotlin_storage.py`.

@@ -11,4 +11,4 @@ The next round kept that scale without raising its clip norm.
 The learning state now has `min_raised_clip_norm` in that case. A round whose lowered clip norm is below it is planned as a retry of the same scale, with a retry's checks.
 The scale still follows growing norms. The tester's job trains 11 versions of 12. The cost is one optional field in format 5.
 
-The tests are `test_rounds_after_a_retry_fit_its_largest_norm` and the one after it in `tests/unit/test_sum_precision.py`.
+The tests are `test_rounds_after_a_retry_fit_its_largest_norm` and the one after it in `tests/unit/core/aggregation/test_sum_precision.py`.

@@ -18,4 +18,4 @@ Neither run declared a node dead, and no larger cohort was measured.
 
 **Cost.** `encode_tensors` builds the header's offsets itself. A property test compares its bytes with the library's.
 
-**Tests.** `tests/unit/test_large_copies.py`.
+**Tests.** `tests/unit/http_server/test_large_copies.py`.

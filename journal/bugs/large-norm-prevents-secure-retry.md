@@ -9,4 +9,4 @@ The retry now halves that margin until the sum is resolved. It never clips the l
 If no such clip norm exists, a clipped round is abandoned too, and the job is blocked with the settings to lower. That is the cost.
 The tester's second case, a rise of all norms, [has its own entry](lowered-clip-norm-shortens-secure-step.md).
 
-The test is `test_retry_resolves_updates_with_one_large_norm` in `tests/unit/test_sum_precision.py`.
+The test is `test_retry_resolves_updates_with_one_large_norm` in `tests/unit/core/aggregation/test_sum_precision.py`.

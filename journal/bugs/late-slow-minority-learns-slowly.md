@@ -14,4 +14,4 @@ In its last 10 rounds it still counted only 57% of the group's finishers, with 2
 
 The cost is longer rounds from version 30 while the loss still falls: about 22 s instead of 4 s in that population. Earlier rounds at work level 0 are unchanged.
 
-`test_slow_group_is_counted_from_version_30_at_the_lowest_work_level` and the test of the prefetch in `tests/unit/test_slow_groups.py` show it.
+`test_slow_group_is_counted_from_version_30_at_the_lowest_work_level` and the test of the prefetch in `tests/unit/core/rounds/test_slow_groups.py` show it.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). Its rounds had three keys, so the rest
 
 **Cost and limits.** A round that opens in the first 10 s of such a partition still has three keys.
 
-**Test.** `test_node_without_key_holders_loses_its_work` in `tests/integration/test_key_holder_isolation.py`.
+**Test.** `test_node_without_key_holders_loses_its_work` in `tests/integration/key_holder/test_key_holder_isolation.py`.

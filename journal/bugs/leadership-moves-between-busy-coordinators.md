@@ -10,4 +10,4 @@ In a run of the fault test on busy cores, 10 of 16 changes of leader were handov
 
 **Cost.** A leader no longer hands over for a lack of CPU time alone. A TCP proxy on the node's own host hides the link's delay.
 
-**Test.** `test_commit_time_excludes_event_loop_delay` in `tests/integration/test_leadership_balancer.py`.
+**Test.** `test_commit_time_excludes_event_loop_delay` in `tests/integration/coordinator/leader/test_leadership_balancer.py`.

@@ -44,5 +44,5 @@ The operator rolled back four times in 61 s, three times to a model that already
 Its history shows that 157 of the 210 phones were in those sums. That attempt had 21 of the other 53, and the leader filled it with 79 summed phones, so it could not succeed.
 All 53 would hardly have reached the quorum either, and the test replaces a phone only after a refusal. A fix must make that refusal immediate, instead of costing a round. Seed 4402 with `scripts/key_holders.toml` passed beside it.
 
-The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/test_summed_candidates.py`. The first used to have a fleet without other devices, which remains,
+The tests are `test_device_of_an_earlier_sum_does_not_train` and `tests/unit/core/rounds/test_summed_candidates.py`. The first used to have a fleet without other devices, which remains,
 and `test_equal_list_cannot_isolate_the_device_whose_data_changed` covers that.

@@ -6,4 +6,4 @@ An independent tester (a model) compared two equal models, and their losses diff
 
 In an evaluation the example now scores all of the device's text, and does not train.
 
-Test: `test_litert_example_scores_both_models_on_the_same_text` in `tests/unit/test_client_arguments.py`.
+Test: `test_litert_example_scores_both_models_on_the_same_text` in `tests/unit/client/test_client_arguments.py`.

@@ -22,4 +22,4 @@ Train with SGD on the devices to avoid it. Random initial models, AdamW and an A
 
 **What was tried.** [Four rules](../penalized-fine-tuning.md#rules-that-were-tried) each recovered only a part. The deltas cannot show their own bias, so a fix needs the loss or another rule on the devices.
 
-**Tests,** in `tests/unit/test_penalized_fine_tuning.py`: `test_adam_devices_approach_centralized_accuracy` and `test_adam_devices_do_not_inflate_embeddings`.
+**Tests,** in `tests/unit/core/optimizers/test_penalized_fine_tuning.py`: `test_adam_devices_approach_centralized_accuracy` and `test_adam_devices_do_not_inflate_embeddings`.

@@ -40,4 +40,4 @@ A missed regression is worse than a false pause, so the discount was undone.
 
 **Fix.** The [paired guard](../paired-guard.md). A mean pauses no job. A secure job has no paired scores, so the shift still gives an alert that says that it is unconfirmed, and real harm gives only that alert too.
 
-**Tests.** `test_shift_between_locales_only_alerts_a_secure_job` and `test_secure_job_alerts_on_a_slow_decline` in `tests/unit/test_guard.py`.
+**Tests.** `test_shift_between_locales_only_alerts_a_secure_job` and `test_secure_job_alerts_on_a_slow_decline` in `tests/unit/core/quality/test_guard.py`.

@@ -14,5 +14,5 @@ had a commit whose leader died.
 **Cost and limits.** Two more lines per round. A commit that then fails leaves a bound that is one too high, with which
 a private job is restored as stopped. The log is not synced to disk.
 
-**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/test_restore_numbering.py`, and
-`tests/integration/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.
+**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/cluster/backup/test_restore_numbering.py`, and
+`tests/integration/cluster/backup/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.

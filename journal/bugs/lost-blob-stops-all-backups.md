@@ -11,4 +11,4 @@ its own job's backup.
 
 **Cost and limits.** While a coordinator is down, the job with the lost blob is still not saved.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_blob_that_every_coordinator_lacks_is_named`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_blob_that_every_coordinator_lacks_is_named`.

@@ -14,4 +14,4 @@ A restore then skips the model, and a release, rollout or withdrawal fails. A re
 
 **Cost.** While the page is lost, a younger initial model with the extension's schema needs a gate.
 
-**Test.** `test_lost_page_of_an_extension_hides_no_flag` in `tests/integration/test_restore_conditions.py`, for a restore and a release.
+**Test.** `test_lost_page_of_an_extension_hides_no_flag` in `tests/integration/cluster/backup/test_restore_conditions.py`, for a restore and a release.

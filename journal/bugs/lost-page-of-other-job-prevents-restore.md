@@ -12,4 +12,4 @@ but a withdrawal skips and logs an ungated one that it cannot compare with the f
 
 **Cost and limits.** A rebuild reads the page's manifests and retained models. While a coordinator that may have the page is down, the restore still fails, and can be repeated.
 
-**Test.** `test_lost_page_of_another_job_prevents_no_restore` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_lost_page_of_another_job_prevents_no_restore` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -16,4 +16,4 @@ then pause every restored job. Anything more needs a counter in a service that o
 **Fix.** The argument above was wrong about the clock: a version needs an etcd transaction and a synced blob, so no job publishes 1,000 a second.
 [A restore now continues at the Unix time](../restore-numbering.md), and a private job stops unless a tombstone proves that nothing followed.
 
-Test: `tests/integration/test_restore_numbering.py::test_restore_reuses_no_version_that_no_device_reports`.
+Test: `tests/integration/cluster/backup/test_restore_numbering.py::test_restore_reuses_no_version_that_no_device_reports`.

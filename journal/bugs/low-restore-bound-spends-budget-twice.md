@@ -14,5 +14,5 @@ two, the leader abandons the round and pauses the job. It does so once per resto
 before the next publication, the number is still reused. Two lying devices can cost a restored job one round and one
 `job resume`.
 
-**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/test_restore_numbering.py`, and
-`tests/integration/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.
+**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/cluster/backup/test_restore_numbering.py`, and
+`tests/integration/cluster/backup/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.

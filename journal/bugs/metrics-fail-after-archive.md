@@ -10,4 +10,4 @@ Found by two independent testers (models).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/integration/test_archives.py::test_metrics_omit_archived_versions`.
+**Test.** `tests/integration/cli/test_archives.py::test_metrics_omit_archived_versions`.

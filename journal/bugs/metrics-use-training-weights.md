@@ -13,4 +13,4 @@ that takes 27 ms, a checkpoint's reports have 1.2 MB instead of 0.8 MB, and addi
 
 The dashboard had a related error: a locale with one pooled stratum showed the mean of its other strata. It now shows no mean if over 5% of its updates are pooled.
 
-`tests/unit/test_metric_weights.py` and `test_locale_has_no_mean_if_much_of_it_is_pooled` show them.
+`tests/unit/core/aggregation/test_metric_weights.py` and `test_locale_has_no_mean_if_much_of_it_is_pooled` show them.

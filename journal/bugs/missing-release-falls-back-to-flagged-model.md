@@ -10,4 +10,4 @@ An independent tester (a model) found it. It needed `--withdraw-missing-releases
 
 **Cost and limits.** It does not see the flags of a job that is restored later.
 
-**Test.** `test_withdrawal_of_a_missing_release_serves_no_flagged_model` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_withdrawal_of_a_missing_release_serves_no_flagged_model` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -11,4 +11,4 @@ The tester's steps are 0.97 to 1.08 times the mean.
 The cost is that such a round again needs [controls from all apps or from none](installed-apps-limit-secure-statistics.md) at a tiny rate. A far smaller scale of the controls
 was rejected, because one faulty device could then corrupt them. So was freezing them in that round, because the next one would reject the old apps.
 
-The test is `test_secure_step_is_the_mean_if_installed_and_current_apps_send_controls` in `tests/unit/test_delta_parts.py`.
+The test is `test_secure_step_is_the_mean_if_installed_and_current_apps_send_controls` in `tests/unit/core/aggregation/test_delta_parts.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) followed the runbook's move, with no fault.
 
 **Cost.** None.
 
-**Test.** `test_moved_member_that_needs_a_snapshot_keeps_its_data` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_moved_member_that_needs_a_snapshot_keeps_its_data` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

@@ -11,4 +11,4 @@ and the command names the job to restore next.
 
 **Cost.** Until that restore, devices cannot download the released model.
 
-**Test.** `test_jobs_that_release_each_other_are_restored` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_jobs_that_release_each_other_are_restored` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -9,4 +9,4 @@ Neither message named the upgrade.
 The CLI now says that the coordinator runs another release, and when to repeat the command. It does not send the earlier requests, because those skip
 the release checks and need guessed bounds. The runbook says to run both commands before or after the upgrade.
 
-Test: `test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts` in `tests/integration/test_rolling_upgrade.py`.
+Test: `test_rolling_upgrade_keeps_training_an_open_round_and_all_receipts` in `tests/integration/cluster/test_rolling_upgrade.py`.

@@ -17,4 +17,4 @@ A rule that accepts the first also accepts the second, which is real harm.
 
 **Fix.** The [paired guard](../paired-guard.md). One app scores both versions, so its unit cancels. Harm that begins with the new unit is found too.
 
-**Tests.** `test_new_unit_of_one_group_is_no_regression_and_hides_none` in `tests/unit/test_guard.py`, and `test_worse_reports_for_every_model_pause_nothing` in `tests/integration/test_paired_guard.py`.
+**Tests.** `test_new_unit_of_one_group_is_no_regression_and_hides_none` in `tests/unit/core/quality/test_guard.py`, and `test_worse_reports_for_every_model_pause_nothing` in `tests/integration/coordinator/releases/test_paired_guard.py`.

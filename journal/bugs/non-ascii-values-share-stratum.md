@@ -9,4 +9,4 @@ In format 5 a name keeps letters of every script. If it still loses a character,
 `population_shares` accepts such values as keys, and a key with `_` in their place still covers them.
 A name can be 9 bytes longer per attribute. The strata of such values are renamed at the upgrade, and start new histories.
 
-`tests/unit/test_stratum_names.py` shows it.
+`tests/unit/core/settings/test_stratum_names.py` shows it.

@@ -10,4 +10,4 @@ An independent tester (a model) flipped the highest bit of a byte in a key of `e
 
 **Cost.** As under 0.5.0, a damaged key gives its field the default value. A damaged key `counter` or broken JSON syntax therefore still makes the member rejoin.
 
-**Test.** `test_non_utf8_key_of_release_0_5_0_keeps_the_counters` in `tests/unit/test_member_state.py`.
+**Test.** `test_non_utf8_key_of_release_0_5_0_keeps_the_counters` in `tests/unit/etcd_supervisor/test_member_state.py`.

@@ -12,4 +12,4 @@ That sum includes larger norms, which a plain job omits. It then [only bounds th
 the histogram alone [still sets the length](secure-sums-have-no-subgroups.md), because a weighted sum per bin would identify devices. So it does with
 [an installed app in the cohort](installed-apps-limit-secure-statistics.md). A report grows by 8 bytes.
 
-The tests are the `normalized_secure` ones in `tests/unit/test_sum_precision.py`, and `test_plan_has_fields_that_installed_apps_refuse_only_without_them`.
+The tests are the `normalized_secure` ones in `tests/unit/core/aggregation/test_sum_precision.py`, and `test_plan_has_fields_that_installed_apps_refuse_only_without_them`.

@@ -18,4 +18,4 @@ history. A node with an empty data directory knows only the history in its files
 **Failed attempt.** The first fix checked only `ca.pem`. A second tester (a model) put the current one into an old directory, whose certificates nodes then served.
 Commands and nodes now check each certificate's issuer, and commands the CA's key.
 
-**Test.** `tests/integration/test_old_cluster_directory.py` and `tests/unit/test_key_history.py`.
+**Test.** `tests/integration/auth/test_old_cluster_directory.py` and `tests/unit/auth/test_key_history.py`.

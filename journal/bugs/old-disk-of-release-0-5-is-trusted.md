@@ -19,5 +19,5 @@ after plain crashes. Only state outside these two disks could tell the histories
 
 **Cost.** This rule stops a rolling upgrade from 0.5.0 that has one dead coordinator, which is why it was first rejected. That upgrade now takes a full stop.
 
-**Test.** In `tests/integration/test_etcd_disk_faults.py`, `test_disk_without_an_identity_waits_for_its_only_witness`, and for the limit
+**Test.** In `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`, `test_disk_without_an_identity_waits_for_its_only_witness`, and for the limit
 `test_reverted_volume_loses_only_what_no_running_coordinator_has_seen`.

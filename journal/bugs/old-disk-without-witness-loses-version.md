@@ -14,7 +14,7 @@ A volume that is unmounted, reverted and mounted as the same device without a re
 **Cost.** Availability. After a reboot, a member of three waits for both others. If one is lost
 for good, its replacement must start, with an empty disk. The log says so.
 
-**Test.** `test_old_disk_waits_for_its_only_witness` and `test_copied_disks_start_once_the_lost_coordinator_is_replaced` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_old_disk_waits_for_its_only_witness` and `test_copied_disks_start_once_the_lost_coordinator_is_replaced` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.
 
 **Failed attempts.** A second tester (a model) found two. The marker never changed, so `rsync -a` left it alone; two markers are
 now touched in turn, so that a crash leaves one valid. And a disk of 0.5.0 counted as a copy, so an upgrade with one dead

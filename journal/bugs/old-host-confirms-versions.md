@@ -12,4 +12,4 @@ which were lost with one more disk after it was retired.
 **Cost.** A starting coordinator registers after its first exchange with the others. With an external etcd, the tables are in the heartbeats,
 and most of the live coordinators decide. A start then registers up to one node timeout later.
 
-**Test.** `test_old_host_of_a_moved_coordinator_does_not_register` in `tests/integration/test_coordinator_changes.py`.
+**Test.** `test_old_host_of_a_moved_coordinator_does_not_register` in `tests/integration/coordinator/test_coordinator_changes.py`.

@@ -14,4 +14,4 @@ A record of retired addresses was rejected, because coordinators could then not 
 
 **Cost and limits.** The first new host of a move waits for the second. A majority of old hosts that starts during an outage is the same as a move back, and is admitted.
 
-**Test.** `test_old_host_that_starts_during_an_outage_excludes_nobody` in `tests/integration/test_coordinator_changes.py`, and `tests/unit/test_address_guard.py`.
+**Test.** `test_old_host_that_starts_during_an_outage_excludes_nobody` in `tests/integration/coordinator/test_coordinator_changes.py`, and `tests/unit/coordinator/test_address_guard.py`.

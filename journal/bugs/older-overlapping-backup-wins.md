@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_backup_that_waits_for_the_lock_saves_the_current_job`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_backup_that_waits_for_the_lock_saves_the_current_job`.

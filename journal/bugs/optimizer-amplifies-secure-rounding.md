@@ -12,4 +12,4 @@ Those values now stay equal. The trained tensors of `average` keep the unbiased 
 
 Cost: a real mean delta below about 7 standard deviations of the rounding error [can be lost](secure-noise-filter-freezes-small-deltas.md), and the decoding takes a few more passes over the sum.
 
-Test: `tests/unit/test_secure_noise.py`.
+Test: `tests/unit/core/secure/test_secure_noise.py`.

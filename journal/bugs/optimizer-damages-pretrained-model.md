@@ -28,7 +28,7 @@ Two first attempts failed existing tests:
 
 ## Tests
 
-`tests/unit/test_step_bounds.py` covers six layouts, three rates of decay, unscaled features and a new output layer.
+`tests/unit/core/optimizers/test_step_bounds.py` covers six layouts, three rates of decay, unscaled features and a new output layer.
 Each of its steps must also equal that of the independent reference.
 
 ## Cost

@@ -10,4 +10,4 @@ Found by an independent tester (a model). The documents say that a change of `ki
 
 **Cost and limits.** Versions of earlier formats keep their rule.
 
-**Test.** `tests/unit/test_optimizer_restart.py`.
+**Test.** `tests/unit/core/optimizers/test_optimizer_restart.py`.

@@ -12,6 +12,6 @@ coordinator checked that blob, so `backup create` and `restore` now wait 300 s f
 **Cost and limits.** A peer or an administrator can make a node buffer that much. A plugin's state above the limit, less
 100 MB for its header, abandons the round from format 5 on. A single coordinator used to publish it, and could not restore it.
 
-**Test.** `tests/unit/test_state_size.py::test_state_of_the_largest_model_of_one_shape_fits_a_blob`, and
-`tests/integration/test_damaged_backups.py::test_backup_outlasts_the_read_timeout_of_other_commands`.
-The case `large_state` in `tests/integration/test_optimizer_plugins.py` has the plugin.
+**Test.** `tests/unit/core/optimizers/test_state_size.py::test_state_of_the_largest_model_of_one_shape_fits_a_blob`, and
+`tests/integration/cluster/backup/test_damaged_backups.py::test_backup_outlasts_the_read_timeout_of_other_commands`.
+The case `large_state` in `tests/integration/coordinator/test_optimizer_plugins.py` has the plugin.

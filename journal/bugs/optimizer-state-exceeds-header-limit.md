@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** The limit also applies with other optimizers, because a job can change its optimizer.
 
-**Test.** `tests/unit/test_state_size.py::test_header_of_the_state_fits_for_the_longest_accepted_names`.
+**Test.** `tests/unit/core/optimizers/test_state_size.py::test_header_of_the_state_fits_for_the_longest_accepted_names`.

@@ -13,7 +13,7 @@ earlier key runs. That lets an operator copy the old key into a new deployment b
 
 **Cost.** One etcd key. An aggregator of 0.5.0 makes no such check.
 
-**Test.** `tests/integration/test_cluster_key.py`.
+**Test.** `tests/integration/auth/test_cluster_key.py`.
 
 **Failed attempt.** At first a refused aggregator kept trying, and a paused job did not stop it. A second tester (a model)
 restarted the others, and it locked them out.

@@ -12,4 +12,4 @@ so the job could no longer continue in the cluster that had deleted it.
 **Limit.** A second cluster with a copy of the key is not recognized. Refusing every such record would also fail the periodic backup after a restore into emptied coordinators,
 where no cluster can continue the job.
 
-**Test.** `tests/integration/test_restore_conditions.py::test_backup_of_another_cluster_keeps_a_private_job_that_can_continue`.
+**Test.** `tests/integration/cluster/backup/test_restore_conditions.py::test_backup_of_another_cluster_keeps_a_private_job_that_can_continue`.

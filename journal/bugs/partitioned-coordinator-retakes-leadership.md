@@ -11,4 +11,4 @@ the fourth key holder was cut off from the aggregators, or had a slow link. It l
 
 **Cost and limits.** In that time, rounds have three keys. A coordinator detects its partition only as the leader, so it takes one term. [A later fix](sole-key-holder-path-retakes-leadership.md) ties the 10 minutes to the partition.
 
-**Test.** `tests/unit/test_key_holder_comparison.py`.
+**Test.** `tests/unit/coordinator/test_key_holder_comparison.py`.

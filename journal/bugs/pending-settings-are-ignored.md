@@ -16,4 +16,4 @@ Independent testers (models) found these on a real cluster, without faults.
 
 The cost is that an explicit quorum of exactly half the cohort changes too, unless the same update sets it.
 
-The tests are `test_pending_settings.py` in `tests/state_machine` and `tests/integration`, and `tests/unit/test_config_changes.py`.
+The tests are `test_pending_settings.py` in `tests/state_machine` and `tests/integration`, and `tests/unit/protocol/test_config_changes.py`.

@@ -11,5 +11,5 @@ An independent tester (a model) ran a backup between the runbook's stop and dele
 **Cost and limits.** A final backup of such a job needs another directory. [Without a report](backup-saves-stop-of-unreported-restore.md), as in the tester's script, a stop and a withdrawal cannot be told from final ones,
 which a restore must keep. That also applies to the other jobs that the procedure changes, so the runbook first copies the directory.
 
-**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/test_restore_numbering.py`, and
-`tests/integration/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.
+**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/cluster/backup/test_restore_numbering.py`, and
+`tests/integration/cluster/backup/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.

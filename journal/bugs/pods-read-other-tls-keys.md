@@ -12,4 +12,4 @@ It was noted when the [chart](../deployment-files.md) was written.
 
 **Cost and limits.** One more container per pod, with 0.05 cores and 32 MiB. It has no listener, but whoever may `exec` into it, or controls its host, still reads the role's keys. No Kubernetes cluster has run it.
 
-**Test.** `test_pod_mounts_only_its_own_tls_key` in `tests/integration/test_helm_chart.py` runs both containers' commands on the kubelet's layout. It replaces a check that accepted only the two rejected designs.
+**Test.** `test_pod_mounts_only_its_own_tls_key` in `tests/integration/cluster/test_helm_chart.py` runs both containers' commands on the kubelet's layout. It replaces a check that accepted only the two rejected designs.

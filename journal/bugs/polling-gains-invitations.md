@@ -24,4 +24,4 @@ Both fixes were also tried on the virtual clock, with 120 obedient and 60 pollin
 
 Neither removes the gain, so neither is kept. Slots that expire at once were not tried: they would exclude the phones whose scheduler wakes them late.
 
-The tests are `test_polling_gains_no_invitations`, and `test_polling_device_gets_no_slot_that_a_sleeping_one_misses` in `tests/unit/test_privacy_limits.py`.
+The tests are `test_polling_gains_no_invitations`, and `test_polling_device_gets_no_slot_that_a_sleeping_one_misses` in `tests/unit/core/privacy/test_privacy_limits.py`.

@@ -12,4 +12,4 @@ and otherwise that reference bounds the last good version of a harmed pool.
 
 **Failed attempt.** Without that advance, a locale near the minimum group size kept an old reference, and three tests named version 19 instead of 24 to 44.
 
-**Test.** `test_harm_during_the_absence_of_pooled_locales_is_not_in_the_last_good_version` in `tests/unit/test_guard.py`.
+**Test.** `test_harm_during_the_absence_of_pooled_locales_is_not_in_the_last_good_version` in `tests/unit/core/quality/test_guard.py`.

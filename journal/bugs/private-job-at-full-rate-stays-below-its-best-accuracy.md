@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Fix.** Format 6 [averages the iterates](../private-averaging.md). `test_only_a_rollback_to_version_0_resumes_the_large_steps` in `tests/unit/test_private_optimizer.py` passes with unchanged limits:
+**Fix.** Format 6 [averages the iterates](../private-averaging.md). `test_only_a_rollback_to_version_0_resumes_the_large_steps` in `tests/unit/core/privacy/test_private_optimizer.py` passes with unchanged limits:
 it does not dip, and ends 0.55 below the best accuracy. Three of nine other seeds still dip by 1.6 to 1.9.
 
 The rest describes format 5.

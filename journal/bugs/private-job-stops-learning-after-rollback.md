@@ -16,5 +16,5 @@ That correction now follows the spent rounds. The lowest accuracy is then 28.2%,
 - After a rollback to version 0, the momentum builds up over several rounds. Rounds 21 to 30 were within 0.3 points in six cases, and 1.3 to 3.2 lower in three with very large initial values.
 - A job that 0.5.0 has already slowed stays so until a rollback to version 0, because its state does not show whether a pretrained tensor was unfrozen.
 
-**Test.** `tests/unit/test_random_tensors.py`, and `test_rollback_loses_no_accuracy_against_an_uninterrupted_job` in `tests/unit/test_private_optimizer.py`.
+**Test.** `tests/unit/core/versions/test_random_tensors.py`, and `test_rollback_loses_no_accuracy_against_an_uninterrupted_job` in `tests/unit/core/privacy/test_private_optimizer.py`.
 The test that required the low rate after a rollback passes in format 4, and [fails in format 5](private-job-at-full-rate-stays-below-its-best-accuracy.md).

@@ -10,6 +10,6 @@ the public `slice_count`, which costs no privacy, and lowers the effective updat
 
 Cost: with `average` or a plugin, the noise of a step grows by the same factor. The rule belongs to the format in which a job was created,
 so a job of 0.5.0 [keeps its shorter steps](upgraded-private-job-divides-mean-by-slices.md).
-A second tester got those steps by creating a job during the upgrade. That is now refused unless the optimizer normalizes the mean, as `tests/integration/test_job_creation.py` shows.
+A second tester got those steps by creating a job during the upgrade. That is now refused unless the optimizer normalizes the mean, as `tests/integration/coordinator/test_job_creation.py` shows.
 
-Test: `test_private_step_is_independent_of_the_slice_count` in `tests/unit/test_secure_encoding.py`.
+Test: `test_private_step_is_independent_of_the_slice_count` in `tests/unit/core/secure/test_secure_encoding.py`.

@@ -11,4 +11,4 @@ the text ratio of a declared group always has. They now get 62% of the weight on
 A device's own count still does not enter its factor. One that shapes its delta can reach the top class, whose factor can now be twice as large
 if such writers exist. The limit of 12 times the mean weight is unchanged.
 
-`test_small_group_with_most_of_the_text_has_most_of_the_weight` in `tests/unit/test_minority_weights.py` shows it.
+`test_small_group_with_most_of_the_text_has_most_of_the_weight` in `tests/unit/core/weighting/test_minority_weights.py` shows it.

@@ -7,4 +7,4 @@ At a rate of 5 and `proximal_mu` 1, eight clipped steps gave a delta of norm 17,
 
 The factor is now at most 1, which returns a parameter to its base. With `proximal_mu` 0, an optimizer without a rate is no longer refused.
 
-Test: `test_term_does_not_diverge_at_a_rate_that_only_clipping_keeps_stable` in `tests/unit/test_client_proximal.py`.
+Test: `test_term_does_not_diverge_at_a_rate_that_only_clipping_keeps_stable` in `tests/unit/client/test_client_proximal.py`.

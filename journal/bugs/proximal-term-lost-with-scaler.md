@@ -8,4 +8,4 @@ Nothing on a gradient tells scaling from clipping, so the adapter now wraps `Gra
 
 The term also made a sparse gradient dense, which `SparseAdam` refuses. That optimizer now gets a sparse one again.
 
-[A later design](../proximal-term.md) replaced this fix. Test: `test_term_counts_once_per_step` in `tests/unit/test_client_proximal.py`.
+[A later design](../proximal-term.md) replaced this fix. Test: `test_term_counts_once_per_step` in `tests/unit/client/test_client_proximal.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) found it (issue 36). After an outage during a se
 
 The verified file and the running download were one object, which the link measurement truncates. The verified file now has its own list of the same chunks, so no bytes are copied. By reading, the other clients are not affected: Kotlin checks the digest at each use, and JavaScript copies the bytes before it measures.
 
-Test: `test_failed_second_prefetch_keeps_the_verified_file` in `tests/unit/test_client_prefetch.py`.
+Test: `test_failed_second_prefetch_keeps_the_verified_file` in `tests/unit/client/test_client_prefetch.py`.

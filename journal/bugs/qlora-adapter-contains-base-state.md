@@ -12,4 +12,4 @@ and stored even with `include_frozen=False`, because they can be random. VeLoRA'
 Cost: none. A file that was saved earlier keeps its tensors and roles.
 
 Tests: `test_quantization_state_of_the_base_is_omitted`, which imitates the entries, and `test_constant_projections_are_stored_as_frozen` in
-`tests/unit/test_client_huggingface.py`. The tester's script passed with bitsandbytes itself at 4 bits, and another tester's at 8.
+`tests/unit/client/test_client_huggingface.py`. The tester's script passed with bitsandbytes itself at 4 bits, and another tester's at 8.

@@ -11,4 +11,4 @@ A first fit included the values near 0, whose signs differ in the devices' quant
 
 The second fit costs several passes over each matrix per round.
 
-`test_rows_whose_gradient_is_below_their_decay_are_learned` and `test_l2_penalty_that_adam_normalizes_is_not_amplified` in `tests/unit/test_step_bounds.py` show them.
+`test_rows_whose_gradient_is_below_their_decay_are_learned` and `test_l2_penalty_that_adam_normalizes_is_not_amplified` in `tests/unit/core/optimizers/test_step_bounds.py` show them.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). `deployment generate` exited with 0, t
 
 **Cost and limits.** A rotation by 0.5.0 left no history, so such a node then still needs `rookfl certificate renew`.
 
-**Test.** `test_node_that_is_added_again_after_a_rotation_gets_a_new_certificate` in `tests/unit/test_key_history.py`.
+**Test.** `test_node_that_is_added_again_after_a_rotation_gets_a_new_certificate` in `tests/unit/auth/test_key_history.py`.

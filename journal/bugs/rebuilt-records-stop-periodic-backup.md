@@ -8,4 +8,4 @@ Found by an independent tester (a model). Each `backup create` reported "holds v
 
 **Fix.** A record without a publication time also counts as rebuilt if the other side has one, and equal digests. The backup keeps the original.
 
-**Test.** `tests/integration/test_salvage.py::test_version_with_a_damaged_key_is_restored_and_periodic_backups_continue`.
+**Test.** `tests/integration/cluster/backup/test_salvage.py::test_version_with_a_damaged_key_is_restored_and_periodic_backups_continue`.

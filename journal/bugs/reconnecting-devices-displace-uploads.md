@@ -24,4 +24,4 @@ About 960 devices should report. More of them now get an answer, but these round
 **Cost.** In a full table, uploads wait in the kernel's queue with all other connections, and a silent connection holds its slot for 2 s.
 
 **Tests.** `test_reconnecting_devices_do_not_evict_the_new_connection_of_an_upload` and `test_no_upload_is_cut_while_evicted_devices_keep_reconnecting`
-in `tests/unit/test_descriptor_limit.py`.
+in `tests/unit/aggregator/test_descriptor_limit.py`.

@@ -12,4 +12,4 @@ An old host that starts during the outage has [its own rule](old-host-starts-dur
 
 **Cost.** If all new hosts were started and refused while the old ones ran, one of them needs a restart after the old ones stop.
 
-**Test.** `test_refused_old_host_stays_excluded_until_a_live_coordinator_lists_it` in `tests/unit/test_address_guard.py`.
+**Test.** `test_refused_old_host_stays_excluded_until_a_live_coordinator_lists_it` in `tests/unit/coordinator/test_address_guard.py`.

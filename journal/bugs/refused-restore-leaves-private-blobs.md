@@ -11,4 +11,4 @@ concurrent restore that has lost them is refused.
 
 **Cost and limits.** An interrupted restore, and the command of 0.5.0, still leave their uploads.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_refused_restore_discards_its_uploads`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_refused_restore_discards_its_uploads`.

@@ -18,5 +18,5 @@ earlier release, but only the device's read knew that. Everything else took that
 **Limit.** The targeting that a stored release had is unknown, so it gets that of the time of the check.
 
 **Tests.** `test_untargeted_device_keeps_no_stored_release_with_weaker_privacy` and `test_stored_extended_model_reaches_only_the_apps_that_its_job_targets`
-in `tests/integration/test_release_rules.py`, `test_gate_compares_with_the_release_that_untargeted_devices_have_kept` in `test_release_gate.py`, and
-`test_untargeted_device_keeps_its_release_after_many_targeted_ones` in `tests/unit/test_release_targeting.py`.
+in `tests/integration/coordinator/releases/test_release_rules.py`, `test_gate_compares_with_the_release_that_untargeted_devices_have_kept` in `test_release_gate.py`, and
+`test_untargeted_device_keeps_its_release_after_many_targeted_ones` in `tests/unit/core/records/test_release_targeting.py`.

@@ -14,4 +14,4 @@ background, repairs what it can, and refuses until it has finished.
 20 times as long as it took, and at least 60 s.
 
 **Test.** `test_coordinator_has_not_caught_up_on_an_undecodable_job` in `tests/state_machine/test_damaged_disks.py`, and
-`test_removal_waits_while_only_the_removed_disk_has_an_intact_model` in `tests/integration/test_coordinator_disks.py`.
+`test_removal_waits_while_only_the_removed_disk_has_an_intact_model` in `tests/integration/coordinator/test_coordinator_disks.py`.

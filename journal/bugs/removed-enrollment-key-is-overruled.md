@@ -15,4 +15,4 @@ Waiting longer for every reply lets one slow holder delay all uploads. Waiting o
 
 It takes two faults: the wrong order, and a holder that is late or has lost its database. [Rotation](../../docs/key-holders.md#rotation) states the order and the bound.
 
-**Test.** `test_removed_enrollment_key_is_overruled_only_after_a_second_fault` in `tests/integration/test_key_holders.py`.
+**Test.** `test_removed_enrollment_key_is_overruled_only_after_a_second_fault` in `tests/integration/key_holder/test_key_holders.py`.

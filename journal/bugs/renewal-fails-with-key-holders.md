@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/unit/test_certificate_renewal.py`.
+**Test.** `tests/unit/cluster/test_certificate_renewal.py`.

@@ -11,4 +11,4 @@ later manifests, it says that the earlier archive is still needed.
 
 **Cost and limits.** It reads only the first and last earlier manifest. `verify --archive` reads all.
 
-**Test.** `tests/integration/test_archives.py::test_second_archive_directory_is_not_taken_for_a_copy`.
+**Test.** `tests/integration/cli/test_archives.py::test_second_archive_directory_is_not_taken_for_a_copy`.

@@ -10,5 +10,5 @@ Found by an independent tester (a model).
 
 **Cost and limits.** If that manifest is archived, the current settings still decide.
 
-**Test.** The test of a job with a `source` in `tests/integration/test_targeting.py`, which updates the job before it
+**Test.** The test of a job with a `source` in `tests/integration/coordinator/leader/test_targeting.py`, which updates the job before it
 repeats the creation.

@@ -8,4 +8,4 @@ Any new tensor in `.grad` was taken for a `zero_grad`, although it contained the
 
 Cost: two passes over the parameters per accumulated batch, and the use of PyTorch's private `queue_callback` and `_current_graph_task_id`.
 
-Test: `tests/unit/test_client_proximal.py`.
+Test: `tests/unit/client/test_client_proximal.py`.

@@ -16,4 +16,4 @@ It did catch `ulimit -n 100` and `ulimit -v 2000000`, under which etcd cannot st
 **Fix.** An exit does not count if that run has logged one of the operating system's errors for an exhausted resource. This is a list of messages again, but a
 closed one that is not etcd's, and a match can only keep data. The cost: if damage makes etcd allocate more than the host has, the member stays down until an operator empties its directory.
 
-**Test.** `test_resource_limit_that_only_intact_data_exceeds_keeps_it` in `tests/integration/test_etcd_membership.py`.
+**Test.** `test_resource_limit_that_only_intact_data_exceeds_keeps_it` in `tests/integration/etcd_supervisor/test_etcd_membership.py`.

@@ -12,4 +12,4 @@ the command exited with 0, and that version had no model.
 **Cost and limits.** One directory listing per version. It proves one copy, and the other coordinators fetch what they lack after the commit, so keep the backup.
 A command of 0.5.0 gets no such check.
 
-**Test.** `test_restore_whose_uploads_are_lost_is_refused` in `tests/integration/test_backup_races.py`.
+**Test.** `test_restore_whose_uploads_are_lost_is_refused` in `tests/integration/cluster/backup/test_backup_races.py`.

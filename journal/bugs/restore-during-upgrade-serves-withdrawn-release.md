@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** That release has the time of the operator's machine.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_restore_into_release_0_4_serves_the_named_release`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_restore_into_release_0_4_serves_the_named_release`.

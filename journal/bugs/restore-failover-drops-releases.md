@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** A restore reads each released model again.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_restore_keeps_releases_at_a_coordinator_that_missed_the_uploads`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_restore_keeps_releases_at_a_coordinator_that_missed_the_uploads`.

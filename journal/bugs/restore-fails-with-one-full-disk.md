@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_restore_omits_a_coordinator_with_a_full_disk`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_restore_omits_a_coordinator_with_a_full_disk`.

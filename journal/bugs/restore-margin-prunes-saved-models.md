@@ -13,4 +13,4 @@ list the lost ranges of every restore, and both the policy and the forecast woul
 **Fix.** The job record now [lists the skipped ranges](../restore-numbering.md), and the policy and the forecast count versions by index.
 Placeholders that earlier releases have stored still count.
 
-**Test.** `tests/integration/test_restore_numbering.py::test_lost_versions_do_not_displace_recent_models`, and `tests/unit/test_numbering.py`.
+**Test.** `tests/integration/cluster/backup/test_restore_numbering.py::test_lost_versions_do_not_displace_recent_models`, and `tests/unit/core/test_numbering.py`.

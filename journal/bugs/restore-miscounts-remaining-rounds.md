@@ -9,4 +9,4 @@ A job whose `max_version` was below its latest version got a skipped one, so tha
 
 **Fix.** It counts the versions up to `max_version` in the saved numbering, and adds that count to the new version.
 
-**Test.** The two `test_max_version_*` tests of `tests/unit/test_restore.py`.
+**Test.** The two `test_max_version_*` tests of `tests/unit/cluster/test_restore.py`.

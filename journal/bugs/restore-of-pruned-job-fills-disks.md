@@ -12,4 +12,4 @@ Found by an independent tester (a model). A job of 64 MiB left 240 MiB of upload
 **Cost and limits.** One more upload. A coordinator up to 0.5.0 reports no free space, and gets every model.
 The coordinator that answers `job delete` must have some of the uploads.
 
-**Tests.** `test_restore_undoes_no_prune_without_disk_space` and `test_delete_discards_the_uploads_of_an_interrupted_restore` in `tests/integration/test_restore_conditions.py`.
+**Tests.** `test_restore_undoes_no_prune_without_disk_space` and `test_delete_discards_the_uploads_of_an_interrupted_restore` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** Two jobs that each released a version of the other need `--withdraw-missing-releases`.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_restore_refuses_to_drop_an_earlier_release`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_restore_refuses_to_drop_an_earlier_release`.

@@ -10,4 +10,4 @@ An independent tester (a model) found it. After the restore of a job with a rete
 
 **Cost and limits.** Up to 16 more models per job in that hour.
 
-**Test.** `test_restore_keeps_the_candidate_of_a_recent_comparison` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_restore_keeps_the_candidate_of_a_recent_comparison` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -11,4 +11,4 @@ pruned the model, and the restore of the releasing job was refused.
 
 **Cost and limits.** More incremental backups of these jobs. An earlier backup with this gap needs `--pin` in the source's restore.
 
-**Test.** `test_backup_saves_the_pin_of_every_saved_release` in `tests/integration/test_backup_races.py`.
+**Test.** `test_backup_saves_the_pin_of_every_saved_release` in `tests/integration/cluster/backup/test_backup_races.py`.

@@ -11,4 +11,4 @@ It took its devices back, so its entry job published nothing. If a successor had
 
 **Cost.** The earlier bug is open again.
 
-**Test.** `test_restored_stopped_arm_reserves_no_devices` in `tests/integration/test_restore_numbering.py`.
+**Test.** `test_restored_stopped_arm_reserves_no_devices` in `tests/integration/cluster/backup/test_restore_numbering.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) found it. With `--withdraw-missing-releases`, de
 
 **Cost and limits.** Such a restore reads some flagged models. It does not see the flags of a job that is restored later into another cluster.
 
-**Test.** `test_withdrawal_of_a_missing_release_serves_no_copy_of_a_flagged_model` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_withdrawal_of_a_missing_release_serves_no_copy_of_a_flagged_model` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -10,4 +10,4 @@ release that was not withdrawn, which can be such a model, and the restore serve
 Limits: the command reads the flags of the model's own job, from the same backup directory. It misses a flag that was set after the backup, that of
 a job saved elsewhere, and that of a third job from which the model was copied before the flag. A program that posts its own restore is not checked.
 
-Test: `tests/integration/test_regression_guard.py::test_restore_falls_back_to_no_flagged_release`.
+Test: `tests/integration/coordinator/releases/test_regression_guard.py::test_restore_falls_back_to_no_flagged_release`.

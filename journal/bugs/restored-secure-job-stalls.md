@@ -8,4 +8,4 @@ stayed `running`. It took the key holders' raised counts for the first ones of i
 Until a restored or re-created secure job has published a round, it now assumes that devices may have reports that it does not know. If
 their aborts cost the quorum, it is `blocked` and names the rollback.
 
-The test is `test_restored_job_names_the_rollback_if_devices_decline_its_base` in `tests/integration/test_secure_rounds.py`.
+The test is `test_restored_job_names_the_rollback_if_devices_decline_its_base` in `tests/integration/key_holder/test_secure_rounds.py`.

@@ -11,4 +11,4 @@ A job that was already paused behaves as it would have without the restore.
 
 **Cost.** Accepting it takes a second `resume`.
 
-**Test.** `test_first_resume_after_a_restore_accepts_no_regression` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_first_resume_after_a_restore_accepts_no_regression` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). The job's first gate then had no basel
 
 **Cost and limits.** One model. `job prune` still deletes it.
 
-**Test.** `tests/unit/test_retention_policy.py::test_version_0_is_kept_without_a_thinned_series`.
+**Test.** `tests/unit/core/settings/test_retention_policy.py::test_version_0_is_kept_without_a_thinned_series`.

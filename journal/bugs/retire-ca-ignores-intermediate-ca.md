@@ -10,4 +10,4 @@ A developer (a model) gave a key holder a certificate from an intermediate CA of
 
 **Cost.** `certificate status` and `retire-ca` make one more handshake per CA with such a holder. The status shows the root as its issuer.
 
-**Test.** `tests/integration/test_intermediate_ca.py`.
+**Test.** `tests/integration/auth/test_intermediate_ca.py`.

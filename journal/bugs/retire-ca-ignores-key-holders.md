@@ -15,5 +15,5 @@ No other step needs them: a holder verifies no certificate, and has none of the 
 
 **Cost.** With a holder down, or a coordinator of release 0.5.0, `retire-ca` needs `--force`.
 
-**Tests.** `test_old_ca_is_retired_only_once_no_key_holder_uses_it` in `tests/integration/test_key_holder_deployment.py`, and
-`tests/unit/test_certificate_renewal.py`.
+**Tests.** `test_old_ca_is_retired_only_once_no_key_holder_uses_it` in `tests/integration/key_holder/test_key_holder_deployment.py`, and
+`tests/unit/cluster/test_certificate_renewal.py`.

@@ -14,5 +14,5 @@ A restored job keeps its earlier salts for this comparison.
 **Cost and limits.** The job's record grows by 34 bytes per restore. A restore cannot return what the backup lacks: the receipts of later rounds,
 and those of evaluations. With another `cluster.key`, no pseudonym matches. Clients then report an unknown outcome.
 
-**Tests.** In `tests/integration/test_expired_outcomes.py`: `test_receipt_is_repeated_after_the_ticket_key_is_retired` and
+**Tests.** In `tests/integration/aggregator/test_expired_outcomes.py`: `test_receipt_is_repeated_after_the_ticket_key_is_retired` and
 `test_receipt_is_repeated_after_restores`. `test_secrets_rotate_without_losing_a_round` expected the 403 for a counted update, and now expects it for a new upload.

@@ -7,4 +7,4 @@ it accepts the regression, after which the worse versions need no gate. An opera
 
 A resumption of a job in the state `blocked` now leaves the regression as it is.
 
-`tests/integration/test_regression_guard.py::test_retry_of_a_blocked_job_accepts_no_regression` shows it.
+`tests/integration/coordinator/releases/test_regression_guard.py::test_retry_of_a_blocked_job_accepts_no_regression` shows it.

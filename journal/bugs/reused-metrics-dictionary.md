@@ -6,4 +6,4 @@ An independent tester (a model) found it. A training function returned the same 
 
 The Python and Kotlin clients now copy the metrics after each call, as JavaScript did. Kotlin's case was found by reading, and has no test of its own.
 
-Test: `test_each_model_keeps_its_scores_if_train_reuses_the_metrics_dictionary` in `tests/unit/test_client_shared_buffers.py`.
+Test: `test_each_model_keeps_its_scores_if_train_reuses_the_metrics_dictionary` in `tests/unit/client/test_client_shared_buffers.py`.

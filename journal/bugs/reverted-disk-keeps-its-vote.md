@@ -11,4 +11,4 @@ with a lagging follower, `latest` fell from 2 to 1, and version 2 was published 
 
 **Cost.** One small read every 0.5 s.
 
-**Test.** `test_disk_that_reverts_under_a_running_supervisor_rejoins` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_disk_that_reverts_under_a_running_supervisor_rejoins` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

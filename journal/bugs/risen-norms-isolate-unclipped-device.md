@@ -22,4 +22,4 @@ The cost is one more request and disk write per holder and round, off the critic
 A fleet [barely above its quorum](fleet-near-quorum-cannot-retrain-model.md) is blocked unless the bound holds.
 Holders cannot verify the histogram, so [servers that lie](crafted-secure-round.md) still pass.
 
-The tests are `test_normalized_round_cannot_isolate_a_device_after_norms_rose` and the two after it in `tests/integration/test_secure_overlap.py`, and `tests/unit/test_norm_spread.py`.
+The tests are `test_normalized_round_cannot_isolate_a_device_after_norms_rose` and the two after it in `tests/integration/key_holder/test_secure_overlap.py`, and `tests/unit/test_norm_spread.py`.

@@ -10,4 +10,4 @@ An independent tester (a model) changed a pretrained job from true to false unde
 
 **Cost.** One more blob is read, once per upgraded job. If every copy of it is lost, the job continues as with true.
 
-**Test.** `test_restart_does_not_raise_a_controlled_rate` in `tests/unit/test_random_tensors.py`.
+**Test.** `test_restart_does_not_raise_a_controlled_rate` in `tests/unit/core/versions/test_random_tensors.py`.

@@ -13,4 +13,4 @@ in the version records. If the latest version has no age either, the model is co
 
 **Cost.** A rollback reads one more manifest. The comparison needs the model of version 0, and without it the version counts as trained.
 
-**Tests.** `test_rollback_and_source_have_the_age_of_their_version` in `tests/integration/test_young_source.py`, and `test_repeated_model_keeps_its_age` in `tests/unit/test_outliers.py`.
+**Tests.** `test_rollback_and_source_have_the_age_of_their_version` in `tests/integration/aggregator/test_young_source.py`, and `test_repeated_model_keeps_its_age` in `tests/unit/core/aggregation/test_outliers.py`.

@@ -11,4 +11,4 @@ The tensor's step grew from at most 0.009 to 0.24.
 
 **Cost and limit.** A private job's rollback reads that manifest again. If it is archived or older than format 5, the parent's tensors stay, because dropping all would [stall the job](private-job-stops-learning-after-rollback.md).
 
-**Tests.** The histories with `rollback-0 round rollback-` in `tests/unit/test_random_tensors.py`.
+**Tests.** The histories with `rollback-0 round rollback-` in `tests/unit/core/versions/test_random_tensors.py`.

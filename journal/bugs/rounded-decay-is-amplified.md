@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Fix.** In format 6, [narrow tensors are uploaded in float32](../device-penalties.md). `test_decay_of_a_narrow_table_with_int2_uploads_is_not_amplified` in `tests/unit/test_step_bounds.py`
+**Fix.** In format 6, [narrow tensors are uploaded in float32](../device-penalties.md). `test_decay_of_a_narrow_table_with_int2_uploads_is_not_amplified` in `tests/unit/core/optimizers/test_step_bounds.py`
 passes with its unchanged limit. Its devices now obey the job's `exact_tensors`, as apps do.
 
 The rest describes format 5.

@@ -8,4 +8,4 @@ The clients did not know to which named job an entry of `routed_round_ids` belon
 
 All three now store each entry's named job, and a round replaces only an entry of that job. An entry stored by an earlier release can cost one repeated training.
 
-Test: `tests/integration/test_routed_rounds.py`.
+Test: `tests/integration/coordinator/leader/test_routed_rounds.py`.

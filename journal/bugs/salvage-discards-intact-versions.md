@@ -11,4 +11,4 @@ with 1. A restore without the last optimizer state publishes the model again as 
 
 **Cost and limits.** A private job that is restored without its last states is stopped.
 
-**Test.** `tests/integration/test_damaged_backups.py::test_source_without_sums_and_states_keeps_every_model`.
+**Test.** `tests/integration/cluster/backup/test_damaged_backups.py::test_source_without_sums_and_states_keeps_every_model`.

@@ -11,5 +11,5 @@ record. The command exits with 1.
 
 **Cost and limits.** That job is named, not saved. An interrupted restore that has written version records is named too.
 
-**Test.** `tests/integration/test_salvage.py::test_job_with_a_damaged_key_is_named_and_a_deleted_job_is_not` and
+**Test.** `tests/integration/cluster/backup/test_salvage.py::test_job_with_a_damaged_key_is_named_and_a_deleted_job_is_not` and
 `test_evaluation_with_a_damaged_key_is_named`.

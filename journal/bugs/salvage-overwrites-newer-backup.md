@@ -12,4 +12,4 @@ file also has a checksum now.
 **Cost and limits.** Other salvages need another directory.
 
 **Test.**
-`tests/integration/test_damaged_backups.py::test_saved_record_is_neither_replaced_by_an_older_nor_trusted_if_damaged`.
+`tests/integration/cluster/backup/test_damaged_backups.py::test_saved_record_is_neither_replaced_by_an_older_nor_trusted_if_damaged`.

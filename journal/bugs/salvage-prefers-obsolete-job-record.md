@@ -12,4 +12,4 @@ Taking the lower of the two was rejected, because one bit could then hide the ne
 
 **Cost and limits.** One comparison per revision. A deletion has no `mod_revision`, so its key is not repaired.
 
-**Test.** `test_raised_revision_of_an_obsolete_job_record_costs_no_version` in `tests/integration/test_salvage.py`.
+**Test.** `test_raised_revision_of_an_obsolete_job_record_costs_no_version` in `tests/integration/cluster/backup/test_salvage.py`.

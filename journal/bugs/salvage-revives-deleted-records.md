@@ -11,4 +11,4 @@ A job with a reused ID got the deleted job's record in place of a lost version r
 
 **Cost and limits.** If the tombstone is lost too, such records still return. The command then reports the damaged database, and exits with 1.
 
-**Test.** `test_job_whose_deletion_is_lost_is_not_saved` and the next test in `tests/integration/test_salvage.py`.
+**Test.** `test_job_whose_deletion_is_lost_is_not_saved` and the next test in `tests/integration/cluster/backup/test_salvage.py`.

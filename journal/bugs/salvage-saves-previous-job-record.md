@@ -11,4 +11,4 @@ It exits with 1 unless etcd served that one. It names an evaluation or the audit
 
 **Cost.** The database is read into memory once.
 
-**Test.** `test_damage_around_the_last_job_record_costs_no_version` and `test_audit_log_with_a_damaged_key_is_named` in `tests/integration/test_salvage.py`.
+**Test.** `test_damage_around_the_last_job_record_costs_no_version` and `test_audit_log_with_a_damaged_key_is_named` in `tests/integration/cluster/backup/test_salvage.py`.

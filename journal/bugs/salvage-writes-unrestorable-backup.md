@@ -10,5 +10,5 @@ Found by an independent tester (a model), with one flipped bit in the etcd key o
 
 **Cost.** The rebuilt records of that page have no publication time, which the command reports with exit code 1.
 
-**Test.** `tests/integration/test_salvage.py::test_version_with_a_damaged_key_is_restored_and_periodic_backups_continue` and
+**Test.** `tests/integration/cluster/backup/test_salvage.py::test_version_with_a_damaged_key_is_restored_and_periodic_backups_continue` and
 `test_backup_with_a_gap_in_its_versions_is_not_written`.

@@ -10,4 +10,4 @@ clip norm would give the slowest honest devices a quarter of their weight, which
 cannot hold together with sampling. Private and secure jobs sample no rows.
 
 The [threat model](../../docs/security.md#threat-model) now gives the true bound, 1.25 / sqrt(`min_row_fraction`) times the clip norm.
-The test is `test_sampled_rows_stay_within_their_multiple_of_the_clip_norm` in `tests/unit/test_privacy_limits.py`.
+The test is `test_sampled_rows_stay_within_their_multiple_of_the_clip_norm` in `tests/unit/core/privacy/test_privacy_limits.py`.

@@ -24,4 +24,4 @@ With a penalty of 4e-4 per round and 20 updates, the accuracy on the *used* feat
 But a trained value with a small, steady gradient toward 0 then stalls, also without any penalty: `test_lasting_rise_of_the_reported_loss_does_not_stall_training` kept an error of 0.24 (limit 0.15).
 Sums alone cannot tell the two apart. The variance of a value's deltas between devices could, but needs a second sum.
 
-**Tests,** in `tests/unit/test_device_penalties.py`: `test_scattered_unused_values_move_by_their_penalty` shows it, and `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` the bound.
+**Tests,** in `tests/unit/core/optimizers/test_device_penalties.py`: `test_scattered_unused_values_move_by_their_penalty` shows it, and `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` the bound.

@@ -19,9 +19,9 @@ The networks were trained on pooled gradients without metrics. Each entry is the
 | **Or 1 × the RMS** | 85.9 | 40.9, 47.0 | 38.6, 45.4 | 5.5, 39.4 | 24.6, 44.4 |
 | Or 0.5 × the RMS | 85.9 | 41.2, 46.6 | 38.8, 45.7 | 5.9, 39.8 | 25.5, 44.3 |
 
-Growth only and 2 × the RMS fail `tests/unit/test_low_device_rate.py`, whose values shrink steadily. With 0.5, a penalty 10 times as large left the table 58.7 instead of 76.8.
+Growth only and 2 × the RMS fail `tests/unit/core/optimizers/test_low_device_rate.py`, whose values shrink steadily. With 0.5, a penalty 10 times as large left the table 58.7 instead of 76.8.
 A comparison with the values that have never shrunk gave 84.6 there, but needs a second bit and a test of their number.
 
 The penalty is [still amplified within the bound](scattered-unused-values-are-amplified.md).
 
-Test: `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` in `tests/unit/test_device_penalties.py`.
+Test: `test_penalty_that_no_fit_recognizes_keeps_the_step_bound` in `tests/unit/core/optimizers/test_device_penalties.py`.

@@ -9,4 +9,4 @@ Keys are now language ranges, as in targeting, and a locale gets its most specif
 A job of 0.5.0 has stored `zh-Hans` as `zh`. That still covers simplified Chinese, and no longer traditional Chinese if `zh-Hant` has a key.
 The plan of a job with a script's share now depends on the likely scripts in `langcodes`, as the reading of its keys always has.
 
-`test_most_specific_share_covers_a_locale` in `tests/unit/test_stratum_names.py` shows it.
+`test_most_specific_share_covers_a_locale` in `tests/unit/core/settings/test_stratum_names.py` shows it.

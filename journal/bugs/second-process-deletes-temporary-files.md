@@ -11,4 +11,4 @@ then made the first one's blob writes fail.
 
 **Cost.** None.
 
-**Test.** `test_second_process_leaves_the_data_directory_alone` in `tests/integration/test_coordinator_disks.py`.
+**Test.** `test_second_process_leaves_the_data_directory_alone` in `tests/integration/coordinator/test_coordinator_disks.py`.

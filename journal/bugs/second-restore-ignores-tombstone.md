@@ -11,5 +11,5 @@ lineages.
 
 **Cost and limits.** Two new stored fields.
 
-**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/test_restore_numbering.py`, and
-`tests/integration/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.
+**Test.** That fix was [replaced](../restore-numbering.md). See `tests/integration/cluster/backup/test_restore_numbering.py`, and
+`tests/integration/cluster/backup/test_restore.py::test_second_restore_of_a_backup_cannot_spend_a_budget_again`.

@@ -15,4 +15,4 @@ adaptive rounds record their sum's norm too.
 An unforeseen change costs one attempt, and a small fleet a [repeat of its base](secure-job-needs-rollback.md).
 
 The tests are `test_rollback_restores_the_clip_norm_that_fits_its_model`, `test_round_that_a_lowered_clip_norm_has_shortened_is_retried`, and
-the two `publishes_the_mean_after` tests in `tests/unit/test_sum_precision.py`.
+the two `publishes_the_mean_after` tests in `tests/unit/core/aggregation/test_sum_precision.py`.

@@ -8,4 +8,4 @@ are controls, which count as about zero, so noise had 0.56 and stayed below the 
 The leader now divides the reported densities by the root of the other values' share, and multiplies the devices' limit by it. Installed apps need no change.
 A job that release 0.5.0 created does not scale its controls, and keeps its limit.
 
-The test is in `tests/unit/test_secure_density.py`.
+The test is in `tests/unit/core/secure/test_secure_density.py`.

@@ -9,4 +9,4 @@ The ticket of a secure round now holds the check-in's app version, so installed 
 If a part of the anonymous norms has changed, the limits keep their earlier app versions. A secure manifest thereby shows each
 update's app version, as a plain one does.
 
-The test is `test_only_the_app_version_that_set_the_limits_lifts_them` in `tests/integration/test_secure_rounds.py`.
+The test is `test_only_the_app_version_that_set_the_limits_lifts_them` in `tests/integration/key_holder/test_secure_rounds.py`.

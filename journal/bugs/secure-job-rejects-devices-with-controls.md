@@ -12,4 +12,4 @@ down to 1e-7, no device is rejected and every step is within 5% of the mean.
 The cost is a slower start: the controls reach the mean gradient within 2 rounds at a rate of 0.001, 4 at 2e-5 and 8 at 1e-7, instead of 1.
 The adapted scale alone was tried, because it reaches [installed apps](installed-apps-limit-secure-statistics.md). At 2e-5 it still rejected 8 of them for one round, and at 1e-7 for good.
 
-The tests are the secure ones in `tests/unit/test_delta_parts.py`.
+The tests are the secure ones in `tests/unit/core/aggregation/test_delta_parts.py`.

@@ -14,4 +14,4 @@ mean's standard error, so the cluster test's tolerance is 0.03 for 100 devices, 
 
 A job's first round [still corrects no dropout](secure-sums-have-no-subgroups.md).
 
-The tests are in `tests/unit/test_secure_metrics.py`, and `test_mean_does_not_favor_a_small_locale` in `tests/integration/test_secure_rounds.py`.
+The tests are in `tests/unit/core/secure/test_secure_metrics.py`, and `test_mean_does_not_favor_a_small_locale` in `tests/integration/key_holder/test_secure_rounds.py`.

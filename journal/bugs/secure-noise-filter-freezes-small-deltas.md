@@ -46,4 +46,4 @@ With 24 devices and three rounds of `adam`, these shares of the used values neve
 | Masked matrix of 256 x 256 | 0.1% | 1.8% | 18% | 0% |
 | Its constants that moved | 0% | 0% | 1.7% | 100% |
 
-Tests, in `tests/unit/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job` and `test_share_of_lost_or_moved_values_is_bounded_by_the_size_of_the_deltas`.
+Tests, in `tests/unit/core/secure/test_secure_noise.py`: `test_tensor_with_small_deltas_follows_a_plain_job` and `test_share_of_lost_or_moved_values_is_bounded_by_the_size_of_the_deltas`.

@@ -10,5 +10,5 @@ The alert's rule also omitted `invalid_example_count`, and now includes it.
 
 Cost: servers learn that a device's delta was not finite. Apps with the SDK of 0.5.0 still abort without a cause.
 
-Tests: `test_non_finite_update_is_counted_once_per_ticket` in `tests/integration/test_secure_rounds.py`,
-`tests/integration/test_client_reports.py` for Kotlin and JavaScript, and `deploy/prometheus/alerts_test.yml`.
+Tests: `test_non_finite_update_is_counted_once_per_ticket` in `tests/integration/key_holder/test_secure_rounds.py`,
+`tests/integration/client/test_client_reports.py` for Kotlin and JavaScript, and `deploy/prometheus/alerts_test.yml`.

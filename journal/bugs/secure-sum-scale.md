@@ -12,4 +12,4 @@ that 32 bits cannot serve are refused.
 A value has 24 or 32 bits instead of 16. A round that is not normalized is abandoned, with advice, if its updates are too
 small for its clip norm ([secure-average-first-round](secure-average-first-round.md)). A modified app can now move a sum as far as all clipped updates together.
 
-The tests are in `tests/unit/test_sum_precision.py`.
+The tests are in `tests/unit/core/aggregation/test_sum_precision.py`.

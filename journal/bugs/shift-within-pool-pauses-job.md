@@ -31,4 +31,4 @@ But the guard lost 22 harms that it had found, among them tenfold ones, and slow
 
 **Fix.** The [paired guard](../paired-guard.md). A shift only starts a check, in which each device scores both versions.
 
-**Tests.** `test_shift_between_small_locales_is_no_regression`, `test_replacement_of_small_locales_is_no_regression` and `test_harm_after_a_shift_is_found` in `tests/unit/test_guard.py`. The last allows 14 rounds, not 3, because the checks of a shift come first.
+**Tests.** `test_shift_between_small_locales_is_no_regression`, `test_replacement_of_small_locales_is_no_regression` and `test_harm_after_a_shift_is_found` in `tests/unit/core/quality/test_guard.py`. The last allows 14 rounds, not 3, because the checks of a shift come first.

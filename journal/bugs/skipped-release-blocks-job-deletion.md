@@ -10,4 +10,4 @@ An independent tester (a model) found it. Such a release could not be withdrawn 
 
 **Cost and limits.** Their models can then be pruned.
 
-**Test.** `test_release_that_a_withdrawal_has_skipped_prevents_no_deletion` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_release_that_a_withdrawal_has_skipped_prevents_no_deletion` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -31,4 +31,4 @@ the first cohort of distinct devices needs 1 / (m f) rounds' time to wake, whate
 [A period that was too long for another reason](slow-commits-lengthen-check-in-period.md) is fixed.
 
 **Tests.** `test_rounds_keep_half_their_pace_after_most_of_the_fleet_leaves_at_once` and `test_rounds_regain_half_their_pace_once_an_overload_ends`
-in `tests/unit/test_steering.py`.
+in `tests/unit/core/rounds/test_steering.py`.

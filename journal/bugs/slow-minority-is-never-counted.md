@@ -22,4 +22,4 @@ On the virtual clock, that population's converged rounds last 22 s. Short rounds
 Over 0.5% of a cohort that falsely report slow links now lengthen converged rounds, at most to the deadline. Before, that took 1% in one stratum.
 Confirming reports by late arrivals was not built: a group that gives up when it sees the round closed would never be confirmed.
 
-`tests/unit/test_slow_groups.py` shows the bug, and that a few stragglers change nothing.
+`tests/unit/core/rounds/test_slow_groups.py` shows the bug, and that a few stragglers change nothing.

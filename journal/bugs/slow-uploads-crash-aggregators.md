@@ -9,4 +9,4 @@ An independent tester (a model) sent slow uploads to aggregators with a hard lim
 
 **Fix.** The sample is skipped, at no cost. The exhaustion itself has [its own fix](descriptor-limit-excludes-devices.md).
 
-**Test.** `test_health_sampling_continues_after_descriptor_exhaustion` in `tests/unit/test_descriptor_limit.py`.
+**Test.** `test_health_sampling_continues_after_descriptor_exhaustion` in `tests/unit/aggregator/test_descriptor_limit.py`.

@@ -9,4 +9,4 @@ An independent tester (a model) trained two 256 x 256 matrices from 0 under `ada
 
 The norm of their difference must now be within that of the errors too. The cost is one more pass over two tensors that pass the first test.
 
-The tests are the last two in `tests/unit/test_secure_noise.py`.
+The tests are the last two in `tests/unit/core/secure/test_secure_noise.py`.

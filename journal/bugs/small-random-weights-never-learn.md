@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Fix.** Format 6 [measures whether steps are too short](../measured-step-bounds.md), and classifies no model. `test_small_random_weights_learn_without_softmax_loss` in `tests/unit/test_step_bounds.py` passes with unchanged limits.
+**Fix.** Format 6 [measures whether steps are too short](../measured-step-bounds.md), and classifies no model. `test_small_random_weights_learn_without_softmax_loss` in `tests/unit/core/optimizers/test_step_bounds.py` passes with unchanged limits.
 
 The rest describes format 5.
 

@@ -12,4 +12,4 @@ An independent tester (a model) found it. `job create` with a `[source]` got `un
 
 **Cost and limits.** Such a creation reads all earlier version records.
 
-**Test.** `test_job_starts_from_a_version_whose_manifest_is_archived` in `tests/integration/test_young_source.py`.
+**Test.** `test_job_starts_from_a_version_whose_manifest_is_archived` in `tests/integration/aggregator/test_young_source.py`.

@@ -20,4 +20,4 @@ has the key would let such tokens fail a shard.
 release 0.5.0 behaves as before until it is upgraded.
 
 **Tests.** `test_holder_without_a_new_enrollment_key_counts_as_down_and_is_named` and
-`test_invalid_token_is_not_blamed_on_a_missing_enrollment_key` in `tests/integration/test_key_holders.py`.
+`test_invalid_token_is_not_blamed_on_a_missing_enrollment_key` in `tests/integration/key_holder/test_key_holders.py`.

@@ -11,6 +11,6 @@ Every release deletes it with etcd's data, so it never describes data that has r
 
 **Cost.** 0.5.0 also drops the disk's identity. In such a cluster, the next start therefore needs as many coordinators as one after a reboot.
 
-**Test.** `test_own_disk_is_accepted_after_a_start_of_release_0_5` in `tests/integration/test_etcd_disk_faults.py`. The tests after it cover reverted and foreign disks.
+**Test.** `test_own_disk_is_accepted_after_a_start_of_release_0_5` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`. The tests after it cover reverted and foreign disks.
 
 This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

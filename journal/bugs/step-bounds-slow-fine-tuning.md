@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Fix.** Format 6 [lifts the bound where a step was measured to be too short](../measured-step-bounds.md). `test_low_rate_on_devices_does_not_stall_a_pretrained_job` in `tests/unit/test_low_device_rate.py` passes with its unchanged limit.
+**Fix.** Format 6 [lifts the bound where a step was measured to be too short](../measured-step-bounds.md). `test_low_rate_on_devices_does_not_stall_a_pretrained_job` in `tests/unit/core/optimizers/test_low_device_rate.py` passes with its unchanged limit.
 
 The rest describes format 5.
 

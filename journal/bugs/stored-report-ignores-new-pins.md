@@ -8,4 +8,4 @@ An independent tester (a model) killed an app after `PersistentDevice` had store
 
 **Fix.** `SecureDevice.check_stored_update` also verifies a stored descriptor's keys, and the device withdraws a report that fails. Kotlin checks each resumed assignment, and JavaScript stores no report.
 
-**Test.** `test_stored_report_is_withdrawn_if_its_holder_is_not_pinned` in `tests/unit/test_client_secure.py`.
+**Test.** `test_stored_report_is_withdrawn_if_its_holder_is_not_pinned` in `tests/unit/client/test_client_secure.py`.

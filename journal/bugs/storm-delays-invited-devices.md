@@ -14,4 +14,4 @@ Priority by TLS session ticket could help the clients that resume one. It was no
 and the OpenSSL binding of `cryptography` has no function that reads a ticket or attaches data to one.
 An [upload listener](../../docs/admission.md#upload-listener) protects uploads, but not downloads.
 
-**Test.** `test_invited_device_bypasses_a_storm_from_its_own_address` in `tests/unit/test_admission.py`.
+**Test.** `test_invited_device_bypasses_a_storm_from_its_own_address` in `tests/unit/http_server/test_admission.py`.

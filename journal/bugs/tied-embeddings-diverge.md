@@ -15,5 +15,5 @@ The PyTorch adapter loads the module's last name, as `load_state_dict` does, and
 The tester's secure job now reaches 45.1%, and the private one 38.1%. Both copies are still uploaded and count toward the clip norm. An untied output layer that starts equal to the embedding is tied too, unless `save_module` wrote the file.
 [Other shared weights](shared-layers-diverge.md) are not recognized.
 
-`test_copies_of_a_tied_embedding_stay_equal` in `tests/integration/test_secure_clients.py`, `tests/unit/test_tensor_ties.py`
+`test_copies_of_a_tied_embedding_stay_equal` in `tests/integration/client/test_secure_clients.py`, `tests/unit/core/test_tensor_ties.py`
 and `test_difference_between_copies_of_a_tied_weight_is_no_part_of_a_delta` show it.

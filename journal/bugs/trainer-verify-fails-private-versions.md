@@ -10,4 +10,4 @@ Found by an independent tester (a model).
 
 **Cost and limits.** None known.
 
-**Test.** `tests/integration/test_archives.py::test_trainer_checks_the_chain_of_a_private_job`.
+**Test.** `tests/integration/cli/test_archives.py::test_trainer_checks_the_chain_of_a_private_job`.

@@ -10,4 +10,4 @@ An independent tester (a model) cut only free pages from the end of one member's
 
 **Cost.** One `stat` every 2 s, and one defragmentation after such damage. The repair waits while the disk has no space for the copy.
 
-**Test.** `tests/integration/test_etcd_truncated_database.py`.
+**Test.** `tests/integration/etcd_supervisor/test_etcd_truncated_database.py`.

@@ -8,4 +8,4 @@ An update that 0.5.0 stored has no digest. Kotlin now compares its size with `re
 
 Cost: none.
 
-Test: `test_truncated_update_of_0_5_0_is_aborted` in `tests/integration/test_kotlin_storage.py` and `test_persistent_device.py`.
+Test: `test_truncated_update_of_0_5_0_is_aborted` in `tests/integration/client/test_kotlin_storage.py` and `test_persistent_device.py`.

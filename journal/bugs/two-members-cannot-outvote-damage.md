@@ -17,7 +17,7 @@ jobs for good.
 **Cost and limits.** One more put for each such record. Two members now confirm reads of the state, like three. They still cannot repair the damage.
 A difference without that proof [blocks its job](damaged-record-without-checksum-is-read.md): in a record that 0.5.0 wrote last, in one whose checksum is lost with it or did not fit into etcd's 128 operations (about 60 shards), or from a lost deletion.
 
-**Test.** In `tests/integration/test_etcd_disk_faults.py`, `test_damaged_one_of_two_members_is_not_read`, `test_damaged_key_of_one_of_two_members_hides_no_job`
+**Test.** In `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`, `test_damaged_one_of_two_members_is_not_read`, `test_damaged_key_of_one_of_two_members_hides_no_job`
 and `test_damaged_one_of_two_members_does_not_stop_the_other`.
 
 This fix and its tests were [replaced](../etcd-member-proofs.md) in 0.6.0.

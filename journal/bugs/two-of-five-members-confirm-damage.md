@@ -11,4 +11,4 @@ Nodes read the damaged value, and a member that compared itself with the other o
 
 **Cost and limits.** With four or five members, a confirmed read takes one more round trip. Of three members, two with equal damage are a majority, and outvote the intact one.
 
-**Test.** `test_two_equally_damaged_of_five_members_are_outvoted` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_two_equally_damaged_of_five_members_are_outvoted` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.

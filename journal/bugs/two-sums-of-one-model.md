@@ -12,4 +12,4 @@ the round is retried. Installed apps need no change. A rule on the devices was r
 A holder's disk grows to about 8 bytes times 10,000 times the updates of a round. A fleet that nearly repeats its list needs a lower
 `cohort_size`. [Three sums](three-sums-of-one-model.md) needed another check. Only equal digests are compared; [the remaining ways](crafted-secure-round.md) are open.
 
-The test is `test_second_sum_of_a_model_must_not_isolate_a_device` in `tests/integration/test_key_holders.py`.
+The test is `test_second_sum_of_a_model_must_not_isolate_a_device` in `tests/integration/key_holder/test_key_holders.py`.

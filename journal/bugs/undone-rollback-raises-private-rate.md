@@ -11,4 +11,4 @@ The product and the reference also disagreed if the base was repeated between a 
 
 **Cost.** Private manifests of format 5 store `initial_model_digest`, which identifies that model after any number of repeats.
 
-**Test.** `test_tensor_that_was_frozen_in_version_0_does_not_get_the_full_rate` and `test_reference_agrees_after_any_history` in `tests/unit/test_random_tensors.py`.
+**Test.** `test_tensor_that_was_frozen_in_version_0_does_not_get_the_full_rate` and `test_reference_agrees_after_any_history` in `tests/unit/core/versions/test_random_tensors.py`.

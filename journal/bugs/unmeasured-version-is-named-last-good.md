@@ -13,4 +13,4 @@ A developer (a model) found two cases at unit level that [the fix for an offline
 
 **Fix.** The [paired guard](../paired-guard.md). Each group keeps the last version that its own devices confirmed, and retention keeps at most 16 such models. A secure job names no last good version, and its alert stays until an operator dismisses it.
 
-**Tests.** `test_harm_that_starts_during_an_absence_is_not_in_the_last_good_version` and `test_alert_of_a_secure_job_outlasts_the_absence_of_the_harmed_locale` in `tests/unit/test_guard.py`.
+**Tests.** `test_harm_that_starts_during_an_absence_is_not_in_the_last_good_version` and `test_alert_of_a_secure_job_outlasts_the_absence_of_the_harmed_locale` in `tests/unit/core/quality/test_guard.py`.

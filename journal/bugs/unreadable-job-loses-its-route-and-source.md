@@ -21,5 +21,5 @@ The entry job's record has a copy of the targeting of each unfinished job that i
 get a retryable error, and one that names other jobs works for those. Storing only the IDs would have stopped the whole entry job. The leader adds the copies of earlier releases' routes,
 and removes that of a job that finishes by itself.
 
-**Test.** `tests/integration/test_unreadable_jobs.py`, and `test_unreadable_job_keeps_only_its_own_devices_from_the_entry_job` in `tests/state_machine/test_targeting.py`.
+**Test.** `tests/integration/coordinator/test_unreadable_jobs.py`, and `test_unreadable_job_keeps_only_its_own_devices_from_the_entry_job` in `tests/state_machine/test_targeting.py`.
 `test_undecodable_job_record_blocks_only_its_job` now creates its other job before the damage.

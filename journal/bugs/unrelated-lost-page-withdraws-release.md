@@ -12,4 +12,4 @@ raise `blob_lost` there, and took that error for a flag.
 
 **Cost and limits.** If some job has a flag, a restore still skips an ungated model whose own record, source's record or flagged records are lost.
 
-**Test.** `test_lost_page_of_an_unflagged_job_withdraws_no_release` in `tests/integration/test_restore_conditions.py`.
+**Test.** `test_lost_page_of_an_unflagged_job_withdraws_no_release` in `tests/integration/cluster/backup/test_restore_conditions.py`.

@@ -19,4 +19,4 @@ stalled a job that froze a tensor and rolled back, as a third one found. Only a 
 **Cost.** That inference can err both ways. A pretrained model whose first step under 0.5.0 exceeded 1/16 of its norm stays unbounded, as it was.
 A random one with a smaller first step gets the bounds if it was rolled back before its first version of format 5.
 
-**Test.** `tests/unit/test_low_device_rate.py`.
+**Test.** `tests/unit/core/optimizers/test_low_device_rate.py`.

@@ -6,4 +6,4 @@ An independent tester (a model) found it. The encoder wrote null, which a merge 
 
 The operator client now refuses a non-finite number in a job's settings, a command or an evaluation request, and names its path.
 
-Test: `test_non_finite_setting_is_refused_before_any_request` in `tests/unit/test_client_arguments.py`.
+Test: `test_non_finite_setting_is_refused_before_any_request` in `tests/unit/client/test_client_arguments.py`.

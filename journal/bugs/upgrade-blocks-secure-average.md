@@ -12,4 +12,4 @@ norm, so this covers the first round after the upgrade. The checks of overflow a
 In those rounds, an update above the lowered norm is clipped although it is below `clip_norm`. The lowered norm is at least 32 times
 the 90th percentile of the previous norms, and the manifest's plan has it.
 
-The tests are those with `fixed_clip_norm` in `tests/unit/test_sum_precision.py`.
+The tests are those with `fixed_clip_norm` in `tests/unit/core/aggregation/test_sum_precision.py`.

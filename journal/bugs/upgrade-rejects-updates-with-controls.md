@@ -8,4 +8,4 @@ An independent tester (a model) found it: all 24 dense updates of the first roun
 
 **Fix.** The digest that ties limits to their settings includes that rule. Such a job has one normalized round without limits, as after a change of `[training]`.
 
-**Test.** `test_limits_of_format_4_reject_no_dense_update_after_the_upgrade` in `tests/unit/test_delta_parts.py`.
+**Test.** `test_limits_of_format_4_reject_no_dense_update_after_the_upgrade` in `tests/unit/core/aggregation/test_delta_parts.py`.

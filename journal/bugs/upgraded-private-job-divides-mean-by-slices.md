@@ -19,4 +19,4 @@ Dividing the job's rate to match would give today's steps again.
 
 **Fix.** From format 6 on, every job has the factor ([secure-rules](../secure-rules.md)). The table's cost is that of a new job with the same settings, and the changelog names the learning rate to remove.
 
-**Test.** `test_upgraded_private_job_has_the_step_of_a_new_one` in `tests/unit/test_secure_encoding.py`.
+**Test.** `test_upgraded_private_job_has_the_step_of_a_new_one` in `tests/unit/core/secure/test_secure_encoding.py`.

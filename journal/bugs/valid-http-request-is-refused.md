@@ -6,4 +6,4 @@ An independent tester (a model) saw each once. The aggregator took a second gzip
 
 The shipped nginx had the default limit of 8 KiB for a header line, and now has the aggregator's 16 KiB.
 
-Test: `test_gzip_body_may_have_several_members` in `tests/unit/test_device_http.py`, and `test_proxy_accepts_a_long_header` in `tests/integration/test_caching_proxy.py`.
+Test: `test_gzip_body_may_have_several_members` in `tests/unit/http_server/test_device_http.py`, and `test_proxy_accepts_a_long_header` in `tests/integration/aggregator/test_caching_proxy.py`.

@@ -13,4 +13,4 @@ other records correctly. A coordinator that catches up rebuilds the absent recor
 
 **Cost.** While every member lacks a record, its page and the later ones stay in etcd, and requests for it fail. A backup and a restore rebuild it.
 
-**Test.** `tests/unit/test_version_index.py`, and `test_emptied_disk_gets_the_model_of_a_version_without_a_record` in `tests/state_machine/test_damaged_disks.py`.
+**Test.** `tests/unit/coordinator/test_version_index.py`, and `test_emptied_disk_gets_the_model_of_a_version_without_a_record` in `tests/state_machine/test_damaged_disks.py`.

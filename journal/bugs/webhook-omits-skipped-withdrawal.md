@@ -7,4 +7,4 @@ An operator who took `--serve-release` from those events, as the runbook says, r
 
 Now each release that a command withdraws has its own `release.withdrawn` event, so one command can send several.
 
-`tests/unit/test_withdrawal_events.py` shows it.
+`tests/unit/coordinator/test_withdrawal_events.py` shows it.

@@ -21,4 +21,4 @@ On a real cluster with a `quorum` of 1,000, a round in which 68 of 70 heavy devi
 A round whose leader and one aggregator were killed before it had its weight quorum published all 1,130 updates, with 8.8 / `quorum`.
 A retry no longer needs a plan of its own.
 
-Tests: `test_round_waits_for_its_weight_quorum_and_publishes_without_it` in `tests/state_machine/test_time_budget.py`, and `tests/unit/test_weight_quorum.py`.
+Tests: `test_round_waits_for_its_weight_quorum_and_publishes_without_it` in `tests/state_machine/test_time_budget.py`, and `tests/unit/core/weighting/test_weight_quorum.py`.

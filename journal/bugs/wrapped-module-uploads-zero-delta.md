@@ -6,4 +6,4 @@ An independent tester (a model) loaded a module with `names`, and passed its `Da
 
 The names now follow wrappers and copies. `create_result` refuses an unmatched tensor, unless `load_module` was told to ignore it.
 
-Test: `test_renamed_tensors_follow_wrappers_and_copies` and `test_tensor_that_is_lost_after_loading_is_refused` in `tests/unit/test_client_pytorch.py`.
+Test: `test_renamed_tensors_follow_wrappers_and_copies` and `test_tensor_that_is_lost_after_loading_is_refused` in `tests/unit/client/test_client_pytorch.py`.

@@ -8,4 +8,4 @@ A model that near zero can equal an honest delta, and the fleet would otherwise 
 The test now stays on if the rejections come from app versions other than those that set the limits, as it does for the other causes.
 Without a new app version the two cases send the same values, like [a flipped sign](flipped-updates-are-accepted.md), so that round still accepts them.
 
-`test_young_model_rejects_the_weights_of_a_new_build` in `tests/unit/test_outliers.py` shows it.
+`test_young_model_rejects_the_weights_of_a_new_build` in `tests/unit/core/aggregation/test_outliers.py` shows it.

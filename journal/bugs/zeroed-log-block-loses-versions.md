@@ -12,7 +12,7 @@ no longer matches rejoins as a learner. Entries of the last 0.5 s are not covere
 
 **Cost.** One more fsync every 0.5 s, and two reads of up to 64 MB at each start.
 
-**Test.** `test_member_with_zeroed_log_block_forms_no_quorum_that_lacks_a_write` in `tests/integration/test_etcd_disk_faults.py`.
+**Test.** `test_member_with_zeroed_log_block_forms_no_quorum_that_lacks_a_write` in `tests/integration/etcd_supervisor/test_etcd_disk_faults.py`.
 
 **Failed attempt.** The first version took checkpoints while etcd was still starting. A second tester (a model) showed that one
 could cover the torn write of a power loss, whose repair by etcd then looked like damage on every member. Checkpoints now start

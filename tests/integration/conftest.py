@@ -2,7 +2,7 @@ import pytest
 
 from rookfl.client import HttpTransport
 from testkit.jobs import INITIAL_MODEL, Job, create_config
-from tests.integration.browser import open_tabs
+from tests.integration.coordinator.dashboard.browser import open_tabs
 from tests.programs import require_program
 
 

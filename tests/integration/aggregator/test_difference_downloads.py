@@ -1,0 +1,208 @@
+"""Previews, catch-ups and differences on a real cluster, across a restart and a rollback."""
+
+import asyncio
+import socket
+from urllib.parse import urlsplit
+
+import msgspec
+import numpy as np
+
+from rookfl.client import TrainingProfile
+from rookfl.cluster.local import LocalCluster
+from rookfl.core.settings.optimizer import AdaptiveConfig
+from rookfl.protocol.device import Assignment, Invitation
+from rookfl.protocol.encodings import decode_quantized
+from rookfl.tensors import compute_digest
+from testkit.jobs import Device, Job, create_config, send_request
+from testkit.waiting import WAIT_TIMEOUT_SECONDS
+from tests.integration.aggregator.test_invited_rounds import wait_for_reply
+from tests.unit.node.test_node_config import edit_node_file
+
+VALUE_COUNT = 2**14
+STEP = 0.1
+ENCODINGS = ["int8", "difference"]
+# A bit per value takes two seconds.
+REPORTED_SPEED = VALUE_COUNT / 16
+
+
+def draw_values(seed, deviation):
+    return {"w": np.random.default_rng(seed).normal(0, deviation, VALUE_COUNT)}
+
+
+async def prefetch_model(phone):
+    phone.client.profile = TrainingProfile(follows_plan=True, examples_per_second=100)
+    async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+        while not (phone.client.prefetch_state and phone.client.prefetch_state.digest):
+            reply = await phone.client.check_in(can_prefetch=True)
+            if isinstance(reply, Invitation):
+                await phone.client.prepare_round(reply)
+    phone.client.prefetch_state.download_bytes_per_second = REPORTED_SPEED
+    phone.prefetch = reply.prefetch
+
+
+async def invite_cohort(job, name):
+    phones = [Device(job, f"{name}-{index}") for index in range(4)]
+    await asyncio.gather(*map(prefetch_model, phones))
+    return phones
+
+
+async def open_round(job, phones):
+    async def wait_for_assignment(phone):
+        while not isinstance(phone.assignment, Assignment):
+            phone.assignment = await phone.client.check_in(can_prefetch=True)
+
+    await asyncio.wait_for(asyncio.gather(*map(wait_for_assignment, phones)), WAIT_TIMEOUT_SECONDS)
+    job.devices = phones
+
+
+async def publish_step(job, version):
+    await job.report_updates(*[(draw_values(version, STEP), 1)] * 4)
+    return np.array((await job.wait_for_values(version))["w"])
+
+
+async def check_downloads(job, expected, max_bits, max_error):
+    """Each device's difference is small, and gives the bytes that every aggregator serves."""
+    for phone in job.devices:
+        file = phone.assignment.download
+        assert file.difference.base_digest == phone.prefetch.digest
+        assert 8 * file.difference.size / VALUE_COUNT < max_bits
+        # A fallback to the whole file would fail.
+        content = await phone.client.download_model(msgspec.structs.replace(file, url="/none"))
+        assert np.abs(decode_quantized(content)["w"] - expected).max() < max_error
+        for url in job.cluster.device_urls:
+            for item in (file, file.difference):
+                path = urlsplit(item.url).path
+                parts = [
+                    await send_request(job.transport, "GET", url + path, phone.token, {"Range": r})
+                    for r in ("bytes=0-99", "bytes=100-")
+                ]
+                assert compute_digest(parts[0].body + parts[1].body) == item.digest
+                assert "immutable" in parts[0].headers["cache-control"]
+
+
+async def test_differences_survive_a_restart_and_a_rollback(tmp_path, transport):
+    with LocalCluster.create(tmp_path / "cluster") as cluster:
+        job = Job(cluster, transport)
+        config = create_config(4, 4, download_encoding="int8", close_tail_fraction=0.2)
+        await job.create(config, draw_values(0, 1))
+        await open_round(job, await invite_cohort(job, "first"))
+        second = await invite_cohort(job, "second")
+        await publish_step(job, 1)
+        await open_round(job, second)
+        third = await invite_cohort(job, "third")
+        assert 8 * third[0].prefetch.difference.size / VALUE_COUNT < 4.5
+
+        # This node has not derived the preview when a device returns with it.
+        await asyncio.to_thread(cluster.stop_node, cluster.aggregator_names[0])
+        await asyncio.to_thread(cluster.start_node, cluster.aggregator_names[0])
+        await asyncio.to_thread(cluster.wait_until_ready)
+        values = await publish_step(job, 2)
+        await open_round(job, third)
+        fields = {"encodings": ENCODINGS, "prefetched_digest": third[0].prefetch.digest}
+        repeated = await wait_for_reply(job, third[0], Assignment, **fields)
+        assert repeated.download.difference.digest == third[0].assignment.download.difference.digest
+        await check_downloads(job, values, max_bits=2, max_error=2.5 * STEP)
+        file, token = third[0].assignment.download, third[0].token
+        for url in (file.url.replace("/2.", "/1."), file.url[:-64] + "0" * 64):
+            assert (await send_request(transport, "GET", url, token)).status == 404
+
+        fourth = await invite_cohort(job, "fourth")
+        await job.operator.roll_back_job(job.job_id, 0)
+        await open_round(job, fourth)
+        await check_downloads(job, draw_values(0, 1)["w"], max_bits=7, max_error=0.02)
+
+
+async def test_slow_device_catches_up_and_an_old_client_gets_the_plain_copy(create_job):
+    settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
+    job = await create_job(4, 4, draw_values(0, 1), **settings)
+    await open_round(job, await invite_cohort(job, "first"))
+    second = await invite_cohort(job, "second")
+    # The first round's duration predicts how much time the third cohort has.
+    await asyncio.sleep(6)
+    values = await publish_step(job, 1)
+    await open_round(job, second)
+    third = await invite_cohort(job, "third")
+
+    async def report_first_version(phone, speed):
+        fields = {
+            "encodings": ENCODINGS,
+            "ready": {"download_bytes_per_second": speed},
+        }
+        digest = second[0].prefetch.digest
+        return await wait_for_reply(job, phone, Invitation, prefetched_digest=digest, **fields)
+
+    slow, fast = await asyncio.gather(*map(report_first_version, third, [2 * REPORTED_SPEED, 1e9]))
+    assert slow.prefetch.digest == third[0].prefetch.digest
+    assert (slow.prefetch.difference.base_digest, fast.prefetch) == (
+        second[0].prefetch.digest,
+        None,
+    )
+
+    plain = (await wait_for_reply(job, second[0], Assignment, encodings=["int8"])).download
+    content = await second[0].client.download_model(plain)
+    assert plain.difference is None
+    assert np.abs(decode_quantized(content)["w"] - values).max() < 0.02
+    # This client does not hold the base.
+    file = second[1].assignment.download
+    assert compute_digest(await Device(job, "other").client.download_model(file)) == file.digest
+
+
+async def test_urls_name_the_cdn_and_a_device_falls_back_to_its_entry_urls(tmp_path, transport):
+    # The socket is bound but does not listen, so this CDN refuses every connection.
+    with socket.socket() as cdn_socket:
+        cdn_socket.bind(("127.0.0.1", 0))
+        cdn_url = f"http://127.0.0.1:{cdn_socket.getsockname()[1]}"
+        cluster = LocalCluster.create(tmp_path / "cluster")
+        for name in cluster.aggregator_names:
+            edit_node_file(cluster, name, "download_url", cdn_url)
+        with cluster:
+            job = Job(cluster, transport)
+            await job.create(create_config(4, 4, download_encoding="int8"), draw_values(0, 1))
+            await open_round(job, await invite_cohort(job, "first"))
+            phone = job.devices[0]
+            for file in (phone.prefetch, phone.prefetch.difference, phone.assignment.model):
+                assert file.url.startswith(f"{cdn_url}/v1/jobs/{job.job_id}/models/")
+            content = await phone.client.download_model(phone.assignment.model)
+            assert compute_digest(content) == phone.assignment.model.digest
+
+
+async def test_first_cohort_prefetches_coarse_copies_of_a_random_model(create_job):
+    matrix = draw_values(0, 1)["w"].reshape(-1, 128)
+    settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
+    settings |= {"optimizer": AdaptiveConfig(), "selection_timeout_seconds": 1}
+    job = await create_job(300, 6, {"w": matrix}, **settings)
+    phones = [Device(job, f"phone-{index}") for index in range(6)]
+    await asyncio.gather(*map(prefetch_model, phones))
+    await open_round(job, phones)
+    for phone in phones:
+        file = phone.assignment.download
+        assert (file.digest, file.difference) == (phone.prefetch.digest, None)
+        assert 8 * phone.prefetch.difference.size / VALUE_COUNT < 3
+        copy = decode_quantized(await phone.client.download_model(file))
+        assert 0.2 < (copy["w"] - matrix).std() < 0.25
+
+
+async def test_difference_is_served_after_a_change_of_frozen_tensors(create_job):
+    def draw_tensors(seed, deviation):
+        return draw_values(seed, deviation) | {"v": draw_values(seed + 100, deviation)["w"][:4]}
+
+    settings = {"download_encoding": "int8", "close_tail_fraction": 0.2}
+    job = await create_job(4, 4, draw_tensors(0, 1), **settings)
+    await open_round(job, await invite_cohort(job, "first"))
+    second = await invite_cohort(job, "second")
+    await job.report_updates(*[(draw_tensors(1, STEP), 1)] * 4)
+    await job.wait_for_values(1)
+    await open_round(job, second)
+    third = await invite_cohort(job, "third")
+    # No copy quantizes "v", so the previews keep their layout.
+    await job.operator.update_config(job.job_id, {"frozen_tensors": ["v"]})
+    await job.report_updates(*[(draw_tensors(2, STEP), 1)] * 4)
+    await job.wait_for_values(2)
+    await open_round(job, third)
+    for phone in third:
+        file = phone.assignment.download
+        for url in job.cluster.device_urls:
+            for item in (file, file.difference):
+                path = urlsplit(item.url).path
+                reply = await send_request(job.transport, "GET", url + path, phone.token)
+                assert (reply.status, compute_digest(reply.body)) == (200, item.digest), path

@@ -1,0 +1,131 @@
+"""What the commands do with archived manifests, audit entries and the sums of deleted jobs."""
+
+import asyncio
+import json
+
+import pytest
+from msgspec import structs
+
+from rookfl.cluster.backup.expiry import expire_blobs
+from rookfl.cluster.backup.files import read_backup
+from rookfl.cluster.backup.restore import restore_job
+from rookfl.cluster.backup.saving import back_up_job
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.settings.privacy import PrivacyConfig
+from rookfl.protocol.errors import RefusalError
+from rookfl.storage.blobs import BlobStore
+from testkit.deployment import run_rookfl
+from testkit.jobs import Job, create_config
+from tests.integration.auth.test_access import create_named_client
+from tests.integration.coordinator.test_blob_recovery import publish_versions
+from tests.integration.coordinator.test_job_deletion import delete_job
+from tests.integration.coordinator.test_retention import run_command
+
+PRIVATE_SETTINGS = {
+    "privacy": PrivacyConfig(8, 1e-6, 3, 1),
+    "max_example_count": 1,
+    "clip_norm": 2.0,
+}
+
+
+async def test_second_archive_directory_is_not_taken_for_a_copy(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_versions(job, 6)
+
+    async def archive_manifests(name, before_version, **options):
+        arguments = job.job_id, tmp_path / name, f"--before={before_version}"
+        return await run_command(job, "job", "archive", *arguments, **options)
+
+    for _ in range(2):
+        assert "warning" not in await archive_manifests("first", 2)
+    assert "already archived" in await archive_manifests("second", 2, expected_code=1)
+    assert "keep the earlier archive" in await archive_manifests("second", 3)
+
+
+async def test_metrics_omit_archived_versions(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await publish_versions(job, 6)
+    await run_command(job, "job", "archive", job.job_id, tmp_path, "--before=3")
+    output = await run_command(job, "job", "metrics", job.job_id, "--json")
+    assert list(json.loads(output)) == ["2", "3", "4", "5"]
+
+
+async def test_audit_entries_stay_if_their_saved_copy_differs(create_cluster, transport, tmp_path):
+    job = Job(create_cluster(coordinator_count=1, aggregator_count=2), transport)
+    await job.create(create_config(1, 1, max_version=5432100))
+    await run_command(job, "backup", "create", tmp_path)
+    [path] = tmp_path.glob("audit/*/*.jsonl")
+    content = path.read_text()
+    path.write_text(content.replace("5432100", "4432100"))
+
+    assert "differs" in await run_command(job, "audit", "archive", tmp_path, expected_code=1)
+    path.rename(tmp_path / "damaged")
+    await run_command(job, "audit", "archive", tmp_path)
+    assert path.read_text() == content
+
+
+async def test_trainer_checks_the_chain_of_a_private_job(create_job, tmp_path):
+    job = await create_job(1, 1, **PRIVATE_SETTINGS)
+    await publish_versions(job, 1)
+
+    async def run_verify(role, **options):
+        _, token, _ = await create_named_client(job, role)
+        (token_file := tmp_path / "token").write_text(token)
+        arguments = f"--url={job.cluster.operator_urls[0]}", f"--operator-token-file={token_file}"
+        return await run_rookfl("verify", job.job_id, "--json", *arguments, **options)
+
+    assert json.loads(await run_verify("trainer"))["chain_checked_versions"] == [0, 1]
+    assert "failed_versions" not in await run_verify("viewer", expected_code=1)
+
+
+async def test_sums_of_a_deleted_private_job_expire(create_cluster, transport, tmp_path):
+    cluster = create_cluster(coordinator_count=1, aggregator_count=2)
+    await Job(cluster, transport).create(create_config(1, 1))
+    jobs, records = {seconds: Job(cluster, transport) for seconds in (1, 3600)}, {}
+    for seconds, job in jobs.items():
+        await job.create(create_config(1, 1, privacy_audit_seconds=seconds, **PRIVATE_SETTINGS))
+        records[seconds] = (await publish_versions(job, 1))[1]
+        await back_up_job(job.operator, job.job_id, tmp_path)
+        await delete_job(job)
+    await asyncio.sleep(1)
+    await run_command(job, "backup", "create", tmp_path)
+
+    for seconds, job in jobs.items():
+        expire_blobs(tmp_path, job.job_id, keep_models=True)
+        blob_id = BlobId(job.job_id, 1, records[seconds].sum_digest)
+        assert (BlobStore(tmp_path / "blobs").read_blob(blob_id) is None) == (seconds == 1)
+        assert (await restore_job(job.operator, job.job_id, tmp_path)).state == "paused"
+
+
+async def test_sums_of_an_interrupted_backup_expire(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    path = tmp_path / f"{job.job_id}.json"
+    content, record = path.read_bytes(), (await publish_versions(job, 1))[1]
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    # This file is written last.
+    path.write_bytes(content)
+
+    expire_blobs(tmp_path, job.job_id)
+    digests = BlobStore(tmp_path / "blobs").list_blobs(job.job_id, 1).keys()
+    assert digests == {"", *record.permanent_digests}
+
+
+async def test_restore_refuses_the_evaluations_of_a_concurrent_one(create_job, tmp_path):
+    job = await create_job(1, 1)
+    await job.operator.start_evaluation(job.job_id, 0)
+    await back_up_job(job.operator, job.job_id, tmp_path)
+    await delete_job(job)
+    [saved], send_restore = read_backup(tmp_path, job.job_id).evaluations, job.operator.restore_job
+
+    async def restore_after_other_upload(job_id, request):
+        other = structs.replace(saved, state="failed")
+        await job.operator.restore_evaluation(job_id, other, "other")
+        return await send_restore(job_id, request)
+
+    job.operator.restore_job = restore_after_other_upload
+    with pytest.raises(RefusalError, match="another restore"):
+        await restore_job(job.operator, job.job_id, tmp_path)
+    job.operator.restore_job = send_restore
+    await restore_job(job.operator, job.job_id, tmp_path)
+    assert (await job.operator.get_evaluation(job.job_id, 1)).state == "cancelled"

@@ -1,0 +1,531 @@
+"""An etcd member votes only on a disk that is its own, current, complete and of its cluster."""
+
+import asyncio
+import math
+import re
+import shutil
+import struct
+from base64 import b64decode
+from pathlib import Path
+
+import aiohttp
+import pytest
+from msgspec import structs
+
+from rookfl.etcd_supervisor import divergence
+from rookfl.etcd_supervisor.binary import resolve_etcd_binary
+from rookfl.etcd_supervisor.member import EtcdMember
+from rookfl.etcd_supervisor.member_state import MemberState, request_bootstrap
+from rookfl.etcd_supervisor.process import create_etcd_arguments
+from rookfl.protocol.errors import UnavailableError
+from rookfl.storage.etcd import gateway
+from rookfl.storage.etcd.gateway import EtcdStore
+from rookfl.storage.etcd.transactions import KeyRange, Transaction
+from rookfl.storage.state.local_status import LocalStatus
+from rookfl.storage.state.records import encode_record
+from rookfl.storage.state.replica import StateReplica
+from rookfl.storage.state.snapshot import Snapshot
+from tests.integration.etcd_supervisor import test_etcd_membership
+from tests.integration.etcd_supervisor.test_etcd_membership import (
+    TIMEOUT_SECONDS,
+    MemberGroup,
+    wait_until,
+)
+
+create_group, group = test_etcd_membership.create_group, test_etcd_membership.group
+
+PAGE_SIZE = 4096
+
+
+async def write_filler(group, index, count, size):
+    """The key precedes those of `write_key`."""
+    for _ in range(count):
+        await group.call_gateway(index, "kv/put", {"key": "AQ==", "value": "QUFB" * (size // 3)})
+
+
+def zero_block(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(bytes(PAGE_SIZE))
+
+
+async def test_disk_that_reverts_under_a_running_supervisor_rejoins(group):
+    previous_id = await group.get_member_id(0)
+    # With no write and no new term meanwhile, etcd itself sees nothing wrong with the copy.
+    group.find_etcd_process(0).suspend()
+    group.copy_disk(0)
+    await group.wait_for_reports(0)
+    directory = group.configs[0].data_directory
+    directory.rename(directory.with_name("replaced"))
+    directory.with_name("backup").rename(directory)
+    group.find_etcd_process(0).kill()
+
+    await group.wait_for_new_member_id(0, previous_id)
+    await group.assert_recovered(0)
+
+
+async def test_member_with_zeroed_log_block_forms_no_quorum_that_lacks_a_write(group, caplog):
+    caplog.set_level("INFO")
+    await group.kill_members(2)
+    await write_filler(group, 0, 8, PAGE_SIZE)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await write_filler(group, 1, 2, 3)
+    await group.wait_for_reports(1)
+    await group.kill_members(0, 1)
+    [path] = (group.configs[1].data_directory / "etcd").glob("data/member/wal/*.wal")
+    zero_block(path, 3 * PAGE_SIZE)
+
+    group.spawn_members(1, 2)
+    await wait_until(lambda: "lost records, and the rejoin must wait" in caplog.text)
+    assert group.find_etcd_process(1) is None
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+def revert_disk_in_place(group, index):
+    """Like `rsync -a`, leave alone each file that has the saved modification time."""
+
+    def copy_changed_file(source, target):
+        if Path(source).stat().st_mtime_ns != Path(target).stat().st_mtime_ns:
+            shutil.copy2(source, target)
+
+    directory = group.configs[index].data_directory
+    source = directory.with_name("backup")
+    shutil.copytree(source, directory, copy_function=copy_changed_file, dirs_exist_ok=True)
+
+
+async def create_upgraded_group(create_group, member_count):
+    """No founder has proposed its cluster ID, so it may have disks without an identity."""
+    group = await create_group(member_count, should_start=False)
+    group.spawn_members(*range(member_count))
+    for member in group.members.values():
+        member._witness.propose_cluster_id = lambda: "upgraded"
+    await group.wait_for_voters(*range(member_count))
+    await group.write_key(0)
+    return group
+
+
+def convert_to_release_0_5(directory, **changes):
+    state = directory.read_state()
+    fields = {"counter": state.counter, "witnessed": state.witnessed} | changes
+    directory.write_state(MemberState(**fields))
+
+
+@pytest.mark.parametrize("restore_disk", [MemberGroup.restore_disk, revert_disk_in_place])
+async def test_old_disk_waits_for_its_only_witness(group, caplog, restore_disk):
+    caplog.set_level("INFO")
+    await group.kill_members(1, 2)
+    group.copy_disk(1)
+    await group.start_members(1)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await group.kill_members(0, 1)
+    restore_disk(group, 1)
+
+    group.spawn_members(1, 2)
+    message = f"only {[group.configs[0].name]} can show that the disk is current"
+    await wait_until(lambda: group.members[1].is_voting or message in caplog.text)
+    assert group.find_etcd_process(1) is None
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+async def test_copied_disks_start_once_the_lost_coordinator_is_replaced(create_group):
+    group = await create_group()
+    await group.kill_members(0, 1, 2)
+    group.wipe_disk(0)
+    for index in (1, 2):
+        group.copy_disk(index)
+        group.restore_disk(index)
+    await group.start_members(0, 1, 2)
+    await group.assert_recovered(0)
+
+
+async def test_disks_without_an_identity_start_after_a_full_stop(create_group):
+    """The fifth starts after the others have recorded a cluster ID."""
+    group = await create_upgraded_group(create_group, 5)
+    member_ids = [await group.get_member_id(index) for index in range(5)]
+    await group.kill_members(*range(5))
+    for index in range(5):
+        convert_to_release_0_5(group.get_directory(index))
+
+    await group.start_members(0, 1, 2, 3)
+    await group.start_members(4)
+    assert await group.get_member_id(4) != member_ids[4]
+    await group.assert_recovered(4)
+
+
+async def test_torn_write_of_a_power_loss_is_no_damage(create_group, tmp_path):
+    group = await create_group(1)
+    await write_filler(group, 0, 1, PAGE_SIZE)
+    await group.kill_members(0)
+    [path] = group.get_directory(0).log_directory.glob("*.wal")
+    content, offset = path.read_bytes(), 0
+    while size := int.from_bytes(content[offset : offset + 7], "little"):
+        offset += 8 + size + -size % 8
+    # Of three frames, only the headers have reached the disk.
+    with path.open("r+b") as file:
+        file.seek(offset)
+        file.write(3 * (PAGE_SIZE.to_bytes(8, "little") + bytes(PAGE_SIZE)))
+    # etcd takes this long to read the segments before the last.
+    binary = tmp_path / "slow-etcd"
+    binary.write_text(f'#!/bin/sh\nsleep 2\nexec {resolve_etcd_binary()} "$@"\n')
+    binary.chmod(0o755)
+    group.change_member_config(0, binary=binary)
+
+    await group.start_members(0)
+    await group.wait_for_reports(0)
+    await group.assert_complete_data(0)
+
+
+async def test_copy_of_another_members_disk_rejoins(group, caplog):
+    member_ids = [await group.get_member_id(index) for index in range(3)]
+    await group.kill_members(2)
+    # The copy must not look old.
+    counter = group.get_directory(2).read_state().counter
+    await wait_until(lambda: group.get_directory(1).read_state().counter > counter)
+    await group.kill_members(1)
+    group.wipe_disk(2)
+    shutil.copytree(group.configs[1].data_directory, group.configs[2].data_directory)
+    caplog.clear()
+    await group.start_members(2, 1)
+    assert "because the disk is empty or old" in caplog.text
+    assert await group.get_member_id(2) not in member_ids
+    await group.assert_recovered(2)
+
+
+@pytest.mark.parametrize("is_of_release_0_5", [False, True])
+async def test_disk_of_an_earlier_cluster_is_refused_and_kept(create_group, is_of_release_0_5):
+    group = await create_group()
+    await group.kill_members(0, 1, 2)
+    directory = group.get_directory(2)
+    counters = {config.name: 10**6 for config in group.configs}
+    old_state = structs.replace(directory.read_state(), counter=10**6, witnessed=counters)
+    directory.write_state(old_state)
+    if is_of_release_0_5:
+        # The new cluster has passed the counters that this disk knows of the others.
+        convert_to_release_0_5(directory, witnessed={})
+    group.copy_disk(2)
+    group.written_keys.clear()
+    for index, config in enumerate(group.configs):
+        group.wipe_disk(index)
+        request_bootstrap(config)
+    await group.start_members(0, 1, 2)
+    member_ids = [await group.get_member_id(index) for index in range(2)]
+    await group.kill_members(2)
+    group.restore_disk(2)
+
+    group.spawn_members(2)
+    await wait_until(lambda: "another cluster" in (group.members[2].find_exclusion() or ""))
+    await group.wait_for_reports(0)
+    await group.write_key(0)
+    assert [await group.get_member_id(index) for index in range(2)] == member_ids
+    assert group.find_etcd_process(2) is None
+    assert directory.has_etcd_data()
+
+    await group.kill_members(2)
+    group.wipe_disk(2)
+    await group.start_members(2)
+    await group.assert_recovered(2)
+
+
+def find_root_page(path):
+    """Return the offset of the root bucket's page, from the later of bbolt's two meta pages."""
+    content = path.read_bytes()
+    metas = [struct.unpack_from("<Q24xQ", content, offset + 32) for offset in (0, PAGE_SIZE)]
+    return PAGE_SIZE * max(metas, key=lambda meta: meta[1])[0]
+
+
+@pytest.mark.parametrize("damage", ["database page", "first log block", "record type", "empty log"])
+async def test_member_with_damaged_file_rejoins(group, damage):
+    previous_id = await group.get_member_id(0)
+    await write_filler(group, 0, 8, PAGE_SIZE)
+    await group.kill_members(0)
+    directory = group.get_directory(0)
+    # As in an earlier segment of the log, only etcd's exit shows the damage.
+    directory.write_state(structs.replace(directory.read_state(), log_checkpoint=None))
+    [log] = directory.log_directory.glob("*.wal")
+    database = directory.etcd_data_directory / "member/snap/db"
+    if damage == "database page":
+        zero_block(database, find_root_page(database))
+    elif damage == "first log block":
+        zero_block(log, 0)
+    elif damage == "record type":
+        # etcd's checksum does not cover it. The first record is a checksum, and the second follows.
+        content = bytearray(log.read_bytes())
+        content[25] ^= 8
+        log.write_bytes(content)
+    else:
+        log.write_bytes(b"")
+    await group.start_members(0)
+    assert await group.get_member_id(0) != previous_id
+    await group.assert_recovered(0)
+
+
+async def test_moved_member_that_needs_a_snapshot_keeps_its_data(group, monkeypatch):
+    def create_arguments(*arguments, **options):
+        return [*create_etcd_arguments(*arguments, **options), "--snapshot-count=100"]
+
+    monkeypatch.setattr("rookfl.etcd_supervisor.member.create_etcd_arguments", create_arguments)
+    previous_id = await group.get_member_id(2)
+    await group.kill_members(0, 1, 2)
+    await group.start_members(0, 1)
+    # etcd keeps 5,000 entries before its last snapshot.
+    await asyncio.gather(*(write_filler(group, index % 2, 66, 3) for index in range(80)))
+    await group.write_key(0)
+    group.move_peer_listener(2)
+
+    await group.start_members(2)
+    assert await group.get_member_id(2) == previous_id
+    await group.assert_recovered(2)
+
+
+async def test_member_without_a_leader_does_not_keep_the_space_alarm(create_group):
+    quota_bytes = 2**23
+    isolated = await create_group(name="isolated")
+    await write_filler(isolated, 0, 9, quota_bytes // 8)
+    await isolated.kill_members(1, 2)
+    group = await create_group(1, should_start=False)
+    group.change_member_config(0, quota_bytes=quota_bytes)
+    group.spawn_members(0)
+
+    async def find_peer_urls():
+        return [isolated.configs[0].etcd_member.client_listener.url]
+
+    group.members[0]._find_peer_urls = find_peer_urls
+    await group.wait_for_voters(0)
+    url = group.configs[0].etcd_member.client_listener.url + "/v3/kv/put"
+    request = {"key": "AQ==", "value": "QUFB" * 2**17}
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        reply = ""
+        while "database space exceeded" not in reply:
+            options = {"raise_for_status": False, "timeout": None}
+            async with group.session.post(url, json=request, **options) as response:
+                reply = await response.text()
+    await group.write_key(0)
+    await group.assert_complete_data(0)
+
+
+def change_stored_value(group, index, value, mask=2):
+    path = group.get_directory(index).etcd_data_directory / "member/snap/db"
+    with path.open("r+b") as file:
+        for match in re.finditer(value, file.read()):
+            file.seek(match.start())
+            file.write(bytes([value[0] ^ mask]))
+
+
+async def test_equal_members_under_writes_do_not_diverge(group, monkeypatch):
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(divergence, "_MAX_KEY_COUNT", 4)
+    member, urls = group.configs[0].etcd_member, group.configs[0].etcd_endpoints[1:]
+    comparison_count = 0
+
+    async def find_peer_urls():
+        nonlocal comparison_count
+        comparison_count += 1
+        return urls
+
+    task = asyncio.create_task(
+        divergence.wait_for_divergence(group.session, member, find_peer_urls)
+    )
+    try:
+        while comparison_count < 100:
+            await group.write_key(1)
+            assert not task.done()
+    finally:
+        task.cancel()
+
+
+async def test_member_with_a_changed_value_rejoins(group):
+    member_ids = [await group.get_member_id(index) for index in range(3)]
+    value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
+    await write_filler(group, 0, 1, len(value))
+    await wait_until(lambda: value in database.read_bytes())
+    change_stored_value(group, 0, value)
+
+    await group.wait_for_new_member_id(0, member_ids[0])
+    [item] = (await group.call_gateway(0, "kv/range", {"key": "AQ=="}))["kvs"]
+    assert b64decode(item["value"]) == value
+    assert [await group.get_member_id(index) for index in (1, 2)] == member_ids[1:]
+
+
+async def revert_volume(group, *, is_witness_down):
+    """Lose a write of member 1, as a reversal below the file system does. Return its key."""
+    await group.kill_members(1, 2)
+    group.copy_disk(1)
+    await group.start_members(1)
+    await group.write_key(0)  # Stored on members 0 and 1 only.
+    await group.kill_members(*([0, 1] if is_witness_down else [1]))
+    group.restore_disk(1)
+    directory = group.get_directory(1)
+    identity = directory.read_disk_identities()[0]
+    directory.write_state(structs.replace(directory.read_state(), disk_identity=identity))
+    return max(group.written_keys)
+
+
+async def test_disk_without_an_identity_waits_for_its_only_witness(create_group):
+    group = await create_upgraded_group(create_group, 3)
+    await revert_volume(group, is_witness_down=True)
+    for index in range(3):
+        convert_to_release_0_5(group.get_directory(index))
+    for path in group.get_directory(1).log_directory.glob("*.wal"):
+        path.touch()
+
+    group.spawn_members(1, 2)
+    member = group.members[1]
+    await wait_until(lambda: member.is_voting or "can show that" in member.wait_reason)
+    assert group.find_etcd_process(1) is None
+
+    await group.start_members(0)
+    await group.wait_for_voters(1, 2)
+    await group.assert_recovered(1)
+
+
+@pytest.mark.parametrize("is_witness_down", [False, True])
+async def test_reverted_volume_loses_only_what_no_running_coordinator_has_seen(
+    create_group, is_witness_down
+):
+    """The bound in docs/guarantees.md."""
+    group = await create_group()
+    key = await revert_volume(group, is_witness_down=is_witness_down)
+    await group.start_members(1, 2)
+    if is_witness_down:
+        group.written_keys.remove(key)
+    assert "key-0" in group.written_keys
+    await group.assert_complete_data(1)
+
+
+def create_store(group, index):
+    """The store prefers the member at `index`."""
+    urls = [config.etcd_member.client_listener.url for config in group.configs]
+    return EtcdStore(group.store_session, urls[index:] + urls[:index], "test/", 30)
+
+
+@pytest.fixture
+async def stored_value(group):
+    """The value of the key `original`, once it is in the database file of member 0."""
+    value, database = b"A" * 48, group.get_directory(0).etcd_data_directory / "member/snap/db"
+    async with aiohttp.ClientSession() as group.store_session:
+        # etcd reads from its write buffer until the next commit begins.
+        for key in ("original", "sentinel"):
+            await create_store(group, 0).transact(Transaction(key, puts={key: value}))
+            await wait_until(lambda key=key: key.encode() in database.read_bytes())
+        yield value
+
+
+async def test_write_that_a_damaged_member_skips_is_read_from_another(
+    group, stored_value, monkeypatch
+):
+    monkeypatch.setattr(gateway, "_MAX_UNCONFIRMED_SECONDS", TIMEOUT_SECONDS)
+    reader, member_id = create_store(group, 0), await group.get_member_id(0)
+    revision = (await reader.run_transaction(Transaction([KeyRange("new", "nex", 0, 1)]))).revision
+    change_stored_value(group, 0, stored_value)
+    write = Transaction("new", {"original": stored_value}, {"new": b"1"})
+    assert (await create_store(group, 1).run_transaction(write)).is_applied
+
+    # As a node follows the state.
+    changes = KeyRange("new", "nex", 1024, min_revision=revision + 1)
+    assert await reader.transact(Transaction([changes])) == {"new": b"1"}
+    await group.wait_for_new_member_id(0, member_id)
+
+
+@pytest.mark.parametrize("is_key_damaged", [False, True])
+async def test_damaged_record_is_read_from_another_member(
+    group, stored_value, is_key_damaged, monkeypatch
+):
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", TIMEOUT_SECONDS)
+    change_stored_value(group, 0, b"original" if is_key_damaged else stored_value)
+    assert await create_store(group, 0).read_value("original") == stored_value
+    # As a node catches up after a pause.
+    changes = Transaction([KeyRange("original", "p", 1024, min_revision=1)])
+    assert await create_store(group, 0).transact(changes) == {"original": stored_value}
+
+    await group.kill_members(2)
+    with pytest.raises(UnavailableError, match="members have different data"):
+        await create_store(group, 0).read_value("original")
+    assert await create_store(group, 0).read_value("other") is None
+
+
+async def store_durably(group, puts):
+    """etcd reads from its write buffer until the next commit begins."""
+    for values in puts, {"first-sentinel": b""}, {"second-sentinel": b""}:
+        await create_store(group, 0).transact(Transaction((), puts=values))
+        for index in range(len(group.configs)):
+            path = group.get_directory(index).etcd_data_directory / "member/snap/db"
+            await wait_until(lambda p=path, v=values: min(v).encode() in p.read_bytes())
+
+
+async def test_two_equally_damaged_of_five_members_are_outvoted(create_group, monkeypatch):
+    """A damaged leader's snapshot gives a second member the same damage."""
+    monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
+    group, value = await create_group(5), b"A" * 48
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"original": value})
+        for index in range(2):
+            change_stored_value(group, index, value)
+        assert await create_store(group, 0).read_value("original") == value
+
+    async def find_peer_urls():
+        return group.configs[0].etcd_endpoints[1:]
+
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        member = group.configs[0].etcd_member
+        await divergence.wait_for_divergence(group.session, member, find_peer_urls)
+
+
+async def test_damaged_member_of_an_external_etcd_is_reported(create_group, monkeypatch, caplog):
+    monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(divergence, "_INTERVAL_SECONDS", 0.01)
+    group, value = await create_group(), b"A" * 48
+    config = structs.replace(group.configs[0], etcd_member=None, etcd_prefix="test/")
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"original": value})
+    change_stored_value(group, 1, value)
+
+    task = asyncio.create_task(divergence.monitor_external_members(config))
+    try:
+        await wait_until(lambda: "has a damaged database" in caplog.text)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+    reports = {(r.levelname, r.args) for r in caplog.records if "has a damaged database" in r.msg}
+    assert reports == {("ERROR", (config.etcd_endpoints[1],))}
+
+
+@pytest.mark.parametrize(
+    ("member_count", "running_count", "damaged_count"), [(2, 2, 1), (4, 4, 2), (4, 3, 1), (5, 3, 2)]
+)
+async def test_read_fails_unless_a_majority_agrees(
+    create_group, monkeypatch, member_count, running_count, damaged_count
+):
+    monkeypatch.setattr(EtcdMember, "_compare_data", lambda _: asyncio.sleep(0))
+    group = await create_group(max(member_count, 3))
+    heartbeat = LocalStatus().create_heartbeat("A" * 48, 0.0, True)
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"state/heartbeats/a": encode_record(heartbeat)})
+        # A node of a cluster that is on the way to three has two endpoints.
+        urls = group.configs[0].etcd_endpoints[:member_count]
+        if running_count < member_count:
+            await group.kill_members(*range(running_count, member_count))
+        for index in range(damaged_count):
+            change_stored_value(group, index, b"A" * 48)
+        for index in range(running_count):
+            store = EtcdStore(group.store_session, urls[index:] + urls[:index], "test/", 30)
+            # The second read gets no confirmation, as after a timeout of the other members.
+            for store._confirmer._suspended_until in (-math.inf, math.inf):
+                with pytest.raises(UnavailableError, match="no majority agrees"):
+                    await StateReplica(store).run_transaction(Transaction(()), Snapshot())
+
+
+async def test_read_does_not_continue_from_a_damaged_key(create_group):
+    group = await create_group(1)
+    async with aiohttp.ClientSession() as group.store_session:
+        await store_durably(group, {"page/first": b"", "page/second": b""})
+        change_stored_value(group, 0, b"test/page/first")
+        single_key_pages = KeyRange("page/", "page0", max_value_size=2**22)
+        with pytest.raises(UnavailableError, match="damaged key"):
+            await create_store(group, 0).transact(Transaction([single_key_pages]))

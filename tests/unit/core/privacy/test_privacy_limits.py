@@ -1,0 +1,62 @@
+"""What servers, viewers and devices can still do, although the threat model should exclude it."""
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from rookfl.core.aggregation.accumulator import Accumulator
+from rookfl.core.devices.slots import Pacing, PeriodDecrease, find_steered_slots
+from rookfl.core.records.manifest import UpdateEntry
+from rookfl.core.secure.encoding import encode_vector
+from rookfl.core.secure.tail import TAIL_UNIT, split_tail
+from rookfl.protocol.disclosure import can_disclose
+from testkit.known_bugs import expect_bug, mark_known_bug
+from testkit.masking import create_parameters
+from tests.unit.core.aggregation.test_sampling import CONFIG, PLAN, encode_update, parse_update
+
+
+@mark_known_bug("crafted-secure-round")
+def test_narrow_metric_range_does_not_reveal_a_device():
+    ranges = {"loss": (6.5, 7.5)}
+    parameters = create_parameters(64, metric_ranges=ranges, max_weight=256)
+    generator, zeros = np.random.default_rng(0), np.zeros(64, np.float32)
+    tails = [
+        encode_vector(parameters, zeros, zeros, 0, 100 + index, {"loss": index}, generator).tail
+        for index in range(150)
+    ]
+    totals = split_tail(sum(tails).tolist(), ranges).metrics["loss"]
+    weight, loss = 256 * totals.weight / TAIL_UNIT, 6.5 + totals.total / totals.weight
+    with expect_bug():
+        assert (weight, loss) != (100 + 7, 7)
+
+
+@pytest.mark.parametrize(("min_row_fraction", "bound"), [("auto", 5), (1 / 4, 2.5), (1 / 64, 10)])
+@pytest.mark.parametrize("fraction", [1 / 2, 1 / 16, 1 / 64])
+def test_sampled_rows_stay_within_their_multiple_of_the_clip_norm(
+    min_row_fraction, bound, fraction
+):
+    tensor = np.full((6400, 24), 1e6, np.float32)
+    config = structs.replace(CONFIG, min_row_fraction=min_row_fraction)
+    update = parse_update(encode_update({"w": tensor}, fraction), {"w": tensor.shape})
+    accumulator = Accumulator(tensor.size)
+    fields = {"pseudonym": "a", "update_id": "", "stratum": "en/0", "example_count": 3}
+    accumulator.queue_update(update, config, PLAN, **fields)
+    accumulator.flush_updates()
+    added = accumulator.total / accumulator.entries["a"].weight / PLAN.unit_scale
+    ratio = np.linalg.norm(added) / PLAN.clip_norm
+    assert 0.99 * min(bound, fraction**-0.5) <= ratio <= 1.001 * bound
+
+
+def test_viewer_cannot_read_direction_classes():
+    is_listed = "direction_class" in UpdateEntry.__struct_fields__
+    assert not (is_listed and can_disclose("manifests", "viewer", is_private=False))
+
+
+@mark_known_bug("polling-gains-invitations")
+def test_polling_device_gets_no_slot_that_a_sleeping_one_misses():
+    pacing, extra_count = Pacing(10, (PeriodDecrease(0, 1000),)), 0
+    for device_id in map(str, range(100)):
+        wake_time = find_steered_slots(b"job key", device_id, Pacing(1000), 0).next_time
+        extra_count += find_steered_slots(b"job key", device_id, pacing, 0).next_time < wake_time
+    with expect_bug():
+        assert extra_count == 0

@@ -1,0 +1,62 @@
+"""`format_1/` holds a job as format version 1 stores it. Never regenerate it."""
+
+import itertools
+import shutil
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pytest
+
+from rookfl.core.records.identifiers import BlobId
+from rookfl.core.records.manifest import decode_manifest
+from rookfl.core.versions.publication import Publication
+from rookfl.core.versions.verification import verify_version
+from rookfl.storage.blobs import BlobStore
+from rookfl.storage.state import records
+from rookfl.tensors import count_parameters, decode_tensors, get_schema
+from tests.unit.core.builders import publish_updates
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "format_1"
+JOB_RECORD = (FIXTURE_DIRECTORY / "job.msgpack").read_bytes()
+
+
+def decode_job(content):
+    return records.decode_job(content)
+
+
+@pytest.fixture
+def blobs(tmp_path):
+    store = BlobStore(shutil.copytree(FIXTURE_DIRECTORY / "blobs", tmp_path / "blobs"))
+    return {
+        digest: store.read_blob(BlobId("job", record.version, digest))
+        for record in decode_job(JOB_RECORD).recent_versions
+        for digest in record.digests
+    }
+
+
+def test_stored_versions_are_rederived_bit_for_bit(blobs):
+    pairs = itertools.pairwise(decode_job(JOB_RECORD).recent_versions)
+    results = [verify_version(record, parent, blobs) for parent, record in pairs]
+    assert [(result.version, result.is_rederived) for result in results] == [(1, True), (2, True)]
+
+
+def test_later_formats_are_refused(blobs):
+    job = msgspec.msgpack.decode(JOB_RECORD)
+    with pytest.raises(ValueError, match="format_version 7"):
+        decode_job(msgspec.msgpack.encode(job | {"format_version": 7}))
+    manifest = msgspec.json.decode(blobs[decode_job(JOB_RECORD).latest.manifest_digest])
+    with pytest.raises(ValueError, match="format_version 7"):
+        decode_manifest(msgspec.json.encode(manifest | {"format_version": 7}))
+
+
+def test_format_1_job_continues_with_its_optimizer_state(blobs):
+    job = decode_job(JOB_RECORD)
+    assert (job.requested_state, job.first_sum_version) == ("running", 0)
+    assert decode_job(records.encode_record(job)) == job
+    model = decode_tensors(blobs[job.latest.model_digest])
+    delta = np.ones(count_parameters(get_schema(model)))
+    published = publish_updates(Publication(job.latest, blobs), [(delta, 1)] * job.config.quorum)
+    manifest = decode_manifest(published.blobs[published.record.manifest_digest])
+    assert (manifest.format_version, manifest.optimizer_step_count) == (2, 3)
+    assert verify_version(published.record, job.latest, blobs | published.blobs).is_rederived
