@@ -575,6 +575,7 @@ One entry per design decision. An entry names modules and figures as they were w
 - [undone-rollback-raises-private-rate](bugs/undone-rollback-raises-private-rate.md): An undone rollback to version 0 gave an unfrozen pretrained tensor the full rate
 - [unmeasured-version-is-named-last-good](bugs/unmeasured-version-is-named-last-good.md): A version that the harmed locale never measured is named as the last good one
 - [unreachable-initial-model-hides-flags](bugs/unreachable-initial-model-hides-flags.md): An unreachable version 0 hid the flags of its job
+- [unreadable-guard-reference-stops-checks](bugs/unreadable-guard-reference-stops-checks.md): One unreadable reference model stopped every check of the guard
 - [unreadable-job-loses-its-route-and-source](bugs/unreadable-job-loses-its-route-and-source.md): A job with an unreadable record loses its route, and the ID of its source
 - [unrelated-lost-model-blocks-withdrawal](bugs/unrelated-lost-model-blocks-withdrawal.md): An unrelated job's lost model prevents a withdrawal while a coordinator is down
 - [unrelated-lost-page-withdraws-release](bugs/unrelated-lost-page-withdraws-release.md): An unrelated job's lost page left a restored job without a released model

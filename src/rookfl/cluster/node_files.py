@@ -48,7 +48,12 @@ from rookfl.node.key_holders.config import KeyHolderConfig
 from rookfl.system.durable_files import replace_file, sync_directory
 from rookfl.system.errors import ClusterError
 from rookfl.system.private_files import write_private_file
-from rookfl.system.serialization.config_files import convert_config, read_config, read_table
+from rookfl.system.serialization.config_files import (
+    convert_config,
+    decode_path,
+    read_config,
+    read_table,
+)
 
 # Offsets from `NodeAddress.first_port`. An aggregator uses the first two.
 PORTS_PER_NODE = 4
@@ -149,12 +154,7 @@ def update_cluster_files(
         **dict.fromkeys(holder_names, KeyHolderConfig),
     }
     configs: dict[str, NodeConfig | KeyHolderConfig] = {
-        name: convert_config(
-            tables[name],
-            config_type,
-            f"node {name!r}",
-            lambda _, value: Path(value),  # type: ignore[arg-type]
-        )
+        name: convert_config(tables[name], config_type, f"node {name!r}", decode_path)
         for name, config_type in config_types.items()
     }
     _check_ports(configs)

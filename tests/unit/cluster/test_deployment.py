@@ -354,3 +354,17 @@ def test_unsafe_key_holders_are_refused(tmp_path, changes, message):
     with pytest.raises(ConfigError, match=message):
         generate_files(tmp_path, merge_tables(create_holder_inventory(), changes))
     assert not (tmp_path / "production").exists()
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"data_directory": "s3://bucket/data"},
+        {"settings": {"data_directory": "gs://bucket"}},
+        {"aggregators": {"a1": {"settings": {"secrets_directory": "file:///secrets"}}}},
+    ],
+)
+def test_url_is_refused_as_a_directory(tmp_path, changes):
+    with pytest.raises(ConfigError, match="is a URL; expected a local path"):
+        generate_files(tmp_path, changes)
+    assert not (tmp_path / "production").exists()

@@ -13,7 +13,13 @@ from rookfl.cli.common.operator_session import (
     resolve_job_id,
 )
 from rookfl.cli.common.options import CommandError, JsonOption
-from rookfl.cli.common.output import create_progress, escape_line, format_size, print_json
+from rookfl.cli.common.output import (
+    create_progress,
+    escape_line,
+    format_size,
+    print_json,
+    print_table,
+)
 from rookfl.core.records.evaluation import format_invalid_values
 from rookfl.core.records.outliers import OutlierCount
 from rookfl.core.records.releases import describe_release, list_served_releases
@@ -39,12 +45,9 @@ async def list_jobs(client: "OperatorClient", as_json: JsonOption = False) -> No
         print_json(jobs)
         return
     unreadable_jobs = (await client.get_cluster()).unreadable_jobs
-    width = max(map(len, ["JOB", *unreadable_jobs, *(job.job_id for job in jobs)]))
-    print(f"{'JOB':<{width}}  VERSION  STATE")
-    for job in jobs:
-        print(f"{job.job_id:<{width}}  {job.latest.version:>7}  {_format_state(job)}")
-    for job_id, reason in unreadable_jobs.items():
-        print(f"{job_id:<{width}}  unknown  blocked: {reason}")
+    rows = [(job.job_id, str(job.latest.version), _format_state(job)) for job in jobs]
+    rows += [(job_id, "unknown", f"blocked: {text}") for job_id, text in unreadable_jobs.items()]
+    print_table(["JOB", "VERSION", "STATE"], rows)
 
 
 @operator_command

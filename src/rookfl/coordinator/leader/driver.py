@@ -98,7 +98,7 @@ class JobDriver:
             view, writer, replicator, budgets, self._classifier, self._preparer, select_protocol
         )
         self._evaluation = EvaluationTask(view, writer, deriver.reducer)
-        self._scores = ScoreCollector(view, transport, writer, task_group)
+        self._scores = ScoreCollector(view, transport, writer, replicator, task_group)
         self._background_tasks: list[asyncio.Task[None]] = []
         self._blocked_since = math.inf
 

@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+import functools
 
 import msgspec
 
 from rookfl.coordinator.leader.candidates import call_aggregators
 from rookfl.coordinator.leader.writer import JobWriter
+from rookfl.coordinator.replication.replicator import BlobReplicator
+from rookfl.core.quality.checks import list_scored_versions
 from rookfl.core.quality.paired_scores import DeviceReport, sum_reports
+from rookfl.core.records.guard import Check
 from rookfl.core.rounds import guard, transitions
 from rookfl.core.rounds.jobs import Job
 from rookfl.node import peers
-from rookfl.protocol.errors import UnavailableError
+from rookfl.protocol.errors import ProtocolError, UnavailableError
 from rookfl.storage.state.events import isolate_errors
 from rookfl.storage.state.snapshot import Snapshot
 from rookfl.storage.state.view import ClusterView
@@ -28,13 +32,20 @@ class ScoreCollector:
         view: ClusterView,
         transport: peers.PeerTransport,
         writer: JobWriter,
+        replicator: BlobReplicator,
         task_group: asyncio.TaskGroup,
     ) -> None:
         self._view = view
         self._transport = transport
         self._writer = writer
         self._task_group = task_group
+        self._replicator = replicator
         self._task: asyncio.Task[None] | None = None
+        # Of the check with `_check_id`: the versions whose models were read, and for each other
+        # one the job's latest version at the first failure.
+        self._check_id: int | None = None
+        self._readable_versions: set[int] = set()
+        self._failure_versions: dict[int, int] = {}
 
     def expects_scores(self, job: Job) -> bool:
         """Scores arrive for up to `deadline_seconds` after the job's last round."""
@@ -63,10 +74,36 @@ class ScoreCollector:
                 await self._collect_scores(view.snapshot, job)
             await asyncio.sleep(_POLL_SECONDS)
 
+    async def _check_models(self, snapshot: Snapshot, job: Job, check: Check) -> bool:
+        """Return whether every model of `check` is readable, without which no device scores."""
+        if self._check_id != check.check_id:
+            self._check_id = check.check_id
+            self._readable_versions, self._failure_versions = set(), {}
+        for version in list_scored_versions(guard.get_guard_state(job)):
+            if version in self._readable_versions or await self._is_readable(job, version):
+                self._readable_versions.add(version)
+                continue
+            # A later publication shows that a majority of the coordinators was reachable.
+            if self._failure_versions.setdefault(version, job.latest.version) < job.latest.version:
+                change = functools.partial(_replace_version, check, version)
+                await self._writer.commit_change(snapshot, job.job_id, change)
+            return False
+        return True
+
+    async def _is_readable(self, job: Job, version: int) -> bool:
+        try:
+            record = await self._replicator.versions.read_version(job, version)
+            await self._replicator.read_blobs(job.job_id, record, [record.model_digest])
+        except ProtocolError:
+            return False
+        return True
+
     async def _collect_scores(self, snapshot: Snapshot, job: Job) -> None:
         """End the job's check if its reports allow that."""
         check = guard.get_guard_state(job).check
         assert check is not None
+        if not await self._check_models(snapshot, job, check):
+            return
         request = peers.GetScores(job.job_id, check.check_id)
         replies = await call_aggregators(self._view, self._transport, request)
         reports: dict[str, DeviceReport] = {}
@@ -84,3 +121,8 @@ class ScoreCollector:
 
         if replies:
             await self._writer.commit_change(snapshot, job.job_id, apply_scores)
+
+
+def _replace_version(check: Check, version: int, job: Job) -> Job | None:
+    is_same_check = guard.get_guard_state(job).check == check
+    return guard.replace_unreadable_version(job, version) if is_same_check else None

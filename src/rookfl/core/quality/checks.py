@@ -164,6 +164,34 @@ def conclude_check(
     return _start_check(config, state, latest_version), regression
 
 
+def replace_unreadable_version(
+    config: JobConfig, state: GuardState, version: int, latest_version: int
+) -> GuardState:
+    """Raise an alert, and restart the running check without `version`.
+
+    Its groups get the next later reference, or else the candidate. A harmed group keeps it, so
+    that no check against a harmed version ends the regression.
+    """
+    assert state.check
+    candidate_version = state.check.candidate_version
+    later_versions = [item for item in list_scored_versions(state) if item > version]
+    successor = min(later_versions, default=latest_version)
+    cause = f"no coordinator has a readable model of version {version}"
+    alert = UnconfirmedAlert("", ALL_DEVICES, version, successor, cause)
+    references = {
+        group: structs.replace(item, version=successor)
+        if item.version == version and not item.is_harmed
+        else item
+        for group, item in state.references.items()
+    }
+    state = structs.replace(state, references=references, check=None, alert=state.alert or alert)
+    if any(item.version == version for item in references.values()):
+        return _raise_alert(structs.replace(state, due_versions=()), cause)
+    due_versions = (candidate_version, *state.due_versions)
+    due_versions = tuple(successor if item == version else item for item in due_versions)
+    return _start_check(config, structs.replace(state, due_versions=due_versions), latest_version)
+
+
 def _raise_alert(state: GuardState, cause: str) -> GuardState:
     """Turn `state.rise` into an alert. An earlier alert stays, since it names an older version."""
     alert = UnconfirmedAlert(**structs.asdict(state.rise), cause=cause) if state.rise else None

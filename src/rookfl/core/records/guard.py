@@ -27,16 +27,23 @@ class Rise(Struct, frozen=True):
 
 
 class UnconfirmedAlert(Rise, frozen=True):
-    """A rise that no paired scores have tested."""
+    """A rise that no paired scores have tested. With an empty `metric`, a comparison is lost."""
 
     cause: str
 
     @property
     def summary(self) -> str:
         """Names no group, which only the operators of a private job may read."""
+        if not self.metric:
+            return str(self)
         return f"{self.metric} was worse at version {self.version}, unconfirmed: {self.cause}"
 
     def __str__(self) -> str:
+        if not self.metric:
+            return (
+                f"the guard cannot compare version {self.version} with version "
+                f"{self.previous_version}: {self.cause}"
+            )
         return (
             f"the mean {self.metric} of group {self.group} worsened between versions "
             f"{self.previous_version} and {self.version}, and the guard cannot confirm a "

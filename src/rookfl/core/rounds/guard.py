@@ -60,6 +60,13 @@ def apply_scores(job: Job, sums: GroupCounts) -> Job | None:
     return _pause_regressed_job(structs.replace(job, guard=state, regression=regression))
 
 
+def replace_unreadable_version(job: Job, version: int) -> Job:
+    """`version` is one that the running check scores."""
+    state = get_guard_state(job)
+    state = checks.replace_unreadable_version(job.config, state, version, job.latest.version)
+    return structs.replace(job, guard=state)
+
+
 def dismiss_alert(job: Job) -> Job:
     if not (job.guard and job.guard.alert):
         return job

@@ -22,6 +22,8 @@ MAX_FILE_LENGTH = 2**22
 
 # Devices and plugins receive these two tables, and may depend on a value's type.
 _OPAQUE_TABLES = ("training", "options")
+# `Path` has already reduced `s3://bucket` to `s3:/bucket`.
+_URL_SCHEME = re.compile(r"[a-zA-Z][a-zA-Z0-9+.-]+:")
 
 
 class ConfigError(Exception):
@@ -31,14 +33,30 @@ class ConfigError(Exception):
 def read_config(path: Path, config_type: type[T]) -> T:
     """Parse the TOML file at `path`. Relative paths in it start at the file's directory."""
 
-    def decode_path(field_type: type, value: object) -> Path:
-        if field_type is not Path or not isinstance(value, str):
-            raise TypeError(f"Expected a path, got `{type(value).__name__}`")
-        if not value or "\0" in value:
-            raise ValueError(f"Expected a path, got {value!r}")
-        return path.parent.absolute() / Path(value).expanduser()
+    def resolve_path(field_type: type, value: object) -> Path:
+        return path.parent.absolute() / decode_path(field_type, value).expanduser()
 
-    return convert_config(read_table(path), config_type, str(path), decode_path)
+    return convert_config(read_table(path), config_type, str(path), resolve_path)
+
+
+def decode_path(field_type: type, value: object) -> Path:
+    """The `decode_value` of a table whose only custom type is `Path`."""
+    if field_type is not Path or not isinstance(value, str):
+        raise TypeError(f"Expected a path, got `{type(value).__name__}`")
+    if not value or "\0" in value:
+        raise ValueError(f"Expected a path, got {value!r}")
+    check_local_path(Path(value))
+    return Path(value)
+
+
+def check_local_path(path: Path) -> None:
+    """Raise `ValueError` for a URL, which would name a local directory."""
+    if _URL_SCHEME.fullmatch(path.as_posix().split("/")[0]):
+        raise ValueError(
+            f"{path.parts[0]}//{'/'.join(path.parts[1:])} is a URL; expected a local path. "
+            "Mount the storage or copy the files, or give the absolute path of a local "
+            f"directory named {path.parts[0]!r}"
+        )
 
 
 def read_table(path: Path) -> dict[str, Any]:
