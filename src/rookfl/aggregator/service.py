@@ -93,7 +93,7 @@ class Aggregator:
                 return msgspec.msgpack.encode(self.check_ins.candidates.report_candidates(request))
             case peers.GetAbsences():
                 return msgspec.msgpack.encode(
-                    self.check_ins.absences.report_absences(request.job_id)
+                    self.check_ins.deferred_devices.report_deferred_devices(request.job_id)
                 )
             case peers.ListSampledJobs():
                 return msgspec.msgpack.encode(self.check_ins.fleet_sampler.list_job_ids())

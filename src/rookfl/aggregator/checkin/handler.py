@@ -3,7 +3,6 @@
 from msgspec import Struct, structs
 
 from rookfl.aggregator.caches import JobCaches
-from rookfl.aggregator.checkin.absences import AbsenceTracker
 from rookfl.aggregator.checkin.decision import (
     Action,
     DeviceState,
@@ -14,6 +13,7 @@ from rookfl.aggregator.checkin.decision import (
     has_work,
     is_finished,
 )
+from rookfl.aggregator.checkin.deferred_devices import DeferredDeviceTracker
 from rookfl.aggregator.checkin.downloads import estimate_prefetch_size, is_catch_up_useful
 from rookfl.aggregator.checkin.earlier_sums import EarlierSums
 from rookfl.aggregator.checkin.fleet_sampler import FleetSampler
@@ -62,8 +62,8 @@ class CheckInService:
     ) -> None:
         self._router = JobRouter()
         view.events.job_listeners.append(self._router.update_routes)
-        self.absences = AbsenceTracker(view)
-        self.pacer = CheckInPacer(view, self.absences)
+        self.deferred_devices = DeferredDeviceTracker(view)
+        self.pacer = CheckInPacer(view, self.deferred_devices)
         self.candidates = CandidateService(view, self.pacer, self._router)
         self.invitees = InviteeRegistry(view)
         self.fleet_sampler = FleetSampler(view, caches, self._router)

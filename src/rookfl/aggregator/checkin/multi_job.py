@@ -62,7 +62,7 @@ class MultiJobService:
 
     async def check_in(self, job_id: str, device_id: str, request: CheckIn) -> CheckInReply:
         self._view.check_connection()
-        self._check_ins.absences.record_jobs((job_id, *request.other_job_ids))
+        self._check_ins.deferred_devices.record_jobs((job_id, *request.other_job_ids))
         with self._check_ins.hold_limit:
             states = await self._list_states(job_id, device_id, request)
             if not _has_rounds(states):

@@ -1,6 +1,6 @@
 """Pace steering: each device's time slots, and when a rejected device returns."""
 
-from rookfl.aggregator.checkin.absences import AbsenceTracker
+from rookfl.aggregator.checkin.deferred_devices import DeferredDeviceTracker
 from rookfl.core.devices.selection import get_adjacent_slots
 from rookfl.core.devices.slots import Pacing, Slots, find_steered_slots
 from rookfl.core.rounds.jobs import Job
@@ -21,9 +21,9 @@ _MAX_EXCLUDED_DELAY_SECONDS = 900.0
 
 
 class CheckInPacer:
-    def __init__(self, view: ClusterView, absences: AbsenceTracker) -> None:
+    def __init__(self, view: ClusterView, deferred_devices: DeferredDeviceTracker) -> None:
         self._view = view
-        self._absences = absences
+        self._deferred_devices = deferred_devices
         # By job ID: the cluster time at which the last excluded device returns.
         self._excluded_return_times: dict[str, float] = {}
         view.events.job_listeners.append(self._discard_deleted_job)
@@ -45,7 +45,7 @@ class CheckInPacer:
 
     def get_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
         window = self._compute_retry_window(job, slots)
-        self._absences.record_retry(job, window.max_seconds)
+        self._deferred_devices.record_retry(job, window.max_seconds)
         return window
 
     def _compute_retry_window(self, job: Job, slots: Slots) -> RetryWindow:
@@ -60,14 +60,14 @@ class CheckInPacer:
             window_seconds = min(window_seconds, slots.period_seconds)
         delay_seconds = max(0.0, slots.next_time - self._view.clock.get_time())
         if has_finished_slots(job):
-            self._absences.record_delay(job.job_id, delay_seconds)
+            self._deferred_devices.record_delay(job.job_id, delay_seconds)
         return RetryWindow(delay_seconds, delay_seconds + _RETRY_WINDOW_FRACTION * window_seconds)
 
     def get_finished_delay(self, job: Job, job_key: bytes, device_id: str) -> float:
         """Return the time until the device should ask a finished job for an evaluation."""
         now = self._view.clock.get_time()
         seconds = _find_finished_slots(job, job_key, device_id, now).next_time - now
-        self._absences.record_delay(job.job_id, seconds)
+        self._deferred_devices.record_delay(job.job_id, seconds)
         return seconds
 
     def reserve_excluded_window(self, job: Job, slots: Slots) -> RetryWindow:
@@ -80,7 +80,7 @@ class CheckInPacer:
         self._excluded_return_times[job.job_id] = now + seconds
         if seconds > window.max_seconds:
             window = RetryWindow(0.75 * seconds, 1.25 * seconds)
-            self._absences.record_exclusion(job, window.max_seconds)
+            self._deferred_devices.record_exclusion(job, window.max_seconds)
         return window
 
     def get_assigned_retry_window(self, job: Job, slots: Slots) -> RetryWindow:

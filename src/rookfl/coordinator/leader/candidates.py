@@ -13,7 +13,7 @@ from rookfl.core.rounds.nodes import Node
 from rookfl.core.rounds.pipeline import get_selection_purpose
 from rookfl.core.rounds.routed_evaluations import (
     MAX_RETURN_SECONDS,
-    Absences,
+    DeferredDevices,
     get_return_seconds,
     list_routed_jobs,
     list_sharing_jobs,
@@ -69,7 +69,7 @@ class CandidateCollector:
         self._transport = transport
         self._job_id = job_id
         self._had_candidates = False
-        # The latest `continued_return_time` that the last `gather_absences` found.
+        # The latest `continued_return_time` that the last `gather_deferred_devices` found.
         self._continued_time = 0.0
 
     def expects_candidates(self, snapshot: Snapshot, job: Job) -> bool:
@@ -103,11 +103,15 @@ class CandidateCollector:
             self._had_candidates = bool(candidates)
         return candidates
 
-    async def gather_absences(self, snapshot: Snapshot, job: Job) -> tuple[list[Job], float]:
-        """Return the jobs that share the devices of `job`, and when the last sleeper returns."""
+    async def gather_deferred_devices(
+        self, snapshot: Snapshot, job: Job
+    ) -> tuple[list[Job], float]:
+        """Return the jobs that share the devices of `job`, and the last return time of those."""
         request = peers.GetAbsences(self._job_id)
         replies = await call_aggregators(self._view, self._transport, request)
-        reports = [msgspec.msgpack.decode(reply, type=Absences) for reply in replies.values()]
+        reports = [
+            msgspec.msgpack.decode(reply, type=DeferredDevices) for reply in replies.values()
+        ]
         named_ids = {job_id for report in reports for job_id in report.job_ids}
         jobs = list_sharing_jobs(snapshot.jobs, job, named_ids)
         times = [report.retargeted_return_time for report in reports]

@@ -117,7 +117,9 @@ class CohortSelector:
             if len(candidates) < job.cohort_size:
                 return math.inf
             if job.next_evaluation:
-                sharing_jobs, return_time = await self._collector.gather_absences(snapshot, job)
+                sharing_jobs, return_time = await self._collector.gather_deferred_devices(
+                    snapshot, job
+                )
                 # The members of the live rounds are no candidates, unlike other jobs' devices.
                 if sharing_jobs or self._view.clock.get_time() < return_time + _ARRIVAL_SECONDS:
                     return math.inf
@@ -171,7 +173,7 @@ class CohortSelector:
 
         `count` is the number of candidates.
         """
-        sharing_jobs, return_time = await self._collector.gather_absences(snapshot, job)
+        sharing_jobs, return_time = await self._collector.gather_deferred_devices(snapshot, job)
         now, reason = self._view.clock.get_time(), find_evaluation_failure(snapshot, job)
         if return_time > now + MAX_RETURN_SECONDS:
             reason = (

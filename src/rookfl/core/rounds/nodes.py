@@ -37,7 +37,7 @@ class Node(Struct, frozen=True):
 class ReturnTimes(Struct, frozen=True, array_like=True):
     """The cluster times by which the devices that an aggregator sent away return to one job."""
 
-    # See `Absences`.
+    # See `DeferredDevices`.
     retargeted: float = 0.0
     continued: float = 0.0
     # The devices that no evaluation can invite, and that sleep longer than the others.

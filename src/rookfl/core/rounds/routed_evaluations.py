@@ -25,7 +25,7 @@ MAX_RETURN_SECONDS = 150.0
 _ROUTED_PERIOD_COUNT = 1.5
 
 
-class Absences(Struct, frozen=True):
+class DeferredDevices(Struct, frozen=True):
     """What an aggregator knows about the devices of a job that may not be its candidates."""
 
     # The other jobs that their check-ins name.

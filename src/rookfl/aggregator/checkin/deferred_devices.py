@@ -7,7 +7,7 @@ from msgspec.structs import astuple
 from rookfl.core.rounds.jobs import Job
 from rookfl.core.rounds.nodes import ReturnTimes
 from rookfl.core.rounds.routed_evaluations import (
-    Absences,
+    DeferredDevices,
     estimate_work_end,
     get_return_seconds,
     has_conditions,
@@ -26,13 +26,13 @@ _MAX_LISTED_JOB_COUNT = 32
 _EXPIRY_SECONDS = 10.0
 
 
-class AbsenceTracker:
+class DeferredDeviceTracker:
     def __init__(self, view: ClusterView) -> None:
         self._view = view
         # The jobs that one check-in has named.
         self._job_groups: set[frozenset[str]] = set()
         # By job ID, on the cluster clock: when the last device that it sent away returns, and the
-        # two times of its `Absences`.
+        # two times of its `DeferredDevices`.
         self._return_times: dict[str, float] = {}
         self._retargeted_times: dict[str, float] = {}
         self._continued_times: dict[str, float] = {}
@@ -63,13 +63,13 @@ class AbsenceTracker:
     def record_retry(self, job: Job, seconds: float) -> None:
         _extend_time(self._retry_times, job.job_id, self._view.clock.get_time() + seconds)
 
-    def report_absences(self, job_id: str) -> Absences:
+    def report_deferred_devices(self, job_id: str) -> DeferredDevices:
         job = self._view.snapshot.jobs.get(job_id)
         entry_id = job.targeting.entry_job if job and job.targeting else None
         named_ids = self._list_named_ids(job_id, entry_id)
         if entry_id and self._view.clock.get_time() < self._takeover_times.get(job_id, 0.0):
             named_ids.add(entry_id)
-        return Absences(
+        return DeferredDevices(
             sorted(named_ids),
             self._retargeted_times.get(job_id, 0.0),
             self._continued_times.get(job_id, 0.0),
