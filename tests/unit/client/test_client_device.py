@@ -65,6 +65,9 @@ def delays(monkeypatch):
     monkeypatch.setattr(asyncio, "sleep", record_delay)
     for module in (
         "device",
+        "device.check_in",
+        "device.downloads",
+        "device.state",
         "check_ins",
         "uploads",
         "http.failover",

@@ -121,7 +121,15 @@ def server(monkeypatch):
         server.now += max(0, seconds)
 
     monkeypatch.setattr(asyncio, "sleep", advance_clock)
-    for module in ("device", "training_profile", "uploads", "http.failover"):
+    for module in (
+        "device",
+        "device.check_in",
+        "device.downloads",
+        "device.state",
+        "training_profile",
+        "uploads",
+        "http.failover",
+    ):
         monkeypatch.setattr(f"rookfl.client.{module}.time", server)
     return server
 

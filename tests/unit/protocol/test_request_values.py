@@ -9,7 +9,8 @@ import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from rookfl.aggregator.routes import _parse_metrics, _parse_range
+from rookfl.aggregator.routes.downloads import _parse_range
+from rookfl.aggregator.routes.uploads import _parse_metrics
 from rookfl.node.listener import parse_bearer_token, parse_integer
 from rookfl.protocol.errors import ErrorCode, RefusalError
 from rookfl.protocol.operator import parse_job_id
